@@ -4,6 +4,7 @@
 //! A node that accepts no connections still exchanges messages with the nodes to which it connects, but no front can reach
 //! it. So a node that accepts a new process connects back to its address once, and that process waits for such a connection.
 
+use crate::clock;
 use crate::handshake::{Authenticator, Hello, Transport};
 use crate::inbox::{Command, Inbox};
 use crate::listener::{accept_connections, configure_socket};
@@ -83,7 +84,7 @@ impl Connector {
             if failure_count > 0 {
                 sleep((RETRY_DELAY_STEP * failure_count).min(MAX_RETRY_DELAY)).await;
             }
-            let address = &addresses[0];
+            let (address, handshake_start_time) = (&addresses[0], clock::get_time());
             let mut result = connector.try_address(Some(source_worker), link, address).await;
             let node = link.address.node;
             let fallback =
@@ -98,7 +99,7 @@ impl Connector {
                 Ok((remote, stream)) => {
                     connector.reachability.has_opened_connection.store(true, Ordering::Relaxed);
                     connector.record_announced_address(&remote);
-                    Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true }
+                    Command::AddPeer { stream, remote: Box::new(remote), is_outbound: true, handshake_start_time }
                 }
                 Err(error) => {
                     metrics::counter!("hearthdb_peer_connect_failures_total").increment(1);
@@ -218,7 +219,7 @@ impl Connector {
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
         let record_failure = || *self.reachability.lock_failure_time() = Some(Instant::now());
         accept_connections(listener, "peer", MAX_CONCURRENT_HANDSHAKES, record_failure, |socket, permit| {
-            let connector = self.clone();
+            let (connector, handshake_start_time) = (self.clone(), clock::get_time());
             async move {
                 let (remote, stream) = connector.accept_connection(socket).await?;
                 drop(permit);
@@ -229,7 +230,12 @@ impl Connector {
                 connector.start_probe(&remote);
                 connector.record_announced_address(&remote);
                 let inbox = &connector.inboxes[usize::from(remote.get_destination().worker)];
-                inbox.send_command(Command::AddPeer { stream, remote: Box::new(remote), is_outbound: false });
+                inbox.send_command(Command::AddPeer {
+                    stream,
+                    remote: Box::new(remote),
+                    is_outbound: false,
+                    handshake_start_time,
+                });
                 Ok(())
             }
         })

@@ -177,9 +177,12 @@ impl EventLoop {
             Command::AddPeer { remote, .. } if self.context.peers.has_name_conflict(&remote) => {
                 tracing::error!(name = remote.node.name, "refused a front with the name of a store; change its --name");
             }
-            Command::AddPeer { stream, remote, is_outbound } => {
-                let index = self.context.peers.add_connection(stream, *remote, is_outbound);
-                self.handle_readiness(Token::Peer(index), EventFlags::IN);
+            Command::AddPeer { stream, remote, is_outbound, handshake_start_time } => {
+                if let Some(index) =
+                    self.context.peers.add_connection(stream, *remote, is_outbound, handshake_start_time)
+                {
+                    self.handle_readiness(Token::Peer(index), EventFlags::IN);
+                }
             }
             Command::ReportConnectFailure(link) => self.context.peers.handle_connect_failure(link),
             Command::ReportAddressProbe { node, address, start_id } => {

@@ -35,6 +35,7 @@ pub enum Command {
         stream: Stream,
         remote: Box<Hello>,
         is_outbound: bool,
+        handshake_start_time: hearthdb_base::Instant,
     },
     ReportConnectFailure(LinkKey),
     /// `start_id` is that of the process of `node` that has answered at `address`, if one has.

@@ -78,6 +78,7 @@ struct RegisteredAddress {
 struct Connection {
     link: LinkKey,
     remote: NodeIdentity,
+    handshake_start_time: Instant,
     /// An address at which the remote process listens.
     confirmed_address: String,
     /// The first write since the latest read or successful probe.
@@ -215,9 +216,27 @@ impl Peers {
             && self.connections.iter().any(|(_, other)| !other.is_front && other.remote.name == remote.node.name)
     }
 
-    /// Returns the index of the new connection.
-    pub fn add_connection(&mut self, mut stream: Stream, remote: Hello, is_outbound: bool) -> usize {
+    /// Returns the index of the new connection. Refuses it if another process of the node has connected with a handshake
+    /// that began later, and so may be the successor. If it is not, the next attempt replaces it.
+    pub fn add_connection(
+        &mut self,
+        mut stream: Stream,
+        remote: Hello,
+        is_outbound: bool,
+        handshake_start_time: Instant,
+    ) -> Option<usize> {
         let key = LinkKey { address: remote.get_source(), channel: remote.channel };
+        if self.connections.iter().any(|(_, other)| {
+            other.link.address.node == key.address.node
+                && other.remote.start_id != remote.node.start_id
+                && other.handshake_start_time > handshake_start_time
+        }) {
+            tracing::info!(peer = remote.node.name, "refused a handshake that began before that of another process");
+            if is_outbound {
+                self.handle_connect_failure(key);
+            }
+            return None;
+        }
         let slot = usize::from(is_outbound != (self.local_address < key.address));
         self.close_outdated_connections(key.address.node, remote.node.start_id);
         if let Some(old_index) = self.links.get(&key).and_then(|link| link.connection_indexes[slot]) {
@@ -233,6 +252,7 @@ impl Peers {
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
+            handshake_start_time,
             confirmed_address: address.clone(),
             unanswered_write_time: None,
             is_outbound,
@@ -248,7 +268,7 @@ impl Peers {
         link.connection_indexes[slot] = Some(index);
         self.metrics.connections.increment(1);
         self.mark_pending(index);
-        index
+        Some(index)
     }
 
     /// Closes the connections to every process of `node` except the one with `start_id`.

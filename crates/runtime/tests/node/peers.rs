@@ -115,6 +115,32 @@ fn close_every_connection_to_the_earlier_process_of_a_restarted_peer() {
 }
 
 #[test]
+fn keep_the_connection_to_a_later_process_after_a_late_handshake_of_the_earlier_one() {
+    let worker_count = NonZeroU8::new(2).unwrap();
+    let [earlier_process, later_process] =
+        ["b", "b"].map(|name| TestNode::start(NodeOptions { worker_count, ..build_options(name, NodeRole::Store) }));
+    let front = TestNode::start(build_options("front", NodeRole::Front));
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = proxy.local_addr().unwrap().to_string();
+    front.send_message(
+        &NodeDescriptor { peer_address, ..earlier_process.descriptor.clone() },
+        1,
+        build_message("late"),
+    );
+    let front_socket = Arc::new(proxy.accept().unwrap().0);
+    transfer_message(&front, &later_process, "before");
+
+    let store_socket = Arc::new(TcpStream::connect(earlier_process.listen_address).unwrap());
+    for (input, output) in [(front_socket.clone(), store_socket.clone()), (store_socket, front_socket)] {
+        std::thread::spawn(move || std::io::copy(&mut &*input, &mut &*output));
+    }
+    expect_disconnection(&front, &earlier_process.descriptor);
+    // A closed connection would put `PeerDisconnected` among the events of these transfers.
+    transfer_message(&front, &later_process, "after");
+    transfer_message(&later_process, &front, "reply");
+}
+
+#[test]
 fn close_the_connection_to_a_process_that_is_replaced_at_a_new_address() {
     let sender = TestNode::start(build_options("front", NodeRole::Front));
     let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
