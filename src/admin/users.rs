@@ -27,6 +27,10 @@ pub struct UserArgs {
 }
 
 fn parse_role(text: &str) -> Result<Document, String> {
+    // A database name may contain a semicolon, so the front would store such a list as one role.
+    if text.contains(';') {
+        return Err("separate roles with ',', not ';'; for a database name with ';', use a driver".to_owned());
+    }
     let (role, database) = if CLUSTER_ROLES.contains(&text) {
         (text, "admin")
     } else {
@@ -71,4 +75,17 @@ pub async fn update_user(connection: &Connection, args: UserArgs) -> anyhow::Res
     let command = args.build_command("updateUser")?;
     anyhow::ensure!(command.len() > 1, "update-user needs --password-file, --roles or --auto-create-region");
     run_and_print(connection, command).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reject_roles_separated_by_semicolons() {
+        for text in ["read@user_a;readWrite@user_b", "read@user_a;backup", "backup;restore"] {
+            assert!(parse_role(text).unwrap_err().contains("separate roles with ','"), "{text}");
+        }
+        assert_eq!(parse_role("read@ada@home"), Ok(doc! {"role": "read", "db": "ada@home"}));
+    }
 }

@@ -61,6 +61,36 @@ pub struct NodeConfig {
     pub catalog: CatalogOptions,
 }
 
+impl NodeConfig {
+    /// A value of 0 would not disable any of these limits, but fail the requests to which it applies.
+    fn check_positive_values(&self) -> Result<(), KeyError> {
+        let Self { front, limits, runtime, .. } = self;
+        for (key, is_zero) in [
+            ("front.max_connections", front.max_connections == 0),
+            ("front.max_sessions", front.max_sessions == 0),
+            ("front.max_cursors", front.max_cursors == 0),
+            ("front.max_request_memory_bytes", front.max_request_memory_bytes == 0),
+            ("front.max_reply_memory_bytes", front.max_reply_memory_bytes == 0),
+            ("front.message_timeout_ms", front.message_timeout_ms == 0),
+            ("front.request_timeout_ms", front.request_timeout_ms == 0),
+            ("limits.max_document_bytes", limits.max_document_bytes == 0),
+            ("limits.max_document_depth", limits.max_document_depth == 0),
+            ("limits.max_database_bytes", limits.max_database_bytes == 0),
+            ("limits.max_transaction_write_bytes", limits.max_transaction_write_bytes == 0),
+            ("limits.max_transaction_duration_ms", limits.max_transaction_duration_ms == 0),
+            ("limits.cursor_idle_timeout_ms", limits.cursor_idle_timeout_ms == 0),
+            ("limits.max_database_version_bytes", limits.max_database_version_bytes == 0),
+            ("limits.max_worker_transaction_bytes", limits.max_worker_transaction_bytes == 0),
+            ("runtime.max_client_output_bytes", runtime.max_client_output_bytes == 0),
+        ] {
+            if is_zero {
+                return Err(KeyError::new(key, "must be positive; 0 does not disable this limit"));
+            }
+        }
+        Ok(())
+    }
+}
+
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CatalogOptions {

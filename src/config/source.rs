@@ -78,8 +78,10 @@ pub struct ConfigSource {
 
 impl ConfigSource {
     pub fn load_config(&self) -> Result<NodeConfig, ConfigError> {
-        serde_path_to_error::deserialize(self.load_table()?)
-            .map_err(|error| self.locate_error(KeyError::new(&error.path().to_string(), error.inner().message())))
+        let config: NodeConfig = serde_path_to_error::deserialize(self.load_table()?)
+            .map_err(|error| self.locate_error(KeyError::new(&error.path().to_string(), error.inner().message())))?;
+        config.check_positive_values().map_err(|error| self.locate_error(error))?;
+        Ok(config)
     }
 
     pub fn load_table(&self) -> Result<Table, ConfigError> {

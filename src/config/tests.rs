@@ -79,3 +79,32 @@ fn attribute_a_mistaken_override_to_the_command_line() {
     let message = load_store_config(SAMPLE, &["threads=0"]).unwrap_err().to_string();
     assert!(message.starts_with("command line: key `threads`"), "{message}");
 }
+
+#[test]
+fn reject_zero_unless_it_has_a_meaning() {
+    let tables = [
+        ("front", toml::Table::try_from(FrontOptions::default())),
+        ("limits", toml::Table::try_from(Limits::default())),
+        ("runtime", toml::Table::try_from(RuntimeSettings::default())),
+    ];
+    let mut accepted_keys = Vec::new();
+    for (table_name, table) in tables {
+        for (name, _) in table.unwrap().into_iter().filter(|(_, value)| value.is_integer()) {
+            let key = format!("{table_name}.{name}");
+            match load_store_config(SAMPLE, &[&format!("{key}=0")]) {
+                Ok(_) => accepted_keys.push(key),
+                Err(error) => assert!(error.to_string().starts_with(&format!("command line: key `{key}`")), "{error}"),
+            }
+        }
+    }
+    accepted_keys.sort();
+    let expected_keys = [
+        "front.fairness_target_delay_us",
+        "front.max_burst_wait_ms",
+        "front.overload_target_delay_ms",
+        "front.scram_iteration_count",
+        "front.slow_request_threshold_ms",
+        "runtime.max_batch_interval_us",
+    ];
+    assert_eq!(accepted_keys, expected_keys);
+}
