@@ -67,14 +67,15 @@ pub(crate) fn to_integer(bytes: [u8; 16]) -> Option<(i64, bool)> {
 }
 
 pub(crate) fn format_decimal(bytes: [u8; 16]) -> String {
-    from_number(Value::Decimal(bytes)).to_string()
+    let value = Value::Decimal(bytes);
+    if value.is_nan() { "NaN".to_owned() } else { from_number(value).to_string() }
 }
 
 fn format_scientific(bytes: [u8; 16]) -> String {
     let sign = if is_negative(bytes) { "-" } else { "" };
     match Magnitude::decode(bytes) {
         Some(Magnitude { coefficient, exponent }) => format!("{sign}{coefficient}E{exponent}"),
-        None if Value::Decimal(bytes).is_nan() => "NaN".to_owned(),
+        None if Value::Decimal(bytes).is_nan() => format!("{sign}NaN"),
         None => format!("{sign}Infinity"),
     }
 }
@@ -103,6 +104,7 @@ pub(crate) fn parse_representable_decimal(text: &str) -> Option<Decimal128> {
 pub(crate) fn from_number(value: Value<'_>) -> Decimal128 {
     match value {
         Value::Decimal(bytes) => parse_decimal(&format_scientific(bytes)),
+        Value::Double(number) if number.is_nan() && number.is_sign_negative() => parse_decimal("-NaN"),
         Value::Double(number) if number == 0.0 || !number.is_finite() => parse_decimal(&number.to_string()),
         Value::Double(number) => parse_decimal(&format!("{number:.14e}")),
         _ => value.as_integer().map(Decimal128::from),
@@ -113,7 +115,7 @@ pub(crate) fn from_number(value: Value<'_>) -> Decimal128 {
 pub(crate) fn to_value(number: Decimal128) -> Value<'static> {
     let sign = u128::from(number.is_signed()) << 127;
     let bits = if number.is_nan() {
-        0x7C << 120
+        sign | (0x7C << 120)
     } else if number.is_infinite() {
         sign | (0x78 << 120)
     } else {

@@ -162,6 +162,29 @@ fn apply_a_skip_after_a_limit_before_a_set() {
 }
 
 #[test]
+fn keep_the_sign_of_nan_in_rounding_and_decimal_conversions() {
+    let mut database = Database::default();
+    let insert =
+        bson::doc! {"insert": "rows", "documents": [{"_id": 0, "value": -f64::NAN}, {"_id": 1, "value": f64::NAN}]};
+    database.execute_command(&insert).unwrap();
+    for (expression, expected_negative_text) in [
+        ("{$round: ['$value', 2]}", "-nan"),
+        ("{$trunc: ['$value', -2]}", "-nan"),
+        ("{$toDouble: {$toDecimal: '$value'}}", "-nan"),
+        ("{$toDouble: {$round: [{$toDecimal: '$value'}, 2]}}", "-nan"),
+        ("{$toDouble: {$add: [{$toDecimal: 2}, '$value']}}", "-nan"),
+        ("{$toDecimal: '$value'}", "nan"),
+        ("{$toDouble: {$abs: {$toDecimal: '$value'}}}", "nan"),
+    ] {
+        let projection = format!("{{_id: 0, text: {{$toLower: {expression}}}}}");
+        database.check_results(
+            &format!("{{aggregate: 'rows', pipeline: [{{$project: {projection}}}]}}"),
+            &format!("[{{text: '{expected_negative_text}'}}, {{text: 'nan'}}]"),
+        );
+    }
+}
+
+#[test]
 fn keep_the_sign_of_nan_in_an_implicit_conversion() {
     let mut database = Database::default();
     let insert =

@@ -87,7 +87,9 @@ fn convert_operand(call: &Call<'_>, type_name: &str) -> Result<OwnedValue> {
             fail!(NotImplemented, "the conversion of {value} to double is not supported")
         }
         ("double", Value::String(text)) => parse_double(to_text(text)).map(Value::Double),
-        ("double", Value::Decimal(bytes)) => parse_double(&decimal::format_decimal(bytes)).map(Value::Double),
+        ("double", Value::Decimal(bytes)) if !value.is_nan() => {
+            parse_double(&decimal::format_decimal(bytes)).map(Value::Double)
+        }
         ("double", _) => numeric_value.to_f64().map(Value::Double),
         ("decimal", Value::String(text)) => decimal::parse_representable_decimal(to_text(text)).map(decimal::to_value),
         ("decimal", _) => numeric_value.is_number().then(|| decimal::to_value(decimal::from_number(numeric_value))),

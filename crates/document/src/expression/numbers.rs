@@ -159,6 +159,7 @@ fn compute_absolute_value(call: &Call<'_>) -> Result<OwnedValue> {
         Value::Int64(i64::MIN) => fail!(28680, "the absolute value of {} overflows", i64::MIN),
         Value::Int64(number) => Value::Int64(number.abs()),
         Value::Double(number) => Value::Double(number.abs()),
+        number if number.is_nan() => decimal::to_value(Decimal128::NAN),
         number => decimal::to_value(decimal::create_context().abs(decimal::from_number(number))),
     }))
 }
@@ -183,6 +184,7 @@ fn round_number(call: &Call<'_>, rounding: Rounding, type_code: i32) -> Result<O
     let round = |number| decimal::to_value(round_decimal(number, places, rounding));
     Ok(CowValue::Borrowed(match (number, rounding) {
         (Value::Int32(_) | Value::Int64(_), _) if places >= 0 => return Ok(number.to_owned_value()),
+        (Value::Double(number), _) if number.is_nan() => number.into(),
         (Value::Double(number), Rounding::Ceiling) => number.ceil().into(),
         (Value::Double(number), Rounding::Floor) => number.floor().into(),
         (Value::Double(number), Rounding::Down) if places == 0 => number.trunc().into(),
