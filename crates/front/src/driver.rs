@@ -6,12 +6,15 @@ use bson::raw::RawDocument;
 const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
 
 /// For each driver, the version from which it handles `NoWritesPerformed` correctly. Earlier ones ignore the label, except
-/// that most versions of the Go driver from 1.11 report success if a first attempt's error has it.
-const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 6] = [
+/// that most versions of the Go driver from 1.11 report success if a first attempt's error has it. No version of
+/// the Perl or Ruby driver qualifies: Ruby discards the first attempt's error when it retries during an overload.
+const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 8] = [
     ("mongoc", [1, 24, 0]),
     ("mongo-go-driver", [2, 9, 2]),
     ("mongo-java-driver", [4, 8, 0]),
+    ("mongo-ruby-driver", [u32::MAX; 3]),
     ("mongo-rust-driver", [2, 7, 0]),
+    ("MongoDB Perl Driver", [u32::MAX; 3]),
     ("nodejs", [4, 11, 0]),
     ("PyMongo", [4, 4, 0]),
 ];

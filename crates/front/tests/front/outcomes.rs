@@ -298,6 +298,9 @@ fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
         ("nodejs", "4.11.0", refusal),
         ("mongo-java-driver|sync", "4.7.2", unknown),
         ("mongo-rust-driver", "2.6.1", unknown),
+        ("mongo-ruby-driver", "2.18.3", unknown),
+        ("mongo-ruby-driver|Mongoid", "2.26.2|9.0.0", unknown),
+        ("MongoDB Perl Driver", "2.2.2", unknown),
     ] {
         let (mut front, connection) = start_front();
         let hello = doc! { "hello": 1, "client": { "driver": { "name": name, "version": version } }, "$db": "admin" };
