@@ -380,6 +380,11 @@ impl SessionTable {
         matches!(self.update_session(user, request, |session, _| Some(session.has_previous_number)), Ok(Some(true)))
     }
 
+    /// Returns whether this front has started the transaction, which may have ended since.
+    pub fn has_transaction(&mut self, user: UserId, request: SessionNumber) -> bool {
+        matches!(self.update_session(user, request, |session, _| Some(session.transaction.is_some())), Ok(Some(true)))
+    }
+
     /// Returns false only if this front knows that the transaction has not committed.
     pub fn may_have_committed(&mut self, user: UserId, request: SessionNumber) -> bool {
         let phase = self.update_session(user, request, |session, _| Some(session.transaction.as_ref()?.phase));

@@ -127,7 +127,7 @@ fn get_first_position(shared: &SharedState, key: QueueKey) -> Option<ArrivalPosi
 
 /// Returns whether the input that starts with `prefix` may include a statement of a transaction. Most drivers send a write's
 /// command before its documents. Any message can follow one that expects no reply.
-fn may_include_statement(prefix: &[u8]) -> bool {
+pub fn may_include_statement(prefix: &[u8]) -> bool {
     let Some([0, body @ ..]) = prefix.get(FIRST_SECTION_OFFSET..) else { return true };
     is_unacknowledged(prefix) || split_length_prefixed(body).is_err() || !has_no_transaction(&[prefix])
 }

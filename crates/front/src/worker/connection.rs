@@ -11,12 +11,14 @@
 //!   for more work.
 
 use super::FrontWorker;
-use super::arrival_order::ArrivalTicket;
+use super::arrival_order::{ArrivalTicket, may_include_statement};
 use super::continuation::{RequestJob, TimerId};
 use super::control::RequestOrigin;
 use super::duplicate_writes::WriteAttempt;
 use super::handshake::Conversation;
+use super::reply::ClientRequest;
 use super::reply_memory::UnsentReply;
+use crate::command::find_transaction_role;
 use crate::driver::DriverProperties;
 use crate::fair_pool::{Charge, FairPool};
 use crate::input_buffer::{BufferedMessage, InputBuffer};
@@ -69,7 +71,7 @@ struct QueuedMessage {
 pub struct Connection {
     pub login: Login,
     /// The user of `Login::Revoked`.
-    pub revoked_user: Option<UserId>,
+    pub revoked_user: Option<Arc<User>>,
     pub request: Option<ActiveRequest>,
     pub request_count: u64,
     pub is_closed: bool,
@@ -118,9 +120,20 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Returns the user whose transactions the failures on this connection abort. It authorizes nothing.
+    pub fn get_session_user(&self) -> Option<&Arc<User>> {
+        match &self.login {
+            Login::None => None,
+            Login::Active(user) => Some(user),
+            Login::Revoked => self.revoked_user.as_ref(),
+        }
+    }
+
     pub fn revoke_user(&mut self, user_id: UserId) {
-        if matches!(&self.login, Login::Active(user) if user.id == user_id) {
-            (self.login, self.revoked_user) = (Login::Revoked, Some(user_id));
+        if let Login::Active(user) = &self.login
+            && user.id == user_id
+        {
+            (self.login, self.revoked_user) = (Login::Revoked, Some(user.clone()));
         }
         self.conversation.take_if(|conversation| conversation.user.id == user_id);
     }
@@ -373,7 +386,8 @@ impl FrontWorker {
         Some((message, length))
     }
 
-    /// Closes the connection, after answering its next message with `error` if that is possible.
+    /// Closes the connection, after answering its next message with `error` if that is possible. A statement gets no reply
+    /// unless its transaction is known to be aborted by then.
     fn reject_input(
         &mut self,
         context: &mut dyn Context,
@@ -381,12 +395,28 @@ impl FrontWorker {
         error: &CommandError,
         reason: &'static str,
     ) {
-        let connection = self.connections.get(&id).filter(|connection| connection.request.is_none());
-        let header = connection.and_then(|connection| connection.input.get_first_block().get(..HEADER_BYTES));
-        if let Some(header) = header.and_then(ReplyHeader::from_request) {
-            self.reply_encoder.send_document(context, id, header, &error.build_reply(&[]), |_| {});
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.request.is_none())
+            && let Some(header) =
+                connection.input.get_first_block().get(..HEADER_BYTES).and_then(ReplyHeader::from_request)
+        {
+            let blocks = Vec::from_iter(connection.input.iter_blocks());
+            // The session fields may be in the unread remainder. No driver sends a message of an invalid length.
+            let may_be_statement = error.code == ErrorCode::ExceededMemoryLimit
+                && connection.get_session_user().is_some()
+                && may_include_statement(blocks[0]);
+            if let Some(role) = find_transaction_role(&blocks).filter(|role| role.get_transaction().is_some()) {
+                let input = std::mem::take(&mut connection.input);
+                if let Some(request) = self.register_request(context, id, input.get_first_block(), None) {
+                    self.send_failure(context, &ClientRequest { role, ..request }, error.clone().into());
+                }
+            } else if !may_be_statement {
+                self.reply_encoder.send_document(context, id, header, &error.build_reply(&[]), |_| {});
+            }
         }
-        self.close_connection(context, id, reason);
+        // The reply on a revoked connection has closed it.
+        if self.connections.get(&id).is_some_and(|connection| !connection.is_closed) {
+            self.close_connection(context, id, reason);
+        }
     }
 
     /// Resumes the connections whose messages now fit in their shares of the request memory.

@@ -218,7 +218,7 @@ impl FrontWorker {
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.
-    fn register_request(
+    pub(super) fn register_request(
         &mut self,
         context: &mut dyn Context,
         id: ConnectionId,
@@ -247,6 +247,7 @@ impl FrontWorker {
             arrival_time: self.now,
             kind: RequestKind::Read,
             driver: connection.driver,
+            role: TransactionRole::None,
             transaction: None,
             commit_number: None,
         })
@@ -260,11 +261,12 @@ impl FrontWorker {
     ) {
         match result {
             Ok(command) => {
+                let request = ClientRequest { role: command.role, ..request };
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }
             Err(ParseFailure { error, control_command_name, role }) => {
                 control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
-                self.refuse_command(context, request, role, error.into());
+                self.send_failure(context, &ClientRequest { role, ..request }, error.into());
             }
         }
     }
@@ -277,36 +279,14 @@ impl FrontWorker {
         should_check_fail_point: bool,
     ) {
         let refusal_record = self.prepare_refusal_record(&request, &command);
-        let role = command.role;
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
             refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
             let failure = match (request.kind, failure.error.code) {
                 (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
                 _ => failure,
             };
-            self.refuse_command(context, request, role, failure);
+            self.send_failure(context, &request, failure);
         }
-    }
-
-    /// Aborts the transaction of a statement, however early it has failed.
-    fn refuse_command(
-        &mut self,
-        context: &mut dyn Context,
-        mut request: ClientRequest,
-        role: TransactionRole,
-        failure: Failure,
-    ) {
-        if let (None, Some(number)) = (request.transaction, role.get_transaction())
-            && request.kind != RequestKind::TransactionEnd
-            && let Some(Login::Active(user)) =
-                self.connections.get(&request.connection).map(|connection| &connection.login)
-        {
-            if let TransactionRole::First(_) = role {
-                let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
-            }
-            request.transaction = Some((user.id, number));
-        }
-        self.send_failure(context, &request, failure);
     }
 
     fn try_dispatch_command(
@@ -366,7 +346,7 @@ impl FrontWorker {
             request.commit_number = command.role.get_transaction();
         }
         let user = self.get_authenticated_user(request, command.name)?;
-        if self.defer_until_shutdown(request, &command) {
+        if self.defer_until_shutdown(request, user.id, &command) {
             let refusal_record = self.prepare_refusal_record(request, &command);
             refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
             return Ok(());
@@ -426,10 +406,10 @@ impl FrontWorker {
     }
 
     fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
-        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user)) {
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user.clone())) {
             Some((Login::Active(user), _)) => Ok(user.clone()),
             Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
-                Some((user, number)) if self.sessions.may_have_committed(user, number) => {
+                Some((user, number)) if self.sessions.may_have_committed(user.id, number) => {
                     Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
                 }
                 _ => build_revoked_failure(),

@@ -3,7 +3,7 @@
 use super::connection::{Connection, Login};
 use super::reply_memory::UnsentReply;
 use super::{FrontWorker, MISSING_PROOF_CAUSE};
-use crate::command::{SessionNumber, append_element_header};
+use crate::command::{SessionNumber, TransactionRole, append_element_header};
 use crate::driver::DriverProperties;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
@@ -17,6 +17,7 @@ use hearthdb_catalog::DirectoryClient;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Drivers resend a commit whose outcome is unknown without any backoff.
@@ -36,7 +37,9 @@ pub struct ClientRequest {
     pub arrival_time: Instant,
     pub kind: RequestKind,
     pub driver: DriverProperties,
-    /// The transaction that a failure of this request aborts.
+    /// From the session fields of the message.
+    pub role: TransactionRole,
+    /// The transaction of a statement, once its session has been advanced.
     pub transaction: Option<(UserId, SessionNumber)>,
     /// Set for `commitTransaction`.
     pub commit_number: Option<SessionNumber>,
@@ -243,25 +246,36 @@ impl FrontWorker {
         self.send_reply(context, request, fields.as_bytes(), |_| {});
     }
 
-    /// Aborts the transaction of a statement too.
+    /// Aborts the transaction of a statement too, however early it has failed.
     pub(super) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
-        let user = if let Login::Active(user) = &connection.login { Some(user.clone()) } else { None };
+        let user = connection.get_session_user().cloned();
+        let mut request = *request;
+        if let (None, Some(number), Some(user)) = (request.transaction, request.role.get_transaction(), &user)
+            && request.kind != RequestKind::TransactionEnd
+        {
+            if let TransactionRole::First(_) = request.role {
+                let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
+            }
+            request.transaction = Some((user.id, number));
+        }
         if let Some((user, transaction)) = request.transaction {
             self.sessions.abort_transaction(user, transaction);
         }
         let failed_commit = request.commit_number.filter(|_| request.driver.mapper.is_some() && failure.is_transient());
         match (user, request.transaction.map(|(_, number)| number).or(failed_commit)) {
             (Some(user), Some(number)) if !request.driver.is_sequential => {
-                self.register_abort(context, *request, &user, number, failure);
+                self.register_abort(context, request, &user, number, failure);
             }
-            _ => self.send_error_reply(context, request, failure),
+            _ => self.send_error_reply(context, &request, failure),
         }
     }
 
     pub(super) fn send_error_reply(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
-        let should_close = (failure.error.code == ErrorCode::Unauthorized || request.commit_number.is_some())
+        let should_close = (failure.error.code == ErrorCode::Unauthorized
+            || request.commit_number.is_some()
+            || request.transaction.is_some())
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
         let mut failure = connection.origin.adjust_bulk_failure(request, failure);

@@ -489,7 +489,15 @@ impl FrontWorker {
         let needs_requirements = needs_requirements(&request, &failure);
         let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
         let next_id = TransactionId { number: id.number + 1, ..id };
+        let is_shutdown_refusal = failure.error.code == ErrorCode::ShutdownInProgress;
         let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
+            let has_other_start = record.as_ref().is_some_and(|record| {
+                record.id != id || record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }))
+            });
+            // The rerun of a transaction that no front has started inherits its requirements in the registry.
+            if is_shutdown_refusal && !(needs_requirements && has_other_start) {
+                return worker.send_error_reply(context, &request, failure);
+            }
             let requirements = record
                 .filter(|record| record.id == id && !worker.is_own_registry_silent())
                 .and_then(|record| list_requirements(&record.facts));
@@ -515,7 +523,7 @@ impl FrontWorker {
         let mut facts = vec![SessionFact::Aborted];
         let serial = self.find_connection(&request).and_then(|connection| connection.repeated_statement_serial);
         facts.extend((serial == Some(request.serial)).then_some(SessionFact::HasRepeatedStatement));
-        match needs_requirements {
+        match needs_requirements || is_shutdown_refusal {
             true => self.register_session(context, SessionRecord { id, facts }, deadline, register_next),
             false => register_next(self, context, None),
         }

@@ -9,6 +9,7 @@ use super::reply::ClientRequest;
 use crate::command::Command;
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::Instant;
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 pub struct Shutdown {
     deadline: Instant,
     deferred_requests: Vec<(ClientRequest, Failure)>,
+    /// The refused statements whose replies await the registration of their transactions' aborts, which has a timeout.
+    refused_requests: Vec<ClientRequest>,
+    has_drain_ended: bool,
     pub is_complete: bool,
 }
 
@@ -33,14 +37,27 @@ impl Shutdown {
 impl FrontWorker {
     pub(super) fn start_shutdown(&mut self) {
         let deadline = self.now + DRAIN_TIMEOUT;
-        self.shutdown.get_or_insert(Shutdown { deadline, deferred_requests: Vec::new(), is_complete: false });
+        self.shutdown.get_or_insert(Shutdown {
+            deadline,
+            deferred_requests: Vec::new(),
+            refused_requests: Vec::new(),
+            has_drain_ended: false,
+            is_complete: false,
+        });
     }
 
     /// Returns whether `request` is new work that will be refused, after `DRAIN_TIMEOUT` at the latest.
-    pub(super) fn defer_until_shutdown(&mut self, request: &ClientRequest, command: &Command<'_>) -> bool {
+    pub(super) fn defer_until_shutdown(
+        &mut self,
+        request: &ClientRequest,
+        user: UserId,
+        command: &Command<'_>,
+    ) -> bool {
         let Some(shutdown) = &mut self.shutdown else { return false };
         let connection = self.connections.get(&request.connection);
         let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
+            // Several statements of one transaction can have `startTransaction`.
+            && !command.role.get_transaction().is_some_and(|number| self.sessions.has_transaction(user, number))
             && !matches!(command.name, "getMore" | "killCursors")
             && !connection.is_some_and(|connection| connection.origin.continues_bulk_command(request.serial));
         let build_failure = || match find_control_handler(command.name) {
@@ -65,11 +82,19 @@ impl FrontWorker {
             && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
-        shutdown.is_complete |= is_drained || has_timed_out;
-        if shutdown.is_complete || self.now >= shutdown.deadline {
+        let had_drain_ended = shutdown.has_drain_ended;
+        shutdown.has_drain_ended |= is_drained || has_timed_out;
+        let mut refused_requests = std::mem::take(&mut shutdown.refused_requests);
+        if shutdown.has_drain_ended || self.now >= shutdown.deadline {
             for (request, failure) in std::mem::take(&mut shutdown.deferred_requests) {
                 self.send_failure(context, &request, failure);
+                // Requests that arrive after the drain must not postpone the exit.
+                refused_requests.extend((!had_drain_ended).then_some(request));
             }
         }
+        refused_requests.retain(|request| self.find_connection(request).is_some());
+        let Some(shutdown) = &mut self.shutdown else { return };
+        shutdown.is_complete = shutdown.has_drain_ended && refused_requests.is_empty();
+        shutdown.refused_requests = refused_requests;
     }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod early_refusals;
 mod fixture;
 mod fuzz;
 mod input;
