@@ -138,7 +138,7 @@ def run_transfer_after_role_change(cluster: Cluster, role_count: int) -> Verdict
     admin, port = cluster.client.admin, list_front_ports(cluster)[0]
     roles = [{"role": "readWrite", "db": name} for name in ("user_a", "user_b", "user_c")]
     admin.command("createUser", "app", pwd=PASSWORD, roles=roles[:2])
-    uri = f"mongodb://app:{PASSWORD}@127.0.0.1:{port}/?authSource=admin"
+    uri = f"mongodb://app:{PASSWORD}@127.0.0.1:{port}/?authSource=admin&minPoolSize=2"
     return run_node_transfer(cluster, uri, lambda: admin.command("updateUser", "app", roles=roles[:role_count]), port)
 
 
