@@ -22,7 +22,9 @@ ARGUMENTS = (
 NAMES = [f"user_{index}" for index in range(8)]
 
 
-def run_on_full_disks(cluster: Cluster, trigger: Callable[[MongoClient], object], data_mb: int = 0) -> Verdict:
+def run_on_full_disks(
+    cluster: Cluster, trigger: Callable[[MongoClient], object], data_mb: int = 0, has_index: bool = False
+) -> Verdict:
     """Insert `data_mb`, or until writes are refused, call `trigger`, read every database, and drop all but one."""
     stores = list_stores(cluster)
     for store in stores:
@@ -31,8 +33,10 @@ def run_on_full_disks(cluster: Cluster, trigger: Callable[[MongoClient], object]
         store.move_to_disk(mount_small_disk(cluster, store.name, DISK_MIB))
         store.start()
     require_condition(wait_until_ready(stores), "the stores restart")
-    client = cluster.create_client(socketTimeoutMS=8000, retryReads=False, retryWrites=False)
+    client = cluster.create_client(socketTimeoutMS=8000, retryReads=False)
     client.admin.command("applySchema", "journal", collections={"entries": {}})
+    if has_index:
+        add_schema_index(client)
     client.admin.command("createDatabases", NAMES, region="us-east", schema="journal")
     client[NAMES[0]].profiles.insert_one({"_id": 0, "picture": os.urandom(100_000)})
     names = itertools.cycle(NAMES)
@@ -66,9 +70,9 @@ def add_schema_index(client: MongoClient) -> None:
     client.admin.command("applySchema", "journal", collections={"entries": {"indexes": indexes}})
 
 
-def store_replies(client: MongoClient) -> None:
+def store_replies(client: MongoClient, session_count: int = 1500) -> None:
     profiles, update = client[NAMES[0]].profiles, {"$setOnInsert": {"picture": b""}}
-    for session in [client.start_session() for _ in range(1500)]:
+    for session in [client.start_session() for _ in range(session_count)] * (1500 // session_count):
         if capture_status(profiles.find_one_and_update, {"_id": 0}, update, upsert=True, session=session) != "ok":
             break
 
@@ -95,6 +99,29 @@ def check_schema_index_on_half_full_disks(cluster: Cluster) -> Verdict:
 def check_stored_replies_on_full_disks(cluster: Cluster) -> Verdict:
     """The same after 1,500 sessions have each run a findAndModify that changes nothing and returns 100 kB."""
     return run_on_full_disks(cluster, store_replies)
+
+
+@define_case(GROUP, cluster_arguments=ARGUMENTS)
+def check_dropped_collections_on_full_disks(cluster: Cluster) -> Verdict:
+    """The same after `drop` of the collections, whose index keys have 1,000 bytes."""
+
+    def drop_collections(client: MongoClient) -> None:
+        for name in NAMES:
+            capture_status(client[name].entries.drop)
+
+    return run_on_full_disks(cluster, drop_collections, has_index=True)
+
+
+@define_case(GROUP, cluster_arguments=ARGUMENTS)
+def check_dropped_collections_on_full_disks_control(cluster: Cluster) -> Verdict:
+    """The same with those collections, but without their `drop`."""
+    return run_on_full_disks(cluster, lambda _: None, has_index=True)
+
+
+@define_case(GROUP, cluster_arguments=ARGUMENTS)
+def check_stored_replies_on_full_disks_control(cluster: Cluster) -> Verdict:
+    """The same after one session has run that findAndModify 1,500 times."""
+    return run_on_full_disks(cluster, lambda client: store_replies(client, session_count=1))
 
 
 if __name__ == "__main__":
