@@ -13,3 +13,7 @@ A model-run test of 15 driver versions under faults found them. No fix was tried
   write that follows the transaction. `test_known_limits.py` forces that order, as an expected failure.
 - **The C driver 1.23** reported a GridFS upload as successful although its last chunk's insert had failed, in a model-run test of the
   clients. It does the same on MongoDB 7. The server never received that chunk. No test shows it, because the tests do not install that driver.
+
+**PyMongo from 4.17** retries a failed connection attempt inside a transaction too, so the transaction commits a part of a `bulk_write`.
+A model-run test of the drivers found it. MongoDB 7 shows the same. No fix in the server is possible, because it receives exactly
+a shorter, correct transaction. `transactional_bulk_writes.py` shows it.

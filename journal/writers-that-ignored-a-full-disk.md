@@ -1,0 +1,17 @@
+# Three writers took the last space of full disks
+
+- **Found by** a model-run test of the promises.
+- **Symptom.** All stores reached 0 free bytes. `dropDatabase` then failed with 262, some reads timed out, and only more disk
+  space helped. The triggers were a schema with a new index, `drop` of collections with long index keys, and many
+  `findAndModify` commands that change nothing and return 100 kB.
+- **Cause.** Only the writes of commands and commits were checked against a full disk. The steps of a schema's index build
+  and of background deletions were not, and neither was the outcome record that stores a write's reply.
+- **Fix.** `serving/capacity.rs` has the rules for all three.
+  - A step that adds index entries fails the adoption, as a violated index does. The validators and longer TTLs still apply,
+    and the build is tried again every 5 s while the database is in use.
+  - Background deletions wait while the log cannot grow.
+  - A write without changes is refused if the log cannot grow, or if the disk is full and its reply exceeds 512 bytes.
+- **Cost.** For up to 5 s after space returns, a database can serve without a new index, and so accept a duplicate. Expired
+  documents stay visible while the log cannot grow.
+- **Tests.** The three in `crates/transaction/tests/leader/full_disks.rs` failed without the fix. The four cases of
+  `full_disk_writers.py` each passed 3 of 3 runs with it.
