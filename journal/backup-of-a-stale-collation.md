@@ -8,4 +8,4 @@
   documents that the restored one excludes.
 - **Tests:** `keep_the_documents_of_a_backup_whose_ttl_has_a_stale_collation`, and the fault case `unadopted_collations.backup_of_stale_range_ttl`.
 - **Cost:** The TTL deletes nothing until the schema's next version, also if a version since the backup has removed the index's own collation.
-- **Open:** A backup does not record the suspension, so a restore of the restored database's backup deletes the documents.
+- **Later:** A backup of the restored database [did not record the suspension](backup-of-a-ttl-suspended-for-its-collation.md).

@@ -10,6 +10,7 @@
 - **Tests:** `suspend_a_ttl_whose_collation_is_ambiguous_after_a_drop_until_an_adoption` and the two tests after it, and in `unadopted_collations`
   the fault cases `early_collation_*` and `ttl_after_drop_with_pending_*`.
 - **Cost:** Such a TTL deletes nothing until an adoption succeeds, also if the unadopted version does not change it.
-- **Open:** A backup does not record the suspension. A unique index cannot be suspended, so `mongorestore` can still skip documents under one with
+- **Later:** A backup [did not record the suspension](backup-of-a-ttl-suspended-for-its-collation.md).
+- **Open:** A unique index cannot be suspended, so `mongorestore` can still skip documents under one with
   a string range. Either collation refuses some valid dump, and an error stops the tool after it has emptied other collections, as in the
   first attempt. Three expected failures in `crates/query/tests/declared_collations.rs` show it.

@@ -42,6 +42,10 @@ fn get_ttl_seconds(index: Document<'_>) -> Option<i64> {
     index.get("expireAfterSeconds").to_truncated_integer()
 }
 
+fn is_ttl_suspended(index: Document<'_>) -> bool {
+    index.get("isTtlSuspended").is_truthy()
+}
+
 fn has_equal_fields(left: Document<'_>, right: Document<'_>, names: &[&str]) -> bool {
     names.iter().all(|name| match *name {
         "unique" | "sparse" => left.get(name).is_truthy() == right.get(name).is_truthy(),
@@ -128,6 +132,13 @@ impl CollectionView<'_> {
         let declared_seconds = self.iter_declared_indexes().filter(is_related).filter_map(get_ttl_seconds).min();
         let is_longer = |other| get_ttl_seconds(other) > declared_seconds;
         get_ttl_seconds(index).and(declared_seconds).is_some() && self.iter_indexes().filter(is_related).any(is_longer)
+    }
+
+    /// Returns whether the collection has a suspended TTL on the field and filter of `index`.
+    fn has_suspended_ttl_beside(&self, index: Document<'_>) -> bool {
+        let scope = ExpiryScope::from_index(index);
+        self.iter_indexes()
+            .any(|other| is_ttl_suspended(other) && ExpiryScope::from_index(other).has_same_path_and_filter(&scope))
     }
 
     fn find_declared_ttl(&self, index: Document<'_>) -> Option<i64> {
@@ -217,8 +228,8 @@ fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
 }
 
 /// Makes the schema's definitions the database's own. A TTL of the schema may be outdated, and no adoption will correct it.
-/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`. Returns a
-/// description of each changed index.
+/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`. A suspended
+/// TTL is removed. Returns a description of each changed index.
 pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) -> Vec<String> {
     let Some(copy) = header.schema.take() else { return Vec::new() };
     let [views, target_views] =
@@ -236,6 +247,7 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
                     false => Some(longest_seconds),
                 }
             });
+            let new_seconds = new_seconds.filter(|_| !is_ttl_suspended(index));
             if new_seconds != Some(seconds) {
                 let new_ttl = new_seconds.map_or("no TTL".into(), |seconds| format!("a TTL of {seconds} s"));
                 let (name, collection_name) = (index.get("name").as_str().unwrap_or_default(), &view.effective.name);
@@ -252,7 +264,7 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
 }
 
 /// Returns the database's own definitions, and of its schema's indexes either all or only those with a longer or narrower TTL
-/// than the definition `target` declares. The first adoption replaces these indexes. It shortens a TTL only if
+/// than the definition `target` declares, or a suspended one. The first adoption replaces these indexes. It shortens a TTL only if
 /// `is_target_newer` than the entry's copy, in the same sequence of versions, and has changed that TTL.
 pub fn list_restored_collections<'a>(
     header: &'a DatabaseHeader,
@@ -272,7 +284,9 @@ pub fn list_restored_collections<'a>(
         let build_index = |specification: &RawDocumentBuf| {
             let index = to_document(specification);
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
-            let keeps_documents = target_view.has_longer_ttl_beside(index) || target_view.has_widened_ttl_beside(index);
+            let keeps_documents = target_view.has_longer_ttl_beside(index)
+                || target_view.has_widened_ttl_beside(index)
+                || view.has_suspended_ttl_beside(index);
             (is_own || includes_all_indexes || keeps_documents).then(
                 || rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own},
             )

@@ -6,11 +6,19 @@ Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c 
 import subprocess
 import sys
 
+from pymongo.collection import Collection
+
 from admin_tools import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from administration import require_success
 from dumped_collations import DOCUMENT_COUNT, build_old_documents
 from harness import Cluster, Verdict, define_case, require_condition, run_cases, wait_until
-from unadopted_collations import EXPLICIT_COLLATION, RANGE_TTL, require_schema_error, upgrade_collated_databases
+from unadopted_collations import (
+    EXPLICIT_COLLATION,
+    RANGE_TTL,
+    create_failed_adoption,
+    require_schema_error,
+    upgrade_collated_databases,
+)
 from unknown_collations import DAY_S, UNIQUE_INDEX
 
 GROUP = "suspended_ttls"
@@ -111,6 +119,67 @@ def check_large_backup_of_stale_range_ttl(cluster: Cluster) -> Verdict:
     require_success(deployment, "restore", "--drop", "--input", path)
     document_count = count_after_expiry(entries)
     return document_count == 500 * DOCUMENT_COUNT, f"{document_count=}"
+
+
+def suspend_ttl_by_restore(cluster: Cluster) -> Collection:
+    """Return a collection whose documents only a suspension keeps, in a database without a schemaError."""
+    apply_schema(cluster, entries=[RANGE_TTL | EXPLICIT_COLLATION])
+    entries, path = cluster.create_database(schema="journal").entries, cluster.temporary_directory / "first_backup"
+    entries.insert_many(build_old_documents("Published"))
+    cluster.run_cli("backup", "--all", "--output", path)
+    apply_schema(cluster, entries=[RANGE_TTL])
+    cluster.run_cli("restore", "--drop", "--input", path, "user_a")
+    require_condition(count_after_expiry(entries) == DOCUMENT_COUNT, "the first restore suspends the TTL")
+    return entries
+
+
+def count_after_backup_and_restore(cluster: Cluster, entries: Collection, *options: str) -> int:
+    path = cluster.temporary_directory / "backup"
+    cluster.run_cli("backup", "--all", "--output", path)
+    entries.delete_many({})
+    cluster.run_cli("restore", "--drop", *options, "--input", path, "user_a")
+    return count_after_expiry(entries)
+
+
+@define_case(GROUP)
+def check_backup_of_suspended_ttl(cluster: Cluster) -> Verdict:
+    """A suspended TTL stays suspended in a restored backup, until the next version."""
+    entries = suspend_ttl_by_restore(cluster)
+    restored_count = count_after_backup_and_restore(cluster, entries)
+    apply_schema(cluster, entries=[RANGE_TTL], tags=[UNIQUE_INDEX])
+    final_count = count_after_expiry(entries)
+    return (restored_count, final_count) == (DOCUMENT_COUNT, 0), f"{restored_count=}, {final_count=}"
+
+
+@define_case(GROUP)
+def check_backup_of_suspended_ttl_control(cluster: Cluster) -> Verdict:
+    """A TTL that a version has resumed before the backup is active after the restore."""
+    entries = suspend_ttl_by_restore(cluster)
+    apply_schema(cluster, entries=[RANGE_TTL], tags=[UNIQUE_INDEX])
+    entries.insert_many(build_old_documents("published"))
+    restored_count = count_after_backup_and_restore(cluster, entries)
+    entries.insert_many(build_old_documents("Published"))
+    final_count = count_after_expiry(entries)
+    return restored_count == final_count == DOCUMENT_COUNT, f"{restored_count=}, {final_count=}"
+
+
+@define_case(GROUP)
+def check_backup_of_suspended_ttl_without_schema(cluster: Cluster) -> Verdict:
+    """A suspended TTL deletes nothing in a database that is restored without its schema."""
+    document_count = count_after_backup_and_restore(cluster, suspend_ttl_by_restore(cluster), "--without-schemas")
+    return document_count == DOCUMENT_COUNT, f"{document_count=}"
+
+
+@define_case(GROUP)
+def check_backup_of_suspended_ttl_beside_schema_error(cluster: Cluster) -> Verdict:
+    """A TTL that a drop has suspended beside a schemaError stays suspended in a restored backup."""
+    _, entries = create_failed_adoption(cluster, RANGE_TTL, RANGE_TTL | EXPLICIT_COLLATION, None)
+    entries.drop()
+    apply_schema(cluster, entries=[RANGE_TTL], tags=[UNIQUE_INDEX])
+    entries.insert_many(build_old_documents("Published"))
+    require_condition(count_after_expiry(entries) == DOCUMENT_COUNT, "the drop suspends the TTL")
+    document_count = count_after_backup_and_restore(cluster, entries)
+    return document_count == DOCUMENT_COUNT, f"{document_count=}"
 
 
 if __name__ == "__main__":

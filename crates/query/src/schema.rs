@@ -163,12 +163,16 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
 
 /// Suspends each TTL that inherits the simple collation and thereby matches documents that the `restored` TTLs with its
 /// filter exclude. Their collation may be stale, and then no version of the schema has requested these deletions.
+///
+/// A TTL with the scope of a `restored` one that the backup recorded as suspended also stays suspended.
 fn suspend_widened_ttls(mut record: CollectionRecord, restored: &[IndexRecord]) -> CollectionRecord {
     for index in record.indexes.iter_mut().filter(|index| index.get_ttl_seconds().is_some()) {
         index.is_ttl_suspended |= index.collation_origin == CollationOrigin::Collection
             && index.get_collation().is_missing()
             && restored.iter().any(|other| index.is_related_ttl(other))
             && index.find_superset_ttl(restored).is_none();
+        let suspended = restored.iter().filter(|other| other.is_ttl_suspended);
+        index.is_ttl_suspended |= index.is_from_schema && index.find_scope_ttl(suspended).is_some();
     }
     record
 }

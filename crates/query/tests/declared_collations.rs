@@ -351,9 +351,7 @@ fn keep_the_documents_of_a_backup_whose_ttl_has_a_stale_collation() {
     assert_eq!(count_after_expiry(&mut database), 0);
 }
 
-/// A known issue: the listing for a backup does not mark a suspended TTL.
 #[test]
-#[should_panic(expected = "the restored TTL is active\n  left: 0")]
 fn keep_a_ttl_suspended_in_a_restored_backup() {
     let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
     let mut source = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
@@ -367,4 +365,6 @@ fn keep_a_ttl_suspended_in_a_restored_backup() {
     insert_note(&mut target, "Published");
     target.adopt_schema(&build_single_index_schema(&index)).unwrap();
     assert_eq!(count_after_expiry(&mut target), 1, "the restored TTL is active");
+    target.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut target), 0);
 }

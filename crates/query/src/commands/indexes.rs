@@ -167,6 +167,9 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
             }
         }
         listing.append("isFromSchema", if marks_schema { index.is_from_schema.into() } else { Value::Missing });
+        if index.is_ttl_suspended && lists_suspended_ttls {
+            listing.append("isTtlSuspended", true);
+        }
         listing.into_value()
     };
     open_list_cursor(statement, command, name, indexes.map(build_listing))

@@ -33,13 +33,14 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
     for fields in command.get("indexes").require_array("indexes")?.iter_values() {
         statement.environment.charge_work(5000 + 500 * record.indexes.len() + 4 * fields.get_payload_bytes())?;
         let fields = parse_definition(fields, "indexes")?;
-        let specification = fields.get("specification").require_document("specification")?;
+        let listing = fields.get("specification").require_document("specification")?;
         // A listed index without a collation has the simple one, not the collection's.
-        let Some(specification) = normalize_index_specification(specification, Document::EMPTY, true)? else {
+        let Some(specification) = normalize_index_specification(listing, Document::EMPTY, true)? else {
             continue;
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
         index.is_from_command |= parse_flag(fields, "isFromCommand")?;
+        index.is_ttl_suspended = index.is_from_schema && parse_flag(listing, "isTtlSuspended")?;
         // The TTLs of a declared collection delete nothing before an adoption, which may lengthen them.
         if index.is_from_schema || (index.get_ttl_seconds().is_some() && parse_flag(command, "awaitsSchema")?) {
             record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
