@@ -7,6 +7,7 @@
 - **Failed attempt:** An unadopted version resolved no origin, so that `drop` failed with 20. A model-run test found that this stopped
   a `mongorestore --drop` of the database's own dump after it had emptied another collection, and refused drops during a running
   adoption (`tests/faults/refused_drops.py`). It also needed a weaker `drop_in_restored_database_with_failed_adoption`. Both changes are undone.
-- **Tests:** The cases of `unadopted_collations`. A TTL is [now suspended](ttl-with-an-ambiguous-collation.md), and those of unique indexes still fail.
+- **Tests:** The cases of `unadopted_collations`. A TTL is [now suspended](ttl-with-an-ambiguous-collation.md), and those of unique indexes
+  [still fail after an upgrade](collation-origin-in-a-backup.md).
   The removals and `stale_dump_into_collated_collection` passed before the first fix, which is kept because the earlier loss took only an
   upgrade and a `drop`.

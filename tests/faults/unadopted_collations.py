@@ -236,5 +236,26 @@ def check_backup_of_stale_range_ttl_control(cluster: Cluster) -> Verdict:
     return restore_upgraded_backup(cluster, is_stale=False)
 
 
+@define_case(GROUP)
+def check_dump_after_early_collation_removal_and_upgrade(cluster: Cluster) -> Verdict:
+    """mongorestore --drop into an upgraded database keeps the documents that its adopted unique index permits."""
+    return restore_uncollated_collection(cluster, "upgrade")
+
+
+@define_case(GROUP)
+def check_collated_dump_beside_schema_error_after_upgrade(cluster: Cluster) -> Verdict:
+    """An inheriting unique index of an upgraded database with a schemaError refuses no document of a collated dump."""
+    return restore_collated_collection(cluster, "upgrade")
+
+
+@define_case(GROUP)
+def check_collated_drop_beside_schema_error_after_upgrade(cluster: Cluster) -> Verdict:
+    """An upgraded database drops a collated collection whose unique index the unadopted version lacks."""
+    _, entries = create_failed_adoption(cluster, UNIQUE_INDEX, {"key": {"state": 1}, "name": "state"}, "upgrade")
+    entries.insert_one({"name": "work"})
+    status, document_count = capture_status(entries.drop), entries.count_documents({})
+    return (status, document_count) == ("ok", 0), f"drop: {status}, {document_count=}"
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))

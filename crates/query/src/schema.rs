@@ -116,9 +116,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
         let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
-        let is_restored = |index: &&IndexRecord| {
-            statement.context.schema.adopted_version == 0 && index.has_unknown_collation_origin()
-        };
+        let is_restored = |index: &&IndexRecord| statement.context.schema.adopted_version == 0 && index.is_from_schema;
         let restored: Vec<_> = record.indexes.iter().filter(is_restored).cloned().collect();
         apply_declaration(record, declaration, has_ttl_changed).map(|record| suspend_widened_ttls(record, &restored))
     };

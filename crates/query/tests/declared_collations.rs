@@ -368,3 +368,62 @@ fn keep_a_ttl_suspended_in_a_restored_backup() {
     target.adopt_schema(&build_single_index_schema(&index)).unwrap();
     assert_eq!(count_after_expiry(&mut target), 0);
 }
+
+/// Returns a database with the collection options and the first secondary index that a backup of `source` has.
+fn restore_backup(source: &mut Database) -> Database {
+    let collections = source.run_command("{listCollections: 1, excludeSchema: true}");
+    let options = collections.get_array("results").unwrap()[0].as_document().unwrap().get("options").unwrap();
+    let reply = source.run_command("{listIndexes: 'notes', markSchema: false}");
+    let index = format!("{{specification: {}, isFromSchema: true}}", reply.get_array("results").unwrap()[1]);
+    let mut target = Database::default();
+    target.run_command(&format!("{{restoreCollection: 'notes', options: {options}, indexes: [{index}]}}"));
+    target
+}
+
+/// Returns the restored backup of a database that has `adopted_index`, and has not adopted the version with `pending_index`.
+fn restore_beside_pending_version(options: &str, adopted_index: &str, pending_index: &str) -> Database {
+    let mut source = Database::default();
+    source.run_command(&format!("{{create: 'notes' {options}}}"));
+    source.adopt_schema(&build_single_index_schema(adopted_index)).unwrap();
+    let mut target = restore_backup(&mut source);
+    target.context.schema_definition = Some(build_single_index_schema(pending_index).leak());
+    target.context.pending_schema_version = Some(2);
+    target
+}
+
+#[test]
+fn keep_a_declared_collation_in_a_drop_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database =
+        restore_beside_pending_version(&format!(", {COLLATION}"), &format!("{index}, {COLLATION}"), &index);
+    database.run_command("{drop: 'notes'}");
+    check_unmatched_duplicates(&mut database);
+}
+
+#[test]
+fn give_the_collation_of_a_dump_to_an_inheriting_index_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database = restore_beside_pending_version("", &index, &index);
+    database.run_command("{drop: 'notes'}");
+    database.run_command(&format!("{{create: 'notes', {COLLATION}, {ID_INDEX}}}"));
+    check_unmatched_duplicates(&mut database);
+}
+
+#[test]
+fn accept_the_collation_of_a_dropped_collection_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut source = restore_beside_pending_version(&format!(", {COLLATION}"), &index, &index);
+    source.run_command("{drop: 'notes'}");
+    let mut target = restore_backup(&mut source);
+    target.run_command(&format!("{{create: 'notes', {COLLATION}}}"));
+    check_unmatched_duplicates(&mut target);
+}
+
+#[test]
+fn suspend_a_restored_ttl_whose_declared_collation_was_removed() {
+    let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
+    let mut database = restore_beside_pending_version("", &format!("{index}, {COLLATION}"), &index);
+    insert_note(&mut database, "Published");
+    database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut database), 1);
+}

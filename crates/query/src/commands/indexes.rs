@@ -4,6 +4,7 @@ use hearthdb_document::{CommandError, Document, ErrorCode, Result, Value, Writer
 
 use super::dump_indexes::{build_unique_substitute, has_earlier_expiry, reconcile_ttls};
 use super::read::open_list_cursor;
+use super::restore::append_index_state;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::{MAX_INDEXES_PER_COLLECTION, check_index_count};
@@ -167,8 +168,10 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
             }
         }
         listing.append("isFromSchema", if marks_schema { index.is_from_schema.into() } else { Value::Missing });
-        if index.is_ttl_suspended && lists_suspended_ttls {
-            listing.append("isTtlSuspended", true);
+        if let Some(record) =
+            collection.record.indexes.iter().find(|record| lists_suspended_ttls && record.id == index.id)
+        {
+            append_index_state(&mut listing, record);
         }
         listing.into_value()
     };
