@@ -14,3 +14,4 @@
 - **Open:** A unique index cannot be suspended, so `mongorestore` can still skip documents under one with
   a string range. Either collation refuses some valid dump, and an error stops the tool after it has emptied other collections, as in the
   first attempt. Three expected failures in `crates/query/tests/declared_collations.rs` show it.
+  The tool now [fails after the documents](dump-refused-under-another-collation.md).

@@ -257,5 +257,29 @@ def check_collated_drop_beside_schema_error_after_upgrade(cluster: Cluster) -> V
     return (status, document_count) == ("ok", 0), f"drop: {status}, {document_count=}"
 
 
+def judge_reported_refusal(verdict: Verdict) -> Verdict:
+    """Also accept a verdict of `judge_dump_and_restore` in which the tool failed because of the refused documents."""
+    is_complete, description = verdict
+    return is_complete or ("returncode=1," in description and "(IndexKeySpecsConflict)" in description), description
+
+
+@define_case(GROUP)
+def check_exit_code_of_stale_dump(cluster: Cluster) -> Verdict:
+    """mongorestore fails if a declared unique index refuses documents that the dump's stale collation permits."""
+    return judge_reported_refusal(copy_between_upgraded_databases(cluster, is_stale=True))
+
+
+@define_case(GROUP)
+def check_exit_code_after_early_collation_removal(cluster: Cluster) -> Verdict:
+    """It also fails if its drop has removed the index's collation in an upgraded database."""
+    return judge_reported_refusal(restore_uncollated_collection(cluster, "upgrade"))
+
+
+@define_case(GROUP)
+def check_exit_code_of_collated_dump_beside_schema_error(cluster: Cluster) -> Verdict:
+    """It also fails if the index of an upgraded database has not inherited the dump's collation."""
+    return judge_reported_refusal(restore_collated_collection(cluster, "upgrade"))
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))

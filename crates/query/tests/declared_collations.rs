@@ -427,3 +427,31 @@ fn suspend_a_restored_ttl_whose_declared_collation_was_removed() {
     database.adopt_schema(&build_single_index_schema(&index)).unwrap();
     assert_eq!(count_after_expiry(&mut database), 1);
 }
+
+fn build_dump_command(index: &str) -> String {
+    format!("{{createIndexes: 'notes', indexes: [{{{index}}}], ignoreUnknownIndexOptions: true}}")
+}
+
+#[test]
+fn fail_a_restore_only_if_an_index_with_another_collation_has_refused_its_documents() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let collated_index = format!("{index}, {COLLATION}");
+    for (state, is_from_mongorestore, dumped_index, is_incomplete) in [
+        ("Published", true, &collated_index, true),
+        ("published", true, &collated_index, false),
+        ("Published", false, &collated_index, false),
+        ("Published", true, &index, false),
+    ] {
+        let (mut database, command) = (Database::default(), build_dump_command(dumped_index));
+        database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+        database.context.is_from_mongorestore = is_from_mongorestore;
+        let insert = format!("{{insert: 'notes', documents: [{{state: '{state}'}}]}}");
+        (0..2).for_each(|_| drop(database.run_to_completion(&parse_document(&insert))));
+        if is_incomplete {
+            (0..2).for_each(|_| database.check_error(&command, 86, "has refused documents"));
+            database.run_command("{drop: 'notes'}");
+        }
+        database.run_command(&command);
+        database.run_command(&build_dump_command(&collated_index));
+    }
+}

@@ -38,6 +38,16 @@ pub(super) fn has_earlier_expiry(index: &IndexRecord, others: &[IndexRecord], du
     })
 }
 
+/// Returns the name of a schema's index that has refused documents, and that `dumped` has only with another collation.
+/// Clears `has_refused_dump_document` of all but such indexes, so a repeated command has the same result.
+pub(super) fn reconcile_refusals(indexes: &mut [IndexRecord], dumped: &[IndexRecord]) -> Option<String> {
+    for index in indexes.iter_mut().filter(|index| index.has_refused_dump_document) {
+        index.has_refused_dump_document = dumped.iter().any(|other| other.differs_only_by_collation(index))
+            && !dumped.iter().any(|other| other.has_same_signature(index));
+    }
+    indexes.iter().find(|index| index.has_refused_dump_document).map(|index| index.get_name().to_owned())
+}
+
 /// Returns an index with an unused name that enforces the uniqueness of a dump's `index`, unless one of `others` does.
 pub(super) fn build_unique_substitute(
     mut index: IndexRecord,

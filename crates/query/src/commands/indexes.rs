@@ -2,7 +2,7 @@
 
 use hearthdb_document::{CommandError, Document, ErrorCode, Result, Value, Writer};
 
-use super::dump_indexes::{build_unique_substitute, has_earlier_expiry, reconcile_ttls};
+use super::dump_indexes::{build_unique_substitute, has_earlier_expiry, reconcile_refusals, reconcile_ttls};
 use super::read::open_list_cursor;
 use super::restore::append_index_state;
 use super::{check_option_names, parse_collection_name, parse_flag};
@@ -43,6 +43,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         is_from_dump && statement.context.is_from_owner && (has_hold || statement.context.is_from_mongorestore);
     let shorter_ttl_name =
         if is_from_dump { reconcile_ttls(&mut record.indexes, &requested, ends_hold)? } else { None };
+    let refusing_index_name = if is_from_dump { reconcile_refusals(&mut record.indexes, &requested) } else { None };
     let mut expiry_conflict = Ok(());
     for index in &requested {
         statement.environment.charge_work(500 * (1 + record.indexes.len()))?;
@@ -78,6 +79,15 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     }
     if ends_hold {
         statement.set_restored_version(collection_id, statement.context.pending_schema_version)?;
+    }
+    if let Some(index) = refusing_index_name {
+        let error = build_error!(
+            IndexKeySpecsConflict,
+            "the restore of {name:?} is incomplete: the schema's unique index {index:?} has refused documents, and has \
+             another collation than the dump's index. Correct any schemaError of describeDatabase and restore again, or \
+             restore into a database without a schema. The other indexes of {name:?} are built"
+        );
+        return Ok(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&error) });
     }
     let (code, reason) = match (expiry_conflict, shorter_ttl_name) {
         (Err(error), _) => (error.code, error.message),

@@ -219,6 +219,11 @@ impl IndexRecord {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
     }
 
+    /// Returns whether the signatures of both indexes differ in their collation, and in nothing else.
+    pub fn differs_only_by_collation(&self, other: &Self) -> bool {
+        SIGNATURE_FIELDS.into_iter().all(|name| self.has_equal_fields(other, &[name]) == (name != "collation"))
+    }
+
     /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
     pub fn is_related_ttl(&self, other: &Self) -> bool {
         other.get_ttl_seconds().is_some() && other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope())

@@ -3,7 +3,8 @@
 //! The stored form is a format version, the postcard encoding of the records, sorted by name, and that of the `Progress`
 //! unless it is empty. Nothing else is specific to one database, so those with equal definitions share one cache entry.
 //! Version 2 is written only for `mongorestore` or a schema's indexes: it has every field of `Definitions`, then the
-//! `CollationOrigin` of each index, and then `is_ttl_suspended` of each index if it is set in any.
+//! `CollationOrigin` of each index, and then `is_ttl_suspended` and `has_refused_dump_document` of each index.
+//! Each of these two lists is omitted if it would be the last and has no set flag.
 
 mod collection;
 mod index;
@@ -63,6 +64,9 @@ pub(crate) struct IndexRecord {
     /// The specification keeps `expireAfterSeconds`, which may be longer than the schema's, for that adoption and for backups.
     #[serde(skip)]
     pub is_ttl_suspended: bool,
+    /// This unique index of the schema has refused a write of `mongorestore`, which continues after a duplicate key.
+    #[serde(skip)]
+    pub has_refused_dump_document: bool,
 }
 
 /// Tells whether an index of the schema follows the collation of its collection.
@@ -99,6 +103,7 @@ impl IndexRecord {
             is_from_command: !is_from_schema,
             collation_origin: CollationOrigin::Unknown,
             is_ttl_suspended: false,
+            has_refused_dump_document: false,
         }
     }
 }
@@ -150,6 +155,7 @@ impl Definitions {
             !self.expiry_holds.is_empty() || !self.restored_versions.is_empty() || !self.timed_out_holds.is_empty();
         let indexes = self.collections.iter().flat_map(|record| &record.indexes);
         let origins: Vec<_> = indexes.clone().map(|index| &index.collation_origin).collect();
+        let refusals: Vec<_> = indexes.clone().map(|index| index.has_refused_dump_document).collect();
         let suspensions: Vec<_> = indexes.map(|index| index.is_ttl_suspended).collect();
         let has_origin = origins.iter().any(|origin| **origin != CollationOrigin::Unknown);
         let all_fields = (
@@ -162,6 +168,7 @@ impl Definitions {
             &origins,
         );
         let encoded = match *progress == Progress::default() {
+            _ if refusals.contains(&true) => postcard::to_stdvec(&(all_fields, suspensions, refusals)),
             _ if suspensions.contains(&true) => postcard::to_stdvec(&(all_fields, suspensions)),
             _ if has_restore_state || has_origin => postcard::to_stdvec(&all_fields),
             true => postcard::to_stdvec(&(FORMAT_VERSION, &self.collections)),
@@ -185,7 +192,11 @@ impl Definitions {
             let mut definitions = Self { collections, progress, expiry_holds, restored_versions, timed_out_holds };
             let (origins, rest): (Vec<CollationOrigin>, _) =
                 if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest)? };
-            let suspensions: Vec<bool> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let (suspensions, rest): (Vec<bool>, _) =
+                if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest)? };
+            let refusals: Vec<bool> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
+            indexes.zip(refusals).for_each(|(index, has_refused)| index.has_refused_dump_document = has_refused);
             let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
             indexes.zip(suspensions).for_each(|(index, is_suspended)| index.is_ttl_suspended = is_suspended);
             let indexes = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
