@@ -11,5 +11,5 @@
   `dumped_collations.dump_of_suspended_ttl`.
 - **Cost:** A `mongodump` of that time lacks a duration that `collMod` lengthened. A backup has it.
 
-**Open.** A model-run test of the later suspensions found that such a dump fails to restore, with 85 or 86, where the TTL is active
-(`tests/faults/suspended_ttls.py`). Those suspensions stay, because they replace silent deletions. No fix was attempted.
+**Later.** A model-run test of the later suspensions found that such a dump fails to restore, with 85 or 86, where the TTL is active
+(`tests/faults/suspended_ttls.py`). Those suspensions stay, because they replace silent deletions. The dump [now has the duration](restore-of-a-dumped-suspension.md).

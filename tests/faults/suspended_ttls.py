@@ -182,5 +182,19 @@ def check_backup_of_suspended_ttl_beside_schema_error(cluster: Cluster) -> Verdi
     return document_count == DOCUMENT_COUNT, f"{document_count=}"
 
 
+@define_case(GROUP)
+def check_dump_of_suspended_range_ttl(cluster: Cluster) -> Verdict:
+    """A copy by mongorestore keeps the documents that its restored source keeps, until the next version."""
+    suspend_ttl_by_restore(cluster)
+    require_condition(run_dump_tool(cluster, "mongodump", "--db", "user_a")[0] == 0, "the dump succeeds")
+    target = cluster.create_database("user_b", schema="journal").entries
+    exit_code, errors = run_dump_tool(cluster, "mongorestore", "--drop", "--nsFrom=user_a.*", "--nsTo=user_b.*")
+    restored_count = count_after_expiry(target)
+    apply_schema(cluster, entries=[RANGE_TTL], tags=[UNIQUE_INDEX])
+    final_count = count_after_expiry(target)
+    is_correct = (exit_code, restored_count, final_count) == (0, DOCUMENT_COUNT, 0)
+    return is_correct, f"{exit_code=}, {restored_count=}, {final_count=}, {errors=}"
+
+
 if __name__ == "__main__":
     sys.exit(run_cases([sys.modules[__name__]]))

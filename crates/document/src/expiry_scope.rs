@@ -24,6 +24,11 @@ impl<'a> ExpiryScope<'a> {
         self.path == other.path && compare_values(self.filter, other.filter, None).is_eq()
     }
 
+    /// Returns whether the filter orders strings under the simple collation.
+    pub fn has_uncollated_range(&self) -> bool {
+        self.collation.is_missing() && has_string_range(self.filter)
+    }
+
     /// Returns whether `other` is known to have every document of this scope. Identical strings are equal under any collation.
     pub fn is_subset_of(&self, other: &Self) -> bool {
         self == other

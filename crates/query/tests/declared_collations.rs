@@ -455,3 +455,49 @@ fn fail_a_restore_only_if_an_index_with_another_collation_has_refused_its_docume
         database.run_command(&build_dump_command(&collated_index));
     }
 }
+
+/// Returns the `createIndexes` of a dump whose source has a suspended TTL of 9,000 s on `index`.
+fn dump_suspended_ttl(index: &str) -> String {
+    let mut source =
+        restore_single_index("", &format!("{index}, expireAfterSeconds: 9000, isTtlSuspended: true"), index);
+    let reply = source.run_command("{listIndexes: 'notes'}");
+    let listing = &reply.get_array("results").unwrap()[1];
+    format!("{{createIndexes: 'notes', indexes: [{listing}], ignoreUnknownIndexOptions: true}}")
+}
+
+#[test]
+fn restore_the_duration_and_the_suspension_of_a_dumped_ttl() {
+    let collated_index = format!("{TTL_INDEX}, {COLLATION}");
+    for (index, pending_version, expected_field) in [
+        (collated_index.as_str(), None, "expireAfterSeconds"),
+        (collated_index.as_str(), Some(2), "suspendedExpireAfterSeconds"),
+        (RANGE_INDEX, None, "suspendedExpireAfterSeconds"),
+    ] {
+        let (mut database, command) = (Database::default(), dump_suspended_ttl(index));
+        database.adopt_schema(&build_single_index_schema(&format!("{index}, expireAfterSeconds: 1"))).unwrap();
+        let get_seconds = |database: &mut Database, field: &str| {
+            let reply = database.run_command("{listIndexes: 'notes'}");
+            reply.get_array("results").unwrap()[1].as_document().unwrap().get_i32(field).ok()
+        };
+        (database.context.is_from_mongorestore, database.context.pending_schema_version) = (true, pending_version);
+        database.context.is_from_owner = false;
+        database.check_error(&command, 85, "The schema's TTL deletes documents");
+        assert_eq!(get_seconds(&mut database, "expireAfterSeconds"), Some(1));
+        database.context.is_from_owner = true;
+        (0..2).for_each(|_| drop(database.run_command(&command)));
+        assert_eq!(get_seconds(&mut database, expected_field), Some(9000), "{index}, {pending_version:?}");
+    }
+}
+
+#[test]
+fn create_no_ttl_from_the_listing_of_a_suspended_one() {
+    for is_from_dump in [false, true] {
+        let (mut database, index) = (Database::default(), format!("{{{TTL_INDEX}, suspendedExpireAfterSeconds: 1}}"));
+        (database.context.is_from_mongorestore, database.context.is_from_owner) = (is_from_dump, true);
+        database.run_command(&format!(
+            "{{createIndexes: 'notes', indexes: [{index}], ignoreUnknownIndexOptions: {is_from_dump}}}"
+        ));
+        insert_note(&mut database, "draft");
+        assert_eq!(count_after_expiry(&mut database), 1);
+    }
+}

@@ -3,9 +3,36 @@
 //! A dump names no schema version, so either may be the newer one. The result therefore keeps every unique constraint
 //! of both, and the longer of two TTLs.
 
-use hearthdb_document::{Document, Result};
+use hearthdb_document::{Document, Result, Value};
 
-use crate::metadata::IndexRecord;
+use crate::metadata::{IndexRecord, SUSPENDED_TTL_FIELD};
+
+/// Returns a dump's `index` with the suspended TTL of `seconds` that it had in the source.
+pub(super) fn parse_suspended_ttl(mut index: IndexRecord, seconds: Value<'_>) -> Result<IndexRecord> {
+    index.set_ttl_seconds(Some(seconds.require_count(SUSPENDED_TTL_FIELD)? as i64))?;
+    Ok(index)
+}
+
+/// Suspends each schema's TTL on the field and filter of one that the dump has `suspended`, and returns the name of one.
+///
+/// A TTL of the newest version stays active, because the source resumes its own by adopting that version. The exception
+/// is an uncollated string range, which a restored source keeps suspended after that adoption.
+pub(super) fn reconcile_suspensions(
+    indexes: &mut [IndexRecord],
+    suspended: &[IndexRecord],
+    has_pending_version: bool,
+) -> Option<String> {
+    let mut name = None;
+    for index in indexes.iter_mut().filter(|index| index.is_from_schema && !index.is_ttl_suspended) {
+        if suspended.iter().any(|other| other.is_related_ttl(index))
+            && (has_pending_version || index.get_expiry_scope().has_uncollated_range())
+        {
+            index.is_ttl_suspended = true;
+            name = Some(index.get_name().to_owned());
+        }
+    }
+    name
+}
 
 /// Returns the name of a schema's index whose TTL is shorter than the one that `dumped` has for the same documents. With
 /// `adopts_longer_ttls`, every such index gets the dump's TTL.

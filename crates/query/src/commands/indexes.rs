@@ -2,13 +2,18 @@
 
 use hearthdb_document::{CommandError, Document, ErrorCode, Result, Value, Writer};
 
-use super::dump_indexes::{build_unique_substitute, has_earlier_expiry, reconcile_refusals, reconcile_ttls};
+use super::dump_indexes::{
+    build_unique_substitute, has_earlier_expiry, parse_suspended_ttl, reconcile_refusals, reconcile_suspensions,
+    reconcile_ttls,
+};
 use super::read::open_list_cursor;
 use super::restore::append_index_state;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::{MAX_INDEXES_PER_COLLECTION, check_index_count};
-use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
+use crate::metadata::{
+    Collection, Index, IndexRecord, SUSPENDED_TTL_FIELD, check_index_options, normalize_index_specification,
+};
 use crate::statement::Statement;
 
 /// Writes nothing if it has created all the indexes before.
@@ -23,15 +28,21 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     let is_from_dump = parse_flag(command, "ignoreUnknownIndexOptions")?;
     let mut record = metadata.copy_record(name);
     let (previous_count, collection_id) = (record.indexes.len(), record.id);
-    let mut requested = Vec::new();
+    let (mut requested, mut suspended) = (Vec::new(), Vec::new());
     for specification in specifications.iter_values() {
         let specification = specification.require_document("indexes")?;
         statement.environment.charge_work(5000 + 4 * specification.as_bytes().len())?;
         check_index_options(specification)?;
+        let suspended_seconds = specification.get(SUSPENDED_TTL_FIELD);
         let specification = normalize_index_specification(specification, Document::new(&record.options), is_from_dump)?;
         let Some(specification) = specification else { continue };
         statement.environment.retain_memory(2 * size_of::<IndexRecord>() + specification.len())?;
-        requested.push(IndexRecord::new(specification, false));
+        let index = IndexRecord::new(specification, false);
+        if is_from_dump && !suspended_seconds.is_missing() {
+            statement.environment.retain_memory(2 * size_of::<IndexRecord>() + index.specification.len())?;
+            suspended.push(parse_suspended_ttl(index.clone(), suspended_seconds)?);
+        }
+        requested.push(index);
     }
     if is_from_dump && requested.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {name:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes");
@@ -41,8 +52,13 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     // The dump of an empty collection has started no hold.
     let ends_hold =
         is_from_dump && statement.context.is_from_owner && (has_hold || statement.context.is_from_mongorestore);
-    let shorter_ttl_name =
-        if is_from_dump { reconcile_ttls(&mut record.indexes, &requested, ends_hold)? } else { None };
+    // Only an owner may suspend or lengthen a schema's TTL. For other users, a dump's suspended index has no TTL.
+    suspended.retain(|_| ends_hold);
+    let has_pending_version = statement.context.pending_schema_version.is_some();
+    let suspended_ttl_name = reconcile_suspensions(&mut record.indexes, &suspended, has_pending_version);
+    // A search by name must find the copy that has the duration first.
+    let dumped = if is_from_dump { [&suspended[..], &requested].concat() } else { Vec::new() };
+    let shorter_ttl_name = reconcile_ttls(&mut record.indexes, &dumped, ends_hold)?.or(suspended_ttl_name);
     let refusing_index_name = if is_from_dump { reconcile_refusals(&mut record.indexes, &requested) } else { None };
     let mut expiry_conflict = Ok(());
     for index in &requested {
@@ -51,7 +67,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
             existing.is_from_command |= existing.get_ttl_seconds().is_none();
         } else if is_from_dump && find_conflict(index, &record.indexes).is_some_and(|other| other.is_from_schema) {
-            if has_earlier_expiry(index, &record.indexes, &requested) {
+            if has_earlier_expiry(index, &record.indexes, &dumped) {
                 expiry_conflict = expiry_conflict.and(check_conflicts(index, &record.indexes));
             }
             record.indexes.extend(build_unique_substitute(index.clone(), &record.indexes, &requested)?);
@@ -173,8 +189,9 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
         let mut listing = Writer::default();
         let omits_ttl = index.is_ttl_suspended && !lists_suspended_ttls;
         for field in index.build_specification().as_document().iter_elements() {
-            if !(omits_ttl && field.name == b"expireAfterSeconds") {
-                listing.append_element(field);
+            match omits_ttl && field.name == b"expireAfterSeconds" {
+                true => listing.append(SUSPENDED_TTL_FIELD, field.get_value()),
+                false => listing.append_element(field),
             }
         }
         listing.append("isFromSchema", if marks_schema { index.is_from_schema.into() } else { Value::Missing });

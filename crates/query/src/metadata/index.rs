@@ -18,6 +18,8 @@ const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
 const PRIMARY_NAME: &str = "_id_";
 /// Two indexes of one collection must differ in one of these fields.
 const SIGNATURE_FIELDS: [&str; 5] = ["key", "unique", "sparse", "partialFilterExpression", "collation"];
+/// Replaces `expireAfterSeconds` in the listing of a suspended TTL. It never gives a new index a TTL.
+pub(crate) const SUSPENDED_TTL_FIELD: &str = "suspendedExpireAfterSeconds";
 
 pub(crate) struct Index<'a> {
     pub id: u16,
@@ -229,7 +231,7 @@ impl IndexRecord {
         other.get_ttl_seconds().is_some() && other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope())
     }
 
-    fn get_expiry_scope(&self) -> ExpiryScope<'_> {
+    pub fn get_expiry_scope(&self) -> ExpiryScope<'_> {
         ExpiryScope::from_index(Document::new(&self.specification))
     }
 
@@ -307,7 +309,7 @@ pub(crate) fn normalize_index_specification(
     parse_key_fields(key)?;
     for (name, value) in specification.iter_named() {
         match name {
-            "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" => {}
+            "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" | SUSPENDED_TTL_FIELD => {}
             "hidden" | "prepareUnique" | "clustered" if !value.is_truthy() => {}
             "hidden" | "prepareUnique" | "clustered" => {
                 fail!(CannotCreateIndex, "index option '{name}' is not supported")

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use collection::{Collection, VALIDATION_OPTIONS, check_validation_options, merge_options};
 use hearthdb_document::{Document, Environment, Result};
-pub(crate) use index::{Index, check_index_options, normalize_index_specification};
+pub(crate) use index::{Index, SUSPENDED_TTL_FIELD, check_index_options, normalize_index_specification};
 pub use progress::is_unaffected_by_progress;
 pub(crate) use progress::{END_POSITION, IndexBuild, Position, Progress, StatisticsState};
 use rustc_hash::FxHashMap;
