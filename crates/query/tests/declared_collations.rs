@@ -351,9 +351,7 @@ fn keep_the_documents_of_a_backup_whose_ttl_has_a_stale_collation() {
     assert_eq!(count_after_expiry(&mut database), 0);
 }
 
-/// A known issue: the listing for a backup does not mark a suspended TTL.
 #[test]
-#[should_panic(expected = "the restored TTL is active\n  left: 0")]
 fn keep_a_ttl_suspended_in_a_restored_backup() {
     let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
     let mut source = restore_single_index("", &format!("{index}, {COLLATION}"), &index);
@@ -367,4 +365,139 @@ fn keep_a_ttl_suspended_in_a_restored_backup() {
     insert_note(&mut target, "Published");
     target.adopt_schema(&build_single_index_schema(&index)).unwrap();
     assert_eq!(count_after_expiry(&mut target), 1, "the restored TTL is active");
+    target.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut target), 0);
+}
+
+/// Returns a database with the collection options and the first secondary index that a backup of `source` has.
+fn restore_backup(source: &mut Database) -> Database {
+    let collections = source.run_command("{listCollections: 1, excludeSchema: true}");
+    let options = collections.get_array("results").unwrap()[0].as_document().unwrap().get("options").unwrap();
+    let reply = source.run_command("{listIndexes: 'notes', markSchema: false}");
+    let index = format!("{{specification: {}, isFromSchema: true}}", reply.get_array("results").unwrap()[1]);
+    let mut target = Database::default();
+    target.run_command(&format!("{{restoreCollection: 'notes', options: {options}, indexes: [{index}]}}"));
+    target
+}
+
+/// Returns the restored backup of a database that has `adopted_index`, and has not adopted the version with `pending_index`.
+fn restore_beside_pending_version(options: &str, adopted_index: &str, pending_index: &str) -> Database {
+    let mut source = Database::default();
+    source.run_command(&format!("{{create: 'notes' {options}}}"));
+    source.adopt_schema(&build_single_index_schema(adopted_index)).unwrap();
+    let mut target = restore_backup(&mut source);
+    target.context.schema_definition = Some(build_single_index_schema(pending_index).leak());
+    target.context.pending_schema_version = Some(2);
+    target
+}
+
+#[test]
+fn keep_a_declared_collation_in_a_drop_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database =
+        restore_beside_pending_version(&format!(", {COLLATION}"), &format!("{index}, {COLLATION}"), &index);
+    database.run_command("{drop: 'notes'}");
+    check_unmatched_duplicates(&mut database);
+}
+
+#[test]
+fn give_the_collation_of_a_dump_to_an_inheriting_index_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut database = restore_beside_pending_version("", &index, &index);
+    database.run_command("{drop: 'notes'}");
+    database.run_command(&format!("{{create: 'notes', {COLLATION}, {ID_INDEX}}}"));
+    check_unmatched_duplicates(&mut database);
+}
+
+#[test]
+fn accept_the_collation_of_a_dropped_collection_after_a_restore() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let mut source = restore_beside_pending_version(&format!(", {COLLATION}"), &index, &index);
+    source.run_command("{drop: 'notes'}");
+    let mut target = restore_backup(&mut source);
+    target.run_command(&format!("{{create: 'notes', {COLLATION}}}"));
+    check_unmatched_duplicates(&mut target);
+}
+
+#[test]
+fn suspend_a_restored_ttl_whose_declared_collation_was_removed() {
+    let index = format!("{RANGE_INDEX}, expireAfterSeconds: 1");
+    let mut database = restore_beside_pending_version("", &format!("{index}, {COLLATION}"), &index);
+    insert_note(&mut database, "Published");
+    database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+    assert_eq!(count_after_expiry(&mut database), 1);
+}
+
+fn build_dump_command(index: &str) -> String {
+    format!("{{createIndexes: 'notes', indexes: [{{{index}}}], ignoreUnknownIndexOptions: true}}")
+}
+
+#[test]
+fn fail_a_restore_only_if_an_index_with_another_collation_has_refused_its_documents() {
+    let index = format!("{RANGE_INDEX}, unique: true");
+    let collated_index = format!("{index}, {COLLATION}");
+    for (state, is_from_mongorestore, dumped_index, is_incomplete) in [
+        ("Published", true, &collated_index, true),
+        ("published", true, &collated_index, false),
+        ("Published", false, &collated_index, false),
+        ("Published", true, &index, false),
+    ] {
+        let (mut database, command) = (Database::default(), build_dump_command(dumped_index));
+        database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+        database.context.is_from_mongorestore = is_from_mongorestore;
+        let insert = format!("{{insert: 'notes', documents: [{{state: '{state}'}}]}}");
+        (0..2).for_each(|_| drop(database.run_to_completion(&parse_document(&insert))));
+        if is_incomplete {
+            (0..2).for_each(|_| database.check_error(&command, 86, "has refused documents"));
+            database.run_command("{drop: 'notes'}");
+        }
+        database.run_command(&command);
+        database.run_command(&build_dump_command(&collated_index));
+    }
+}
+
+/// Returns the `createIndexes` of a dump whose source has a suspended TTL of 9,000 s on `index`.
+fn dump_suspended_ttl(index: &str) -> String {
+    let mut source =
+        restore_single_index("", &format!("{index}, expireAfterSeconds: 9000, isTtlSuspended: true"), index);
+    let reply = source.run_command("{listIndexes: 'notes'}");
+    let listing = &reply.get_array("results").unwrap()[1];
+    format!("{{createIndexes: 'notes', indexes: [{listing}], ignoreUnknownIndexOptions: true}}")
+}
+
+#[test]
+fn restore_the_duration_and_the_suspension_of_a_dumped_ttl() {
+    let collated_index = format!("{TTL_INDEX}, {COLLATION}");
+    for (index, pending_version, expected_field) in [
+        (collated_index.as_str(), None, "expireAfterSeconds"),
+        (collated_index.as_str(), Some(2), "suspendedExpireAfterSeconds"),
+        (RANGE_INDEX, None, "suspendedExpireAfterSeconds"),
+    ] {
+        let (mut database, command) = (Database::default(), dump_suspended_ttl(index));
+        database.adopt_schema(&build_single_index_schema(&format!("{index}, expireAfterSeconds: 1"))).unwrap();
+        let get_seconds = |database: &mut Database, field: &str| {
+            let reply = database.run_command("{listIndexes: 'notes'}");
+            reply.get_array("results").unwrap()[1].as_document().unwrap().get_i32(field).ok()
+        };
+        (database.context.is_from_mongorestore, database.context.pending_schema_version) = (true, pending_version);
+        database.context.is_from_owner = false;
+        database.check_error(&command, 85, "The schema's TTL deletes documents");
+        assert_eq!(get_seconds(&mut database, "expireAfterSeconds"), Some(1));
+        database.context.is_from_owner = true;
+        (0..2).for_each(|_| drop(database.run_command(&command)));
+        assert_eq!(get_seconds(&mut database, expected_field), Some(9000), "{index}, {pending_version:?}");
+    }
+}
+
+#[test]
+fn create_no_ttl_from_the_listing_of_a_suspended_one() {
+    for is_from_dump in [false, true] {
+        let (mut database, index) = (Database::default(), format!("{{{TTL_INDEX}, suspendedExpireAfterSeconds: 1}}"));
+        (database.context.is_from_mongorestore, database.context.is_from_owner) = (is_from_dump, true);
+        database.run_command(&format!(
+            "{{createIndexes: 'notes', indexes: [{index}], ignoreUnknownIndexOptions: {is_from_dump}}}"
+        ));
+        insert_note(&mut database, "draft");
+        assert_eq!(count_after_expiry(&mut database), 1);
+    }
 }
