@@ -53,6 +53,9 @@ def restore_second_dump(cluster: Cluster, has_schema_error: bool, has_longer_ttl
         cluster.client.drop_database(database)
         cluster.create_database(schema="journal")
     exit_code, errors = run_dump_tool(cluster, *restore)
+    if has_schema_error and "suspendedExpireAfterSeconds" in entries.index_information()["ttl"]:
+        # The next version must resume the TTL, with a duration that keeps the documents.
+        apply_schema(cluster, entries=[DRAFT_TTL])
     document_count, ttl_seconds = count_after_expiry(entries), entries.index_information()["ttl"]["expireAfterSeconds"]
     is_correct = (exit_code, document_count) == (0, DOCUMENT_COUNT)
     return is_correct, f"{exit_code=}, {document_count=}, {ttl_seconds=}, {errors=}"

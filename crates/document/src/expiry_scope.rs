@@ -24,9 +24,9 @@ impl<'a> ExpiryScope<'a> {
         self.path == other.path && compare_values(self.filter, other.filter, None).is_eq()
     }
 
-    /// Returns whether the filter orders strings under the simple collation.
-    pub fn has_uncollated_range(&self) -> bool {
-        self.collation.is_missing() && has_string_range(self.filter)
+    /// Returns whether the filter may match a document that it excludes under another collation.
+    pub fn may_exceed_other_collation(&self) -> bool {
+        if self.collation.is_missing() { has_string_range(self.filter) } else { contains_string(self.filter) }
     }
 
     /// Returns whether `other` is known to have every document of this scope. Identical strings are equal under any collation.

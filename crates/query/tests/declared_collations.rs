@@ -469,7 +469,9 @@ fn dump_suspended_ttl(index: &str) -> String {
 fn restore_the_duration_and_the_suspension_of_a_dumped_ttl() {
     let collated_index = format!("{TTL_INDEX}, {COLLATION}");
     for (index, pending_version, expected_field) in [
-        (collated_index.as_str(), None, "expireAfterSeconds"),
+        (TTL_INDEX, None, "expireAfterSeconds"),
+        (TTL_INDEX, Some(2), "suspendedExpireAfterSeconds"),
+        (collated_index.as_str(), None, "suspendedExpireAfterSeconds"),
         (collated_index.as_str(), Some(2), "suspendedExpireAfterSeconds"),
         (RANGE_INDEX, None, "suspendedExpireAfterSeconds"),
     ] {

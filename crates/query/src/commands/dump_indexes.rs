@@ -15,8 +15,8 @@ pub(super) fn parse_suspended_ttl(mut index: IndexRecord, seconds: Value<'_>) ->
 
 /// Suspends each schema's TTL on the field and filter of one that the dump has `suspended`, and returns the name of one.
 ///
-/// A TTL of the newest version stays active, because the source resumes its own by adopting that version. The exception
-/// is an uncollated string range, which a restored source keeps suspended after that adoption.
+/// The dump does not tell with which collation the source resumes its TTL. So a TTL stays active only if it is of the
+/// target's newest version, and matches no document that another collation excludes.
 pub(super) fn reconcile_suspensions(
     indexes: &mut [IndexRecord],
     suspended: &[IndexRecord],
@@ -25,7 +25,7 @@ pub(super) fn reconcile_suspensions(
     let mut name = None;
     for index in indexes.iter_mut().filter(|index| index.is_from_schema && !index.is_ttl_suspended) {
         if suspended.iter().any(|other| other.is_related_ttl(index))
-            && (has_pending_version || index.get_expiry_scope().has_uncollated_range())
+            && (has_pending_version || index.get_expiry_scope().may_exceed_other_collation())
         {
             index.is_ttl_suspended = true;
             name = Some(index.get_name().to_owned());
