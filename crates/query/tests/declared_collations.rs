@@ -456,6 +456,28 @@ fn fail_a_restore_only_if_an_index_with_another_collation_has_refused_its_docume
     }
 }
 
+#[test]
+fn clear_a_refusal_when_a_restore_inserts_into_an_empty_collection_without_a_ttl() {
+    for (ttl_option, is_emptied, is_incomplete) in
+        [("", true, false), ("", false, true), (", expireAfterSeconds: 1", true, true)]
+    {
+        let (mut database, index) = (Database::default(), format!("{RANGE_INDEX}, unique: true{ttl_option}"));
+        database.adopt_schema(&build_single_index_schema(&index)).unwrap();
+        database.context.is_from_mongorestore = true;
+        let insert = "{insert: 'notes', documents: [{state: 'Published'}, {state: 'Published'}]}";
+        drop(database.run_to_completion(&parse_document(insert)));
+        if is_emptied {
+            database.run_command("{delete: 'notes', deletes: [{q: {}, limit: 0}]}");
+        }
+        database.run_command("{insert: 'notes', documents: [{state: 'published'}]}");
+        let command = build_dump_command(&format!("{index}, {COLLATION}"));
+        match is_incomplete {
+            true => database.check_error(&command, 86, "restore again with --drop"),
+            false => drop(database.run_command(&command)),
+        }
+    }
+}
+
 /// Returns the `createIndexes` of a dump whose source has a suspended TTL of 9,000 s on `index`.
 fn dump_suspended_ttl(index: &str) -> String {
     let mut source =

@@ -6,6 +6,7 @@
 use hearthdb_document::{Document, Result, Value};
 
 use crate::metadata::{IndexRecord, SUSPENDED_TTL_FIELD};
+use crate::statement::Statement;
 
 /// Returns a dump's `index` with the suspended TTL of `seconds` that it had in the source.
 pub(super) fn parse_suspended_ttl(mut index: IndexRecord, seconds: Value<'_>) -> Result<IndexRecord> {
@@ -73,6 +74,23 @@ pub(super) fn reconcile_refusals(indexes: &mut [IndexRecord], dumped: &[IndexRec
             && !dumped.iter().any(|other| other.has_same_signature(index));
     }
     indexes.iter().find(|index| index.has_refused_dump_document).map(|index| index.get_name().to_owned())
+}
+
+/// Clears `has_refused_dump_document` of an earlier restore, if the collection has been emptied since. Does nothing if the
+/// collection has a TTL, which may have emptied it during the current restore.
+pub(super) fn clear_stale_refusals(statement: &Statement<'_>, collection_name: &str) -> Result<()> {
+    let metadata = statement.get_metadata();
+    let Some(collection) = metadata.find_collection(collection_name) else { return Ok(()) };
+    let indexes = &collection.record.indexes;
+    if !indexes.iter().any(|index| index.has_refused_dump_document)
+        || indexes.iter().any(|index| index.get_ttl_seconds().is_some())
+        || statement.keyspace.has_rows(collection.record.id)?
+    {
+        return Ok(());
+    }
+    let mut record = metadata.copy_record(collection_name);
+    record.indexes.iter_mut().for_each(|index| index.has_refused_dump_document = false);
+    statement.define_collection(record)
 }
 
 /// Returns an index with an unused name that enforces the uniqueness of a dump's `index`, unless one of `others` does.

@@ -100,8 +100,8 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         let error = build_error!(
             IndexKeySpecsConflict,
             "the restore of {name:?} is incomplete: the schema's unique index {index:?} has refused documents, and has \
-             another collation than the dump's index. Correct any schemaError of describeDatabase and restore again, or \
-             restore into a database without a schema. The other indexes of {name:?} are built"
+             another collation than the dump's index. Correct any schemaError of describeDatabase and restore again with \
+             --drop, or restore into a database without a schema. The other indexes of {name:?} are built"
         );
         return Ok(StatementOutput { keeps_writes: true, ..StatementOutput::from_error(&error) });
     }
