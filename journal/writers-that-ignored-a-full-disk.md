@@ -8,10 +8,11 @@
   and of background deletions were not, and neither was the outcome record that stores a write's reply.
 - **Fix.** `serving/capacity.rs` has the rules for all three.
   - A step that adds index entries fails the adoption, as a violated index does. The validators and longer TTLs still apply,
-    and the build is tried again every 5 s while the database is in use.
+    and the first request after space has returned starts the build again and waits for it.
   - Background deletions wait while the log cannot grow.
   - A write without changes is refused if the log cannot grow, or if the disk is full and its reply exceeds 512 bytes.
-- **Cost.** For up to 5 s after space returns, a database can serve without a new index, and so accept a duplicate. Expired
-  documents stay visible while the log cannot grow.
+- **Failed attempt.** At first no request waited for that build, as after a violation. A model-run test of the fix
+  (`full_disk_adoptions.py`) showed that the first write could then store a duplicate, after which the index was never built.
+- **Cost.** Expired documents stay visible while the log cannot grow.
 - **Tests.** The three in `crates/transaction/tests/leader/full_disks.rs` failed without the fix. The four cases of
   `full_disk_writers.py` each passed 3 of 3 runs with it.

@@ -47,7 +47,7 @@ fn sum_size_changes(writes: &WriteSet) -> Option<i64> {
     rows.map(|(_, row)| row.as_deref().map(compute_size_change)).sum()
 }
 
-fn is_disk_full(shard: &Shard<'_>) -> bool {
+pub(super) fn is_disk_full(shard: &Shard<'_>) -> bool {
     shard.context.get_write_pressure() == WritePressure::DiskFull
 }
 

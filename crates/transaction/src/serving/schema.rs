@@ -11,7 +11,7 @@ pub(crate) use lookup::SchemaCache;
 pub(crate) use reports::SchemaReporter;
 
 use super::ServingCopy;
-use super::capacity::adds_data_to_full_disk;
+use super::capacity::{adds_data_to_full_disk, is_disk_full};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind, build_error_output};
 use crate::record::{decode_with, encode_with_version};
@@ -38,6 +38,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Starts the stored message of a failure after which the version's validators do not apply either.
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
+/// Starts the stored message of a failure that lasts only while the disk is full.
+const FULL_DISK_PREFIX: &str = "its indexes need disk space: ";
 /// Precedes the values in the message of `DuplicateKey`. No other failure of an adoption quotes a document.
 const DUPLICATE_VALUES_MARKER: &str = " dup key:";
 
@@ -244,8 +246,10 @@ impl ServingCopy {
         self.schema.newest_version = self.schema.newest_version.max(hint.version);
         let state = self.load_schema_state(shard)?;
         let (version, failed_version) = (state.version, state.get_failed_version());
+        let lacked_space = state.failure.as_ref().is_some_and(|(_, cause)| cause.starts_with(FULL_DISK_PREFIX));
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
-        let has_failed = hint.version <= failed_version;
+        // Writes resume with the space, so they must wait for the indexes as at the first attempt.
+        let has_failed = hint.version <= failed_version && (!lacked_space || is_disk_full(shard));
         // The first version is always awaited, so that a new database never serves without its schema.
         let wait_from = |start| if version == 0 { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
         match (&self.schema.stage, &hint.collections) {
@@ -315,7 +319,9 @@ impl ServingCopy {
         }
         if adds_data_to_full_disk(shard, &writes) {
             self.release_write_priority(shard, progress.id);
-            (output, writes) = (build_error_output(&self.build_disk_full_error()), WriteSet::default());
+            let message = format!("{FULL_DISK_PREFIX}{}", self.build_disk_full_error().message);
+            let error = CommandError::new(ErrorCode::OutOfDiskSpace, message);
+            (output, writes) = (build_error_output(&error), WriteSet::default());
         }
         if self.schema.failure.is_none() && !(probe.is_some() && output.failed) {
             self.schema.failed_reply = output.failed.then(|| output.reply.clone());

@@ -29,12 +29,11 @@ fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
         shard.context.pressure = WritePressure::DiskFull;
         let applied_bytes = shard.context.applied_bytes;
         for _ in 0..3 {
-            assert_eq!(count_indexes(shard), 1);
             shard.advance_time(Duration::from_secs(6));
+            assert_eq!(count_indexes(shard), 1);
         }
         assert!(shard.context.applied_bytes - applied_bytes < 1000);
         shard.context.pressure = WritePressure::None;
-        count_indexes(shard);
         assert_eq!(count_indexes(shard), 2);
     }
 }
