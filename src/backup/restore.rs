@@ -14,7 +14,7 @@ use super::fill::{
 };
 use super::insert_window::InsertWindow;
 use super::schemas::read_newest_schemas;
-use super::staging::{StagedDatabase, StagingOptions};
+use super::staging::{NameExistsError, StagedDatabase, StagingOptions};
 use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition, list_histories};
 use crate::input::DatabaseNames;
@@ -169,6 +169,8 @@ struct Restorer<'a> {
     region_limits: RefCell<BTreeMap<String, Rc<RegionLimits>>>,
     progress: ProgressBar,
     summary: RefCell<Summary>,
+    /// A database has failed, and its name may be free.
+    has_missing_database: Cell<bool>,
     /// An error with which every later entry would fail too.
     fatal_error: OnceCell<anyhow::Error>,
 }
@@ -194,6 +196,7 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         region_limits: RefCell::default(),
         progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
         summary: RefCell::default(),
+        has_missing_database: Cell::new(false),
         fatal_error: OnceCell::new(),
     };
     let entries = match selected_names {
@@ -289,6 +292,9 @@ impl Restorer<'_> {
         };
         self.progress.inc(1);
         let Err(error) = result else { return };
+        if label.as_ref().is_none_or(|label| label.kind == EntryKind::Database) && !error.is::<NameExistsError>() {
+            self.has_missing_database.set(true);
+        }
         let target = self.args.new_name.as_ref().map(|name| format!(" as {name:?}")).unwrap_or_default();
         let subject = label.as_ref().map(|label| format!("cannot restore {label}{target}: ")).unwrap_or_default();
         self.report_failure(label.map(|label| label.name), format!("{subject}{error:#}"));
@@ -330,7 +336,8 @@ impl Restorer<'_> {
                     let is_missing = !self.region_names.iter().any(|name| name == region);
                     self.args.region.as_deref().filter(|_| is_missing).unwrap_or(region).to_owned()
                 };
-                let users = restore_users(self.connection, open_entry(entry).await?, map_region).await?;
+                let reader = open_entry(entry).await?;
+                let users = restore_users(self.connection, reader, map_region, self.has_missing_database.get()).await?;
                 self.summary.borrow_mut().users += users.created_count;
                 for (name, reason) in users.failures {
                     self.report_failure(Some(name.clone()), format!("cannot restore user {name:?}: {reason}"));

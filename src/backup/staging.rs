@@ -42,7 +42,7 @@ impl<'a> StagedDatabase<'a> {
         // After a lost reply, the first copy expires.
         let reply = match connection.run_idempotent_command(remove_null_fields(command)).await {
             Err(error) if has_error_code(&error, &[ErrorCode::NamespaceExists]) => {
-                anyhow::bail!("it already exists; --drop replaces it, and --as restores it under another name")
+                return Err(NameExistsError.into());
             }
             result => result?,
         };
@@ -125,3 +125,7 @@ fn has_unknown_outcome(error: &Error) -> bool {
     ];
     matches!(error, Error::Network { .. }) || has_error_code(error, &codes)
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("it already exists; --drop replaces it, and --as restores it under another name")]
+pub struct NameExistsError;

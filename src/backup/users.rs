@@ -7,6 +7,7 @@ use crate::remote::{Connection, MAX_PAGE_SIZE, remove_null_fields};
 use bson::{Document, RawDocumentBuf, doc};
 use futures_util::TryStreamExt;
 use hearthdb_document::ErrorCode;
+use std::collections::BTreeMap;
 use std::pin::pin;
 
 /// A user takes at least 200 bytes, so an entry stays below the 10,000 items of a bulk command.
@@ -47,12 +48,20 @@ pub async fn restore_users(
     connection: &Connection,
     mut entry: EntryReader,
     map_region: impl Fn(&str) -> String,
+    has_missing_database: bool,
 ) -> anyhow::Result<ImportedUsers> {
     let mut users = Vec::new();
+    // Automatic creation would take the name of a database that a later restore can still bring back.
+    let mut omitted_regions = BTreeMap::new();
     while entry.has_record()? {
         let mut user = Document::try_from(entry.read_record()?)?;
         if let Ok(region) = user.get_str("autoCreateRegion").map(&map_region) {
-            user.insert("autoCreateRegion", region);
+            if has_missing_database {
+                user.remove("autoCreateRegion");
+                omitted_regions.insert(user.get_str("user")?.to_owned(), region);
+            } else {
+                user.insert("autoCreateRegion", region);
+            }
         }
         users.push(user);
     }
@@ -60,12 +69,20 @@ pub async fn restore_users(
     let mut failures = Vec::new();
     for error in list_documents(&reply, "errors") {
         let (name, code) = (error.get_str("name")?, error.get_i32("code")?);
+        omitted_regions.remove(name);
         // The role `restore` cannot create a root user, and is told so even if that user exists.
         let exists = code == USER_EXISTS_ERROR_NUMBER
             || (code == ErrorCode::Unauthorized.get_number() && has_user(connection, name).await?);
         if !exists {
             failures.push((name.to_owned(), error.get_str("errmsg")?.to_owned()));
         }
+    }
+    for (name, region) in omitted_regions {
+        let reason = format!(
+            "it was created without autoCreateRegion, because a database is not restored; afterwards run \
+             `hearthdb update-user` with --auto-create-region {region}"
+        );
+        failures.push((name, reason));
     }
     let created_count = (users.len() - list_documents(&reply, "errors").count()) as i64;
     Ok(ImportedUsers { created_count, failures })
