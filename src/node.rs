@@ -80,6 +80,15 @@ pub struct RecoveryArgs {
     pub lost_nodes: Vec<String>,
 }
 
+impl RecoveryArgs {
+    /// A list without a name, as from an unset shell variable, declares nothing. Any other list stays unchanged, because
+    /// a store recognizes a repeated declaration by comparing it with the recorded list.
+    fn get_declared_nodes(&self) -> Vec<String> {
+        let has_name = self.lost_nodes.iter().any(|name| !name.trim().is_empty());
+        if has_name { self.lost_nodes.clone() } else { Vec::new() }
+    }
+}
+
 impl NodeArgs {
     fn into_source(self) -> ConfigSource {
         let flags = [
@@ -105,7 +114,7 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == launcher_pid, "the launcher has exited");
     }
-    let lost_nodes = args.recovery.lost_nodes.clone();
+    let lost_nodes = args.recovery.get_declared_nodes();
     let source = args.into_source();
     let config = source.load_config()?;
     install_logging(&config)?;
@@ -231,4 +240,23 @@ fn load_cluster_secret(config: &NodeConfig) -> Result<Secret, KeyError> {
 /// Returns the number of CPUs that this process may use.
 pub fn get_cpu_count() -> NonZeroU8 {
     std::thread::available_parallelism().map_or(NonZeroU8::MIN, |count| count.try_into().unwrap_or(NonZeroU8::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::RecoveryArgs;
+    use clap::{Args, Command, FromArgMatches};
+
+    fn parse_declared_nodes(argument: &str) -> Vec<String> {
+        let matches = RecoveryArgs::augment_args(Command::new("store")).get_matches_from(["store", argument]);
+        RecoveryArgs::from_arg_matches(&matches).unwrap().get_declared_nodes()
+    }
+
+    #[test]
+    fn declare_no_loss_without_a_node_name() {
+        for argument in ["--lost-nodes=", "--lost-nodes=,", "--lost-nodes= "] {
+            assert!(parse_declared_nodes(argument).is_empty(), "{argument:?}");
+        }
+        assert_eq!(parse_declared_nodes("--lost-nodes=a,b,"), ["a", "b", ""]);
+    }
 }
