@@ -52,8 +52,7 @@ impl BackupArgs {
     }
 }
 
-/// Raises the limit on file descriptors, and returns for how many databases it suffices. More would deadlock, because each
-/// holds one connection while it waits for another.
+/// Raises the limit on file descriptors, and returns for how many databases it suffices.
 fn reserve_descriptors() -> NonZeroUsize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let limit = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_or(current, |()| maximum);

@@ -59,6 +59,7 @@ pub async fn read_database(
             break result;
         }
         drop(guards);
+        reader.session.release_connection();
         if reader.large_permit.is_none() {
             reader.large_permit = Some(large_permits.acquire().await?);
         }
@@ -91,6 +92,8 @@ impl SnapshotReader<'_> {
         // Unlike other first statements, this one never creates a missing database.
         let reply = self.session.run_statement(name, &rawdoc! {"getLatestTimestamp": 1}).await?;
         let latest_timestamp = Some(reply.get_timestamp("timestamp")?).filter(|timestamp| timestamp.time > 0);
+        // Readers that each held a connection while they waited for a second would deadlock at the front's limit.
+        self.session.release_connection();
         // If this describes a later database of the same name, the transaction's next statement fails.
         let description = self.connection.run_idempotent_command(bson::doc! {"describeDatabase": name}).await?;
         let (mut schema, mut own_collections) = (None, Vec::new());
