@@ -1,15 +1,17 @@
 """`dropDatabase` frees disks that have no byte left."""
 
 import contextlib
+import re
 import shutil
 import time
+from functools import partial
 from pathlib import Path
 
 import pymongo
 import pytest
 from pymongo.errors import OperationFailure
 
-from harness import Cluster, wait_until
+from harness import Cluster, Database, wait_until
 from node_status import read_log
 from region_helpers import REGION, list_stores, run_region, wait_until_ready
 from test_full_disk import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
@@ -25,13 +27,43 @@ def move_to_disk(cluster: Cluster, stores: list[str], disk: Path) -> None:
     cluster.wait_for_replicas(REGION)
 
 
+def count_leadership_events(log: str, shard: str, event: str) -> int:
+    """Counts the lines of `log` in which the service of `shard` has `started` or `ended`."""
+    return len(re.findall(f'"leadership {event}","shard":"{shard}".*"hearthdb_store::leaders"', log))
+
+
+def fill_follower_disk(cluster: Cluster, store: str, database: Database) -> None:
+    """Inserts 160 MB, and raises any error except a refusal from a time when `store` led the shard of `database`.
+
+    A checkpoint can free space on the full `store`. Balancing may then make it the leader of any shard, and a leader
+    whose disk fills refuses writes until it has transferred its leadership.
+    """
+    shard = database.client.admin.command("describeDatabase", database.name)["shard"]
+
+    def read_process_log() -> str:
+        return read_log(cluster, store).rpartition('"message":"starting"')[2]
+
+    def insert_batch(first_id: int) -> bool:
+        ended_count = count_leadership_events(read_process_log(), shard, "ended")
+        try:
+            database.documents.insert_many(map(generate_document, range(first_id, first_id + 20)))
+        except OperationFailure as error:
+            was_leader = count_leadership_events(read_process_log(), shard, "started") > ended_count
+            if error.code != OUT_OF_DISK_SPACE or not was_leader:
+                raise
+            return False
+        return True
+
+    for first_id in range(0, 1600, 20):
+        wait_until(partial(insert_batch, first_id), f"{store} has transferred shard {shard}", timeout_s=10)
+
+
 def test_full_follower_recovers_after_a_drop(tmp_path: Path) -> None:
     with mount_small_disk(tmp_path) as disk, run_region(*SETTINGS) as cluster:
         store, other_store, _ = list_stores(cluster)
         move_to_disk(cluster, [store], disk)
         database, kept_database = cluster.create_database(), cluster.create_database()
-        for first_id in range(0, 1600, 20):
-            database.documents.insert_many(map(generate_document, range(first_id, first_id + 20)))
+        fill_follower_disk(cluster, store, database)
         wait_until(lambda: "log write failed" in read_log(cluster, store), "the store's disk has no byte left")
         database.client.drop_database(database.name)
         wait_until(lambda: shutil.disk_usage(disk).free > 16 << 20, "the store has freed space", timeout_s=100)
