@@ -13,6 +13,10 @@ use crate::write_set::append_write;
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_query::{Maintenance, MaintenanceReport, StatementOutput};
+use std::time::Duration;
+
+/// Every database of a store may be waiting at once.
+const LOG_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl ServingCopy {
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -59,7 +63,7 @@ impl ServingCopy {
             return Ok(());
         }
         self.release_write_priority(shard, progress.id);
-        Err(Blocked::Poll)
+        Err(Blocked::WaitUntil(shard.now + LOG_SPACE_POLL_INTERVAL))
     }
 
     fn run_maintenance_step(
