@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -20,7 +20,7 @@ from control import (
     wait_for_moves,
 )
 from counter_writers import increment_counter, read_counter, run_counter_writers
-from harness import REGIONS, Client, Cluster, generate_name, wait_until
+from harness import REGIONS, Client, Cluster, generate_name, run_cluster, wait_until
 from loops import run_loops
 
 FIRST_REGION, SECOND_REGION, THIRD_REGION = REGIONS
@@ -149,11 +149,18 @@ def test_front_paused_through_several_moves_is_redirected(private_cluster: Clust
     assert private_cluster.sum_metric("hearthdb_front_redirects_total", "front", FIRST_REGION) >= 2
 
 
+@pytest.fixture
+def fast_erasure_cluster() -> Iterator[Cluster]:
+    """Frees dropped data within the timeout of `wait_until`. By default, each step of an erasure can wait 30 s."""
+    with run_cluster(arguments=["--set", "storage.erasure_deadline_seconds=60"]) as cluster:
+        yield cluster
+
+
 @pytest.mark.parametrize("role", ["store", "catalog"])
 @pytest.mark.parametrize("fault", ["kill", "isolate"])
-def test_write_pause_is_bounded_when_a_leader_fails(private_cluster: Cluster, fault: str, role: str) -> None:
+def test_write_pause_is_bounded_when_a_leader_fails(fast_erasure_cluster: Cluster, fault: str, role: str) -> None:
     """The moves run continuously in both directions, so each fault hits sources and targets at different steps."""
-    clients = connect_regions(private_cluster)
+    clients = connect_regions(fast_erasure_cluster)
     names = create_databases(clients[0], 18)
     movers = [build_mover(client, name, REGIONS[1::-1]) for client, name in zip(itertools.cycle(clients), names)]
     databases = [client[name] for client, name in zip(itertools.cycle(clients), names)]
@@ -161,17 +168,17 @@ def test_write_pause_is_bounded_when_a_leader_fails(private_cluster: Cluster, fa
         clients[0][name].entries.insert_one({"payload": random.Random(name).randbytes(PAYLOAD_BYTES)})
     wait_until(lambda: sum_data_bytes(clients[0]) >= len(names) * PAYLOAD_BYTES, "the shards report their sizes")
     with run_counter_writers(databases), run_loops(movers) as moves:
-        stores = [node.name for node in private_cluster.list_nodes("store", FIRST_REGION)]
-        for node in stores if role == "store" else [find_catalog_leader(private_cluster)]:
-            private_cluster.wait_for_replicas(FIRST_REGION)
+        stores = [node.name for node in fast_erasure_cluster.list_nodes("store", FIRST_REGION)]
+        for node in stores if role == "store" else [find_catalog_leader(fast_erasure_cluster)]:
+            fast_erasure_cluster.wait_for_replicas(FIRST_REGION)
             if fault == "kill":
-                private_cluster.kill_nodes(node)
+                fast_erasure_cluster.kill_nodes(node)
                 moves.wait_for_calls()
-                private_cluster.restart_node(node)
+                fast_erasure_cluster.restart_node(node)
             else:
-                private_cluster.isolate_target(node)
+                fast_erasure_cluster.isolate_target(node)
                 moves.wait_for_calls()
-                private_cluster.heal_network()
+                fast_erasure_cluster.heal_network()
             moves.wait_for_calls()
     wait_for_moves(clients[0])
     with ThreadPoolExecutor(len(names)) as executor:
