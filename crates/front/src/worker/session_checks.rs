@@ -498,6 +498,12 @@ impl FrontWorker {
             if is_shutdown_refusal && !(needs_requirements && has_other_start) {
                 return worker.send_error_reply(context, &request, failure);
             }
+            // A concurrent statement's refusal or network error may start a rerun, and `FollowsAbort` would void the
+            // requirements that it inherits.
+            let is_requirement = |fact: &SessionFact| matches!(fact, SessionFact::RequiresWrite { .. });
+            if !has_other_start && record.iter().flat_map(|record| &record.facts).any(is_requirement) {
+                return worker.send_error_reply(context, &request, failure.forbid_rerun());
+            }
             let requirements = record
                 .filter(|record| record.id == id && !worker.is_own_registry_silent())
                 .and_then(|record| list_requirements(&record.facts));
