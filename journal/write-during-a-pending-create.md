@@ -19,5 +19,3 @@ the home's directory loads or is full, the new database's requests, and all comm
 **Limits,** from the code.
 - With one region or more than two, the shard and the directories still learn of a database in parallel. Losing its name there
   takes the loss of the catalog and of every directory that has received the route.
-- On a shard that has had a quorum override, a request for a database whose creation is pending can get error 96 instead of waiting.
-  The deferral prolongs that state.

@@ -224,6 +224,8 @@ pub enum Query {
     ListSchemaFailures(PageRequest),
     /// Replies `Status`.
     GetStatus,
+    /// Replies `Done`, or is `Pending` while the catalog has yet to create `database` on its shard.
+    ConfirmCreation { database: DatabaseId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

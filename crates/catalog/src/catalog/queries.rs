@@ -1,11 +1,11 @@
 //! Reads of the catalog's applied state: lookups, listings, the status, and the feeds.
 
-use super::Catalog;
 use super::commands::get_region_name;
 use super::databases::{build_not_found_refusal, describe_database};
 use super::moves::Move;
 use super::state::Metadata;
 use super::tasks::Step;
+use super::{Catalog, send_pending};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::{
@@ -151,6 +151,12 @@ impl Catalog {
                     Ok(build_response(Reply::SchemaFailures(read_page(&*failures, &[], &request)?)))
                 });
             }
+            Query::ConfirmCreation { database } => match self.tasks.find_task(database) {
+                Some(task) if matches!(task.step, Step::Create) => {
+                    send_pending(context, caller, self.tasks.describe_wait(task.id));
+                }
+                _ => context.send_response(caller, build_response(Reply::Done)),
+            },
             Query::GetStatus => {
                 let status = self.get_status(context.get_time());
                 context.send_unconfirmed_response(caller, build_response(Reply::Status(status)));

@@ -6,7 +6,7 @@ use crate::replication_tests::build_add_region;
 use crate::requests::{build_create, build_drop, build_move};
 use hearthdb_base::ShardId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed};
+use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed, Query, Reply};
 use hearthdb_protocol::message::Request;
 use hearthdb_protocol::topology::NodeDescriptor;
 
@@ -175,4 +175,19 @@ fn a_drop_does_not_wait_for_the_directory_that_a_creation_awaits() {
     cluster.filter_request = Box::new(|_, _| true);
     cluster.run_for_ms(30_000);
     assert_eq!((count_serving_databases(&cluster), cluster.check_converged().len()), (2, 2));
+}
+
+#[test]
+fn a_deferred_creation_is_confirmed_only_after_its_shard_has_the_database() {
+    let mut cluster = add_loading_region(2);
+    assert_eq!(cluster.run_command(1, build_create("habits", 2)).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    let query = Query::ConfirmCreation { database: cluster.resolve_route(1, "habits").unwrap().unwrap().database };
+    cluster.stop_leader(ShardId::CATALOG);
+    cluster.elect_leader(ShardId::CATALOG);
+    let now = cluster.now;
+    let ticket = cluster.get_front(1).client.start_query(now, query.clone());
+    assert_eq!(cluster.wait_for_reply(1, ticket).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    cluster.filter_request = Box::new(|_, _| true);
+    assert!(matches!(cluster.run_query(query), Reply::Done));
+    assert_eq!(count_serving_databases(&cluster), 2);
 }

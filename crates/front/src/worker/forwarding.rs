@@ -24,7 +24,9 @@ use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::activity::RequestTrace;
-use hearthdb_protocol::catalog::{self, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User};
+use hearthdb_protocol::catalog::{
+    self, CatalogRequest, CatalogResponse, Query, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User,
+};
 use hearthdb_protocol::data::{
     DataOperation, DataRequest, DataResponse, Home, LeaderTime, SchemaConfirmation, SchemaHint, Statement,
 };
@@ -82,6 +84,8 @@ pub struct Operation {
     lost_leader_count: u8,
     /// The last route whose shard answered `Lost`.
     lost_route: Option<(DatabaseId, Home)>,
+    /// The database whose creation the catalog had finished before the current delivery.
+    created_database: Option<DatabaseId>,
     /// Set while the operation waits for admission or for a response.
     pub route: Option<Route>,
 }
@@ -123,6 +127,7 @@ impl Operation {
             needs_schema_definition: false,
             lost_leader_count: 0,
             lost_route: None,
+            created_database: None,
             route: None,
         })
     }
@@ -475,6 +480,9 @@ impl FrontWorker {
                 self.send_operation(context, operation, Route { home, ..route });
             }
             DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {
+                if operation.created_database != Some(route.database) {
+                    return self.confirm_creation(context, operation, route);
+                }
                 let message = format!(
                     "the database '{}' was lost when the quorum of shard {} was overridden with --lost-nodes; drop it, \
                      then create or restore it",
@@ -527,6 +535,32 @@ impl FrontWorker {
             }
             response => self.finish_operation(context, operation, route, response),
         }
+    }
+
+    /// Resends an operation in response to `DataResponse::Lost`, which a shard also sends before it has created the database.
+    fn confirm_creation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        const CAUSE: &str = "its shard does not have it, and the catalog has not confirmed its creation";
+        let timeout = self.get_deadline(&operation) - self.now;
+        if timeout.is_zero() {
+            return self.fail_undelivered_operation(context, &operation, CAUSE);
+        }
+        let request = Request::Catalog(CatalogRequest::Query(Query::ConfirmCreation { database: route.database }));
+        let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
+            if !matches!(result, Ok(Response::Catalog(CatalogResponse::Completed(Ok(_))))) {
+                return worker.retry_operation(context, operation, CAUSE);
+            }
+            operation.created_database = Some(route.database);
+            // The database may have been dropped or moved since its creation.
+            let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+            worker.await_route(ticket, operation);
+        }));
+        self.router.start_call(
+            context,
+            ShardId::CATALOG,
+            request,
+            CallOptions { timeout, expects_claim: false },
+            owner,
+        );
     }
 
     /// The database may have left an unreachable region, which cannot send a redirect.

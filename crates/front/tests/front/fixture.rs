@@ -7,7 +7,7 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
-use hearthdb_protocol::catalog::{DirectoryResponse, Entry};
+use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DirectoryResponse, Entry, Query, Reply};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
@@ -138,6 +138,7 @@ pub struct Fixture {
     /// Each region has one store, with the region's name.
     pub unreachable_nodes: Vec<&'static str>,
     pub catalog: FakeCatalog,
+    pub is_creation_pending: bool,
     /// Changes each entry that a lookup returns. `None` leaves the lookup without a response.
     pub change_entry: fn(Entry) -> Option<Entry>,
     /// Jobs wait while this is set.
@@ -244,6 +245,7 @@ impl Fixture {
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
             catalog: FakeCatalog::default(),
+            is_creation_pending: false,
             change_entry: Some,
             are_jobs_paused: false,
             memory_age_ms: u64::MAX,
@@ -416,7 +418,15 @@ impl Fixture {
                 None
             }
             Message::Request { call, request, .. } => {
-                let mut response = self.catalog.answer_request(request)?;
+                let mut response = match request {
+                    Request::Catalog(CatalogRequest::Query(Query::ConfirmCreation { .. })) => {
+                        Response::Catalog(match self.is_creation_pending {
+                            true => CatalogResponse::Pending { reason: String::new() },
+                            false => CatalogResponse::Completed(Ok(Reply::Done)),
+                        })
+                    }
+                    request => self.catalog.answer_request(request)?,
+                };
                 if let Response::Directory(DirectoryResponse::Entries { entries, .. }) = &mut response {
                     for entry in entries.iter_mut().flatten() {
                         *entry = (self.change_entry)(entry.clone())?;

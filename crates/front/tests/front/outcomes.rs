@@ -88,11 +88,26 @@ fn report_no_writes_only_for_a_write_that_was_never_sent() {
 fn report_database_that_its_shard_has_lost() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_find());
-    for _ in 0..2 {
+    for _ in 0..3 {
         front.answer_call(DataResponse::Lost);
         front.advance_time(500);
     }
     assert_failure(&front.poll_reply(connection).unwrap(), 96, &[]);
+}
+
+#[test]
+fn wait_for_a_pending_creation_instead_of_reporting_a_loss() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_find());
+    // The last `Lost` was sent before the creation, and arrives after it.
+    for is_creation_pending in [true, true, true, true, false] {
+        front.is_creation_pending = is_creation_pending;
+        front.answer_call(DataResponse::Lost);
+        front.advance_time(60);
+        assert_eq!(front.poll_reply(connection), None);
+    }
+    front.answer_call(build_closed());
+    assert_success(&front.poll_reply(connection).unwrap());
 }
 
 #[test]
