@@ -13,6 +13,8 @@
   - A write without changes is refused if the log cannot grow, or if the disk is full and its reply exceeds 512 bytes.
 - **Failed attempt.** At first no request waited for that build, as after a violation. A model-run test of the fix
   (`full_disk_adoptions.py`) showed that the first write could then store a duplicate, after which the index was never built.
-- **Cost.** Expired documents stay visible while the log cannot grow.
+  The next one (`full_disk_transactions.py`) showed the same for a transaction that had begun on the full disk. Its commit now gets 14031.
+- **Cost.** Expired documents stay visible while the log cannot grow, and such a database's first read waits 1 s.
+  An index that never fits can fill the disk at each attempt: in one run, 7% of another database's inserts were refused.
 - **Tests.** The three in `crates/transaction/tests/leader/full_disks.rs` failed without the fix. The four cases of
   `full_disk_writers.py` each passed 3 of 3 runs with it.

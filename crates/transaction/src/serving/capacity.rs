@@ -89,7 +89,9 @@ impl ServingCopy {
 
     /// Returns the error with which `writes` are rejected, or `None` if only the exact size can tell.
     pub(super) fn check_capacity(&self, shard: &Shard<'_>, writes: &WriteSet) -> Option<Result<(), CommandError>> {
-        if self.is_rejected_for_full_disk(shard, writes) {
+        if self.is_rejected_for_full_disk(shard, writes)
+            || (self.schema.has_postponed_indexes && writes.get_data_bytes() > 0)
+        {
             return Some(Err(self.build_disk_full_error()));
         }
         if writes.get_data_bytes() == 0 {

@@ -91,6 +91,10 @@ impl SchemaState {
         Some(CommandError::new(ErrorCode::IllegalOperation, message))
     }
 
+    fn has_full_disk_failure(&self) -> bool {
+        self.failure.as_ref().is_some_and(|(_, cause)| cause.starts_with(FULL_DISK_PREFIX))
+    }
+
     fn get_failed_version(&self) -> u64 {
         self.failure.as_ref().map_or(0, |(version, _)| *version)
     }
@@ -130,6 +134,9 @@ pub(super) struct SchemaAdoption {
     newest_version: u64,
     /// The newest version whose longer and removed TTLs the newest state is known to have.
     ttl_version: u64,
+    /// The latest request was admitted without indexes that a full disk has prevented. No data is added until another
+    /// request has waited for them, because a duplicate would prevent a unique one permanently.
+    pub has_postponed_indexes: bool,
     pub lookup: lookup::SchemaLookup,
 }
 
@@ -240,13 +247,22 @@ impl ServingCopy {
     /// Returns whether the front must resend its request with the schema's definition. Starts an adoption, and waits
     /// for it, if `hint` has the definition of a newer version.
     pub(super) fn is_schema_required(&mut self, shard: &mut Shard<'_>, hint: &SchemaHint) -> Result<bool, Blocked> {
+        let is_required = self.wait_for_adoption(shard, hint)?;
+        if !is_required {
+            self.schema.has_postponed_indexes =
+                self.schema.state.as_ref().is_some_and(SchemaState::has_full_disk_failure) && is_disk_full(shard);
+        }
+        Ok(is_required)
+    }
+
+    fn wait_for_adoption(&mut self, shard: &mut Shard<'_>, hint: &SchemaHint) -> Result<bool, Blocked> {
         if hint.version == 0 {
             return Ok(false);
         }
         self.schema.newest_version = self.schema.newest_version.max(hint.version);
         let state = self.load_schema_state(shard)?;
         let (version, failed_version) = (state.version, state.get_failed_version());
-        let lacked_space = state.failure.as_ref().is_some_and(|(_, cause)| cause.starts_with(FULL_DISK_PREFIX));
+        let lacked_space = state.has_full_disk_failure();
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         // Writes resume with the space, so they must wait for the indexes as at the first attempt.
         let has_failed = hint.version <= failed_version && (!lacked_space || is_disk_full(shard));

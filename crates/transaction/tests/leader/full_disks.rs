@@ -15,14 +15,32 @@ fn create_long_titles(document_count: i32) -> TestShard {
     shard
 }
 
+/// Sends a schema version that has one index.
+fn count_indexes(shard: &mut TestShard) -> usize {
+    let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}}.to_vec().unwrap();
+    let schema = SchemaHint { version: 1, collections: Some(collections.into()), ..SchemaHint::default() };
+    let statement = build_statement(&doc! {"listIndexes": "habits"});
+    decode_documents(&shard.run_operation(DataOperation::Read { statement, schema })).len()
+}
+
+#[test]
+fn refuse_a_commit_that_would_precede_the_postponed_index() {
+    let (shard, mut session) = (&mut create_long_titles(2), Session::new(2));
+    shard.context.pressure = WritePressure::DiskFull;
+    assert_eq!(count_indexes(shard), 1);
+    let mut begin = session.build_begin(&build_insert([doc! {"_id": 2}]));
+    let DataOperation::Begin { schema, .. } = &mut begin else { unreachable!() };
+    schema.version = 1;
+    assert_eq!(get_error_code(&session.accept_response(shard.run_operation(begin))), None);
+    shard.context.pressure = WritePressure::None;
+    assert_eq!(session.commit_transaction(shard), Some(14031));
+    assert_eq!(count_indexes(shard), 2);
+    session.begin_transaction(shard, &build_insert([doc! {"_id": 2}]));
+    assert_eq!(session.commit_transaction(shard), None);
+}
+
 #[test]
 fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
-    let collections = doc! {"habits": {"indexes": [{"key": {"title": 1}, "name": "by_title"}]}}.to_vec().unwrap();
-    let count_indexes = |shard: &mut TestShard| {
-        let schema = SchemaHint { version: 1, collections: Some(collections.clone().into()), ..SchemaHint::default() };
-        let statement = build_statement(&doc! {"listIndexes": "habits"});
-        decode_documents(&shard.run_operation(DataOperation::Read { statement, schema })).len()
-    };
     // These builds run inline, and in a job whose writes are staged.
     for document_count in [2, 5000] {
         let shard = &mut create_long_titles(document_count);
