@@ -59,6 +59,14 @@ pub trait LeaderContext: Environment {
         true
     }
 
+    /// Returns whether incoming moves must wait until a follower has acknowledged their earlier parts.
+    fn is_move_window_full(&self) -> bool {
+        false
+    }
+
+    /// Records that the open proposal holds `size_bytes` more of an incoming move.
+    fn record_move_part(&mut self, _size_bytes: u64) {}
+
     /// Returns whether the disk is so full that the rest of the log must be kept for drops of databases.
     fn is_log_exhausted(&self) -> bool {
         false

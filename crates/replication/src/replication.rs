@@ -3,6 +3,7 @@
 use crate::catch_up::CatchUpReader;
 use crate::group::{Group, Groups};
 use crate::host::Host;
+use crate::move_window::MovePart;
 use crate::restore::restore_groups;
 use crate::truncation::truncate_log;
 use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
@@ -30,6 +31,10 @@ pub struct Replication {
     heartbeat_time: Instant,
     /// At the last `flush`.
     previous_space: DiskSpace,
+    /// The parts that a follower had not acknowledged at the last `record_move_part`.
+    pub(crate) move_parts: Vec<MovePart>,
+    /// From the last `limit_moves`. The followers are assumed to have the same margin.
+    pub(crate) move_margin_bytes: u64,
 }
 
 impl Replication {
@@ -44,8 +49,16 @@ impl Replication {
         checkpoints: &[(ShardId, SnapshotMetadata)],
     ) -> io::Result<Self> {
         let (host, groups) = restore_groups(context, config, file_system, checkpoints)?;
-        let (catch_up_reader, previous_space) = Default::default();
-        Ok(Self { heartbeat_time: host.now, host, groups, catch_up_reader, previous_space })
+        let (catch_up_reader, previous_space, move_parts) = Default::default();
+        Ok(Self {
+            heartbeat_time: host.now,
+            host,
+            groups,
+            catch_up_reader,
+            previous_space,
+            move_parts,
+            move_margin_bytes: u64::MAX,
+        })
     }
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
@@ -168,6 +181,7 @@ impl Replication {
         let worker_count = u64::from(self.host.config.worker_count);
         // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
         let margin_bytes = margin_bytes.max(self.host.config.max_segment_bytes.saturating_mul(2 * worker_count));
+        self.move_margin_bytes = margin_bytes;
         self.host.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }

@@ -130,6 +130,14 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.replication.has_room_for_moves(self.state.id.shard)
     }
 
+    fn is_move_window_full(&self) -> bool {
+        self.host.replication.is_move_window_full(self.state.id.shard)
+    }
+
+    fn record_move_part(&mut self, size_bytes: u64) {
+        self.host.replication.record_move_part(self.state.id.shard, size_bytes);
+    }
+
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         self.host.engine.get_snapshot(self.state.id.shard, keyspace)
     }

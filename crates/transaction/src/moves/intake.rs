@@ -20,7 +20,7 @@ pub(crate) struct TransferIntake {
     unapplied_bytes: usize,
 }
 
-fn compute_part_bytes(request: &TransferRequest) -> usize {
+pub(super) fn compute_part_bytes(request: &TransferRequest) -> usize {
     super::list_fields(&request.part).flatten().map(|field| field.len()).sum()
 }
 

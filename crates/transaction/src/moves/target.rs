@@ -1,6 +1,7 @@
 //! Stores the parts of a moving database at the target shard.
 
 use super::extend_checksum;
+use super::intake::compute_part_bytes;
 use crate::database::Database;
 use crate::record::{DatabaseRecord, IncomingCopy, Residence};
 use crate::shard::{Shard, Validity};
@@ -64,7 +65,11 @@ impl Database {
             progress.last_part_at = shard.now;
         }
         let pressure = shard.context.get_write_pressure();
-        if part.seal.is_none() && (pressure != WritePressure::None || !shard.context.has_room_for_moves()) {
+        if part.seal.is_none()
+            && (pressure != WritePressure::None
+                || !shard.context.has_room_for_moves()
+                || shard.context.is_move_window_full())
+        {
             // A move retries indefinitely, so its unfinished copy must not keep the disk full.
             // The copy of a failed attempt may also hold values that the source has since deleted and compacted.
             if (pressure == WritePressure::DiskFull || Some(attempt) > self.record.last_attempt)
@@ -101,6 +106,7 @@ impl Database {
                     crate::write_set::append_write(batch, keyspace, key, value.as_ref());
                 }
             });
+            shard.context.record_move_part(compute_part_bytes(request) as u64);
         }
         if let Some(seal) = &part.seal {
             self.incoming = None;

@@ -68,6 +68,7 @@ pub struct TestContext {
     pub pressure: WritePressure,
     pub is_log_exhausted: bool,
     pub has_room_for_moves: bool,
+    pub remaining_move_window_bytes: u64,
     pub now: Instant,
     /// Added to the wall clock.
     pub clock_step_ms: i64,
@@ -132,6 +133,14 @@ impl LeaderContext for TestContext {
 
     fn is_log_exhausted(&self) -> bool {
         self.is_log_exhausted
+    }
+
+    fn is_move_window_full(&self) -> bool {
+        self.remaining_move_window_bytes == 0
+    }
+
+    fn record_move_part(&mut self, size_bytes: u64) {
+        self.remaining_move_window_bytes = self.remaining_move_window_bytes.saturating_sub(size_bytes);
     }
 
     fn has_room_for_moves(&self) -> bool {
@@ -218,6 +227,7 @@ impl TestShard {
             pressure: WritePressure::None,
             is_log_exhausted: false,
             has_room_for_moves: true,
+            remaining_move_window_bytes: u64::MAX,
             now: Instant::default(),
             clock_step_ms: 0,
             calls: VecDeque::new(),
