@@ -79,7 +79,7 @@ pub async fn restore_users(
     }
     for (name, region) in omitted_regions {
         let reason = format!(
-            "it was created without autoCreateRegion, because a database is not restored; afterwards run \
+            "it was created without autoCreateRegion, because a database may be missing; afterwards run \
              `hearthdb update-user` with --auto-create-region {region}"
         );
         failures.push((name, reason));
