@@ -17,8 +17,8 @@ This bug is partly fixed.
   | 200 ms, 30 ms | 4 of 4 | 1 of 4 |
   | 250 ms, 4 ms | 1 of 1 | 2 of 3 |
 
-- **Tests.** `limit_the_unacknowledged_move_parts_of_all_groups` and `refuse_parts_while_the_move_window_is_full`. `scripts/test` still
-  runs the original test alone.
+- **Tests.** `limit_the_unacknowledged_move_parts_of_all_groups` and `refuse_parts_while_the_move_window_is_full`. The original test
+  is unchanged. Running it alone was rejected in a model-run review, because that would only hide the bug.
 - **Cost.** A part that finds the window full is sent again after 50 ms. By default a worker's window is at least 2 MiB. The effect on
   the rate of moves was not measured.
 - **Failed attempt.** Counting a follower's unapplied entries against its measured space made no visible difference: 0 of 3, 2 of 6 and

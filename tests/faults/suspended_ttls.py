@@ -53,7 +53,9 @@ def restore_second_dump(cluster: Cluster, has_schema_error: bool, has_longer_ttl
         cluster.client.drop_database(database)
         cluster.create_database(schema="journal")
     exit_code, errors = run_dump_tool(cluster, *restore)
-    if has_schema_error and "suspendedExpireAfterSeconds" in entries.index_information()["ttl"]:
+    if has_schema_error:
+        if "suspendedExpireAfterSeconds" not in entries.index_information()["ttl"]:
+            return False, f"the TTL is not suspended; {exit_code=}, {errors=}"
         # The next version must resume the TTL, with a duration that keeps the documents.
         apply_schema(cluster, entries=[DRAFT_TTL])
     document_count, ttl_seconds = count_after_expiry(entries), entries.index_information()["ttl"]["expireAfterSeconds"]
