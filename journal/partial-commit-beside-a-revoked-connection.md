@@ -8,4 +8,4 @@
   so it aborts at most one, and only under its own user name. An unauthenticated connection aborts none.
 - **Test.** `abort_only_the_own_users_transaction_from_a_revoked_connection`.
 - **Cost.** The refusal waits for the registration of the abort. The registry identifies a session by the user's name, so the
-  abort also applies to a user that was dropped and created again.
+  abort also applies to a user that was dropped and created again, [except with the Rust driver](caught-errors-that-abort-nothing.md).
