@@ -8,4 +8,5 @@
   compares them with the recorded list, so removing a blank name could apply a declaration a second time.
 - **Test.** `declare_no_loss_without_a_node_name` in `src/node.rs`, and `operator_limits.empty_lost_nodes`.
 - **Cost.** None.
-- **Remaining.** By reading, any other name still counts as the declaration, even a misspelled one.
+- **Remaining.** Any other name still counts as the declaration, even a misspelled one: `open_issues.misspelled_lost_node`,
+  an expected failure. No fix was attempted.

@@ -25,3 +25,5 @@ This bug is partly fixed.
   2 of 3 runs. It was undone.
 - **Remains.** The likely cause of the other failures, by reading: a follower that is silent or stalled for 750 ms counts as failed and
   stops no move, and later receives all that it missed. The inserts of a restore have no such window.
+  `open_issues.moves_onto_paused_follower`, an expected failure, needs only one pause: moves of 60 MB finish meanwhile, and then fill
+  a follower that had 44 MiB free.
