@@ -39,7 +39,7 @@ The same `wide` command on 7e0bd1d, which has most of the later fixes, again in 
 
 The median saturated rate is 19% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
 
-The same on f08dda6, which has all fixes:
+The same on f08dda6:
 
 | | 6d89d5c | f08dda6 |
 | --- | --- | --- |
@@ -52,3 +52,17 @@ The same on f08dda6, which has all fixes:
 | At 15,000/s: p99, ms | 18.5, 18.5, 18.7 | 30.9, 22.5, 38.8 |
 
 The median saturated rate is 13% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
+
+The same on 2b7f2a0, which has all fixes:
+
+| | 6d89d5c | 2b7f2a0 |
+| --- | --- | --- |
+| Wait for the host's CPUs, s | 1.3, 0.9, 2.2 | 1.5, 0.9, 2.1 |
+| Saturated: transactions/s | 25,922, 27,908, 27,933 | 21,484, 21,666, 24,096 |
+| Saturated: CPU time, us | 292, 261, 259 | 325, 320, 289 |
+| Saturated: p99, ms | 97, 95, 95 | 146, 150, 143 |
+| Saturated: maximum latency, ms | 2,080, 2,250, 2,290 | 282, 254, 310 |
+| At 15,000/s: CPU time, us | 421, 401, 415 | 415, 426, 429 |
+| At 15,000/s: p99, ms | 17.7, 17.2, 17.7 | 21.9, 30.0, 26.6 |
+
+The median saturated rate is 22% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
