@@ -133,7 +133,7 @@ def test_define_documented_metrics() -> None:
 
 
 def test_list_all_configuration_keys() -> None:
-    sources = read_sources("src/config/mod.rs", "crates/*/src/settings.rs", "crates/protocol/src/limits.rs")
+    sources = read_sources("src/config.rs", "crates/*/src/settings.rs", "crates/protocol/src/limits.rs")
     structs = "".join(re.findall(r"(?s)deny_unknown_fields\)\]\npub struct .*?\n}", sources))
     keys = re.findall(r"(?<!skip\)\]\n)    pub (\w+):", structs)
     assert "max_open_files" in keys

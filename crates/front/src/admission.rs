@@ -12,6 +12,7 @@
 
 mod burst;
 mod fair_queue;
+pub mod overload;
 mod rate_limiter;
 
 use crate::settings::FrontOptions;

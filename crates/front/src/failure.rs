@@ -1,6 +1,6 @@
 //! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
 
-use crate::driver::{DriverProperties, STATELESS_CALLBACKS_NAME};
+use crate::compatibility::driver::{DriverProperties, STATELESS_CALLBACKS_NAME};
 use hearthdb_document::{CommandError, ErrorCode};
 
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";

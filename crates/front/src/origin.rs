@@ -1,6 +1,6 @@
 //! Who sent a statement. It travels with the statement, so that `currentOp` on any front can show it.
 
-use crate::command::SessionId;
+use crate::commands::parser::SessionId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

@@ -17,7 +17,7 @@ use hearthdb_base::{NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The version of the message encoding. Nodes compare it when they connect.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// Matches a response to its request. A worker counts up from a random value, so ids are unique across its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use crate::host::Host;
 use crate::leaders::Leaders;
-use crate::snapshot_receiver::SnapshotReceiver;
+use crate::snapshot::receiver::SnapshotReceiver;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::Pressure;

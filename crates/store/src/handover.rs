@@ -7,7 +7,7 @@
 use crate::host::Host;
 use crate::leaders::Leaders;
 use crate::membership::is_target_voting;
-use crate::rebuild::RebuildArbiter;
+use crate::recovery::rebuild::RebuildArbiter;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::store::StoreMessage;

@@ -10,7 +10,7 @@ use hearthdb_protocol::message::Message;
 use hearthdb_protocol::session_registry::{CopyPage, CopyPosition, CopyRequest, TableAges};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_protocol::worker::Context;
-use hearthdb_transaction::{RegistrySnapshot, SessionRegistry};
+use hearthdb_session_registry::{RegistrySnapshot, SessionRegistry};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -4,14 +4,14 @@ mod access;
 
 pub(crate) use access::Access;
 
-use crate::empty_ranges::EmptyRanges;
 use crate::memory::{MemoryGrant, MemoryUsage};
-use crate::outcome::{MAX_INLINE_REPLY_BYTES, build_reply_key};
-use crate::read_set::ReadSet;
+use crate::state::empty_ranges::EmptyRanges;
+use crate::state::outcome::{MAX_INLINE_REPLY_BYTES, build_reply_key};
+use crate::state::read_set::ReadSet;
+use crate::state::view::View;
+use crate::state::write_set::{UndoLog, WriteSet};
 use crate::task::MaintenanceStep;
-use crate::view::View;
 use crate::work_meter::{RunTime, WorkMeter};
-use crate::write_set::{UndoLog, WriteSet};
 use bytes::Bytes;
 use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};

@@ -4,20 +4,19 @@
 //! left to change, and responds. Repeated and delayed requests take the same path.
 
 mod ownership;
-mod reconciliation;
 mod sweep;
 
 pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
-use crate::database::Database;
-use crate::outcome::{LogPosition, build_inherited_records};
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
 use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions};
 use crate::shard::{Shard, Validity};
+use crate::state::database::Database;
+use crate::state::outcome::{LogPosition, build_inherited_records};
+use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
+use crate::state::write_set::append_write;
 use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
-use crate::write_set::append_write;
 use hearthdb_protocol::data::{Home, TransactionId};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::message::Response;

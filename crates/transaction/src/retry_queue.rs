@@ -14,10 +14,10 @@
 //! - The commit of a holder waits only for holders that are ahead of it in that order.
 
 use crate::execution::ReadWriteSet;
-use crate::read_set::ReadSet;
+use crate::state::read_set::ReadSet;
+use crate::state::versions::Conflict;
+use crate::state::write_set::WriteSet;
 use crate::task::TaskId;
-use crate::versions::Conflict;
-use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::ProposalId;

@@ -1,11 +1,11 @@
 //! Dispatches a data shard's events to its active databases, and evicts the idle ones.
 
 use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
-use crate::database::Database;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
+use crate::state::database::Database;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};

@@ -7,7 +7,7 @@
 //!
 //! A new leader first visits the databases with the partial copy of a move, which no request may ever activate.
 
-use crate::record::{RECORD_KEYSPACE, decode_value, encode_value, scan_records};
+use crate::state::record::{RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};

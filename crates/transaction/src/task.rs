@@ -6,9 +6,9 @@
 use crate::activity::RequestTimer;
 use crate::execution::Execution;
 use crate::memory::CommandCharge;
-use crate::outcome::LogPosition;
-use crate::read_set::ReadSet;
-use crate::versions::{Pin, ValidationPosition};
+use crate::state::outcome::LogPosition;
+use crate::state::read_set::ReadSet;
+use crate::state::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest};

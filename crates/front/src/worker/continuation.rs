@@ -4,7 +4,7 @@
 //! A statement whose route is cached needs none.
 
 use super::FrontWorker;
-use super::reply::ClientRequest;
+use crate::connection::reply::ClientRequest;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_catalog::{DirectoryEvent, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -153,7 +153,7 @@ pub fn split_continuation<T: 'static>(
 
 impl FrontWorker {
     /// Like `Continuations::await_job`, but if `request` ends first, drops `compute` and resumes with an error.
-    pub(super) fn await_request_job<T: Send + 'static>(
+    pub(crate) fn await_request_job<T: Send + 'static>(
         &mut self,
         context: &mut dyn Context,
         request: ClientRequest,
@@ -177,24 +177,24 @@ impl FrontWorker {
     }
 
     /// Returns whether the revocation proof is missing, but for so short a time that a request should wait for it.
-    pub(super) fn should_await_proof(&mut self) -> bool {
+    pub(crate) fn should_await_proof(&mut self) -> bool {
         !self.directory.has_revocation_proof(self.now)
             && self.now < *self.continuations.proof_deadline.get_or_insert(self.now + PROOF_TIMEOUT)
     }
 
-    pub(super) fn resume_ticket(&mut self, context: &mut dyn Context, ticket: Ticket, event: DirectoryEvent) {
+    pub(crate) fn resume_ticket(&mut self, context: &mut dyn Context, ticket: Ticket, event: DirectoryEvent) {
         if let Some(continuation) = self.continuations.tickets.remove(&ticket) {
             continuation(self, context, event);
         }
     }
 
-    pub(super) fn resume_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
+    pub(crate) fn resume_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
         if let Some(continuation) = self.continuations.jobs.remove(&job) {
             continuation(self, context, output);
         }
     }
 
-    pub(super) fn resume_due_continuations(&mut self, context: &mut dyn Context) {
+    pub(crate) fn resume_due_continuations(&mut self, context: &mut dyn Context) {
         while let Some(entry) = self.continuations.timers.first_entry().filter(|entry| entry.key().0 <= self.now) {
             entry.remove()(self, context, ());
         }

@@ -4,9 +4,9 @@
 //! pinned to it. So new work is held until those have ended, and only then refused, which sends it to another front.
 
 use super::FrontWorker;
-use super::control::find_control_handler;
-use super::reply::ClientRequest;
-use crate::command::Command;
+use crate::commands::control::find_control_handler;
+use crate::commands::parser::Command;
+use crate::connection::reply::ClientRequest;
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
@@ -35,7 +35,7 @@ impl Shutdown {
 }
 
 impl FrontWorker {
-    pub(super) fn start_shutdown(&mut self) {
+    pub(crate) fn start_shutdown(&mut self) {
         let deadline = self.now + DRAIN_TIMEOUT;
         self.shutdown.get_or_insert(Shutdown {
             deadline,
@@ -47,7 +47,7 @@ impl FrontWorker {
     }
 
     /// Returns whether `request` is new work that will be refused, after `DRAIN_TIMEOUT` at the latest.
-    pub(super) fn defer_until_shutdown(
+    pub(crate) fn defer_until_shutdown(
         &mut self,
         request: &ClientRequest,
         user: UserId,
@@ -68,7 +68,7 @@ impl FrontWorker {
         is_new_work
     }
 
-    pub(super) fn advance_shutdown(&mut self, context: &mut dyn Context) {
+    pub(crate) fn advance_shutdown(&mut self, context: &mut dyn Context) {
         self.announce_answers(context);
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();

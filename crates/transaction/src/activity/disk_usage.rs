@@ -1,7 +1,7 @@
 //! Finds the largest databases of a shard, idle ones included, in one job per page of records.
 
 use super::select_largest;
-use crate::record::{RECORD_KEYSPACE, scan_records};
+use crate::state::record::{RECORD_KEYSPACE, scan_records};
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::activity::{ActivityResponse, DatabaseUsage};
 use hearthdb_protocol::message::Response;

@@ -1,8 +1,8 @@
 //! Lists and kills the operations of clients.
 
-use crate::database::Database;
 use crate::scheduler::TaskStatus;
 use crate::serving::{ServingCopy, Transaction};
+use crate::state::database::Database;
 use crate::task::Cancellation;
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant};

@@ -1,7 +1,7 @@
 //! Finds the databases of a shard that use the most CPU time and memory.
 
-use crate::database::Database;
 use crate::shard::ShardState;
+use crate::state::database::Database;
 use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_protocol::activity::DatabaseUsage;
 use std::cmp::Reverse;

@@ -5,10 +5,10 @@ use super::{
     build_error_output,
 };
 use crate::memory::MemoryGrant;
-use crate::outcome::{LogPosition, erase_replies};
-use crate::view::{LOOKUP_NS, Rows, ScanError, View};
+use crate::state::outcome::{LogPosition, erase_replies};
+use crate::state::view::{LOOKUP_NS, Rows, ScanError, View};
+use crate::state::write_set::{CursorSerial, UndoLog, compute_write_bytes};
 use crate::work_meter::WorkMeter;
-use crate::write_set::{CursorSerial, UndoLog, compute_write_bytes};
 use bytes::Bytes;
 use hearthdb_base::JobClass;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};

@@ -8,10 +8,10 @@
 //!   includes a record that is created afterwards, whose request may be a delayed duplicate.
 //! - The check ends with one record change, so a later leader either has its result or repeats it.
 
-use super::reconciliation::reconcile_record;
-use crate::database::Database;
-use crate::record::{DatabaseRecord, Residence};
+use crate::recovery::reconcile_record;
 use crate::shard::{Shard, Validity};
+use crate::state::database::Database;
+use crate::state::record::{DatabaseRecord, Residence};
 use crate::task::{Blocked, TaskKind};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, ShardId};

@@ -4,7 +4,7 @@
 //! dependence on the catalog. It sends `Describe` to its own shard for each unchecked record, a page at a time.
 
 use super::ownership::get_override_term;
-use crate::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, scan_records};
+use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, scan_records};
 use crate::{DataService, WorkerResources};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};

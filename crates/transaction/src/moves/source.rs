@@ -1,9 +1,9 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
-use crate::database::Database;
-use crate::record::DatabaseRecord;
 use crate::shard::{Shard, Validity};
+use crate::state::database::Database;
+use crate::state::record::DatabaseRecord;
 use hearthdb_base::{Instant, JobOutput, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::Refusal;

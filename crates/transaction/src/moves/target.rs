@@ -2,9 +2,9 @@
 
 use super::extend_checksum;
 use super::intake::compute_part_bytes;
-use crate::database::Database;
-use crate::record::{DatabaseRecord, IncomingCopy, Residence};
 use crate::shard::{Shard, Validity};
+use crate::state::database::Database;
+use crate::state::record::{DatabaseRecord, IncomingCopy, Residence};
 use crate::task::Blocked;
 use hearthdb_base::Instant;
 use hearthdb_protocol::message::Response;
@@ -103,7 +103,7 @@ impl Database {
                     batch.ingest_chunk(keyspace, chunk);
                 }
                 for (key, value) in &part.changes {
-                    crate::write_set::append_write(batch, keyspace, key, value.as_ref());
+                    crate::state::write_set::append_write(batch, keyspace, key, value.as_ref());
                 }
             });
             shard.context.record_move_part(compute_part_bytes(request) as u64);

@@ -5,9 +5,9 @@
 //! - The sessions are stored in the log entry of the drop, so that every leader gives the same answer.
 
 use super::ServingCopy;
-use crate::outcome::{LogPosition, build_inherited_records, list_sessions};
-use crate::record::{DatabaseRecord, decode_value, encode_value};
 use crate::shard::Shard;
+use crate::state::outcome::{LogPosition, build_inherited_records, list_sessions};
+use crate::state::record::{DatabaseRecord, decode_value, encode_value};
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::data::{SessionKey, TransactionId};

@@ -5,8 +5,8 @@ use crate::execution::{
 };
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
+use crate::state::view::View;
 use crate::task::{Blocked, Progress, Reservation};
-use crate::view::View;
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
 use hearthdb_document::CommandError;

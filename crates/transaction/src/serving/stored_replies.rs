@@ -4,11 +4,11 @@
 //! Only a measurement rejects a write, so the total can exceed the limit by a sixteenth and one reply.
 
 use super::ServingCopy;
-use crate::outcome::REPLY_KEYS;
 use crate::shard::Shard;
+use crate::state::outcome::REPLY_KEYS;
+use crate::state::view::View;
+use crate::state::write_set::{WriteSet, to_bounds};
 use crate::task::{Blocked, read_or_prefetch};
-use crate::view::View;
-use crate::write_set::{WriteSet, to_bounds};
 use hearthdb_base::{Instant, Job, JobClass};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};

@@ -10,8 +10,8 @@
 
 use super::ServingCopy;
 use crate::shard::Shard;
+use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, ExpiryWait, Progress};
-use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::{DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
 use hearthdb_query::{ExpiryForecast, Maintenance, SchemaContext};

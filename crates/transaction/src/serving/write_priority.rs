@@ -10,12 +10,12 @@
 //! - Staged parts are invisible. They end with the holder's commit, with a discard, with the term or with the keyspace.
 
 use super::ServingCopy;
-use crate::read_set::ReadSet;
 use crate::retry_queue::RetryQueues;
 use crate::shard::Shard;
+use crate::state::read_set::ReadSet;
+use crate::state::versions::{Conflict, Pin, ValidationPosition, Versions};
+use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, TaskId};
-use crate::versions::{Conflict, Pin, ValidationPosition, Versions};
-use crate::write_set::WriteSet;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::{ProposalId, WritePressure};

@@ -3,8 +3,8 @@
 //! A report is queued in the shard's log before the state that it describes, and deleted once the catalog has stored it.
 //! So it survives leader changes and outages of the catalog, also if its database is never used again.
 
-use crate::record::{decode_value, encode_value};
 use crate::shard::Shard;
+use crate::state::record::{decode_value, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput, ShardId};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, SchemaReport};

@@ -1,0 +1,248 @@
+//! The control commands, which the catalog or a region's placement shard answers. `docs/commands.md` describes them.
+
+mod audit;
+mod databases;
+mod late_commands;
+mod listing;
+mod regions;
+mod staging;
+mod users;
+
+pub use audit::find_control_command_name;
+pub use late_commands::{RequestOrigin, resends_after_reauthentication};
+pub use users::build_role_array;
+
+use super::parser::Command;
+use crate::authorization::{require_admin_database, require_any_role};
+use crate::connection::dispatch::ReplyFields;
+use crate::connection::reply::ClientRequest;
+use crate::failure::RequestKind;
+use crate::worker::FrontWorker;
+use crate::worker::continuation::{Continuation, split_continuation};
+use audit::AuditRecord;
+use bson::raw::RawArrayBuf;
+use bson::rawdoc;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Context;
+use std::sync::Arc;
+
+const MAX_BULK_ITEMS: usize = 10_000;
+/// Bounds the name of a user, schema, region or node.
+const MAX_NAME_BYTES: usize = 256;
+
+type Result<T = ()> = std::result::Result<T, CommandError>;
+type Responder = Continuation<ReplyFields>;
+
+pub struct ControlRequest<'a> {
+    user: Arc<User>,
+    client: ClientRequest,
+    command: &'a Command<'a>,
+    respond: Responder,
+}
+
+impl ControlRequest<'_> {
+    fn require_root(&self) -> Result {
+        self.require_any_role(&[])
+    }
+
+    /// Requires `root` or one of `roles`.
+    fn require_any_role(&self, roles: &[Role]) -> Result {
+        require_any_role(&self.user, roles, self.command.name)
+    }
+}
+
+/// Authorizes and starts a command. It either returns an error or arranges for `respond` to be called.
+pub type ControlHandler = fn(&mut FrontWorker, &mut dyn Context, ControlRequest<'_>) -> Result;
+
+pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)> {
+    use RequestKind::{Read, Write};
+    Some(match name {
+        "createDatabase" | "createDatabases" => (Write, databases::create_databases),
+        "moveDatabase" | "moveDatabases" => (Write, databases::move_databases),
+        "cancelMove" => (Write, databases::cancel_move),
+        "dropDatabase" => (Write, databases::drop_database),
+        "describeDatabase" => (Read, databases::describe_database),
+        "stageDatabase" => (Write, staging::stage_database),
+        "renewStagedDatabase" | "commitStagedDatabase" | "abortStagedDatabase" => {
+            (Write, staging::change_staged_database)
+        }
+        "applySchema" => (Write, databases::apply_schema),
+        "listDatabases" => (Read, listing::list_databases),
+        "listMoves" => (Read, listing::list_moves),
+        "listSchemas" => (Read, listing::list_schemas),
+        "listSchemaFailures" => (Read, listing::list_schema_failures),
+        "usersInfo" => (Read, listing::list_users),
+        "createUser" => (Write, users::create_user),
+        "createUsers" => (Write, users::create_users),
+        "updateUser" => (Write, users::update_user),
+        "dropUser" => (Write, users::drop_user),
+        "describeRegion" => (Read, regions::describe_region),
+        "describeCatalog" => (Read, regions::describe_catalog),
+        "describeCluster" => (Read, regions::describe_cluster),
+        "listContendedDatabases" => (Read, regions::list_contended_databases),
+        "addRegion" => (Write, regions::add_region),
+        "configureRegion" => (Write, regions::configure_region),
+        "decommissionStore" => (Write, regions::decommission_store),
+        _ => return None,
+    })
+}
+
+impl FrontWorker {
+    /// Returns the latest topology that the worker has learned from a directory, or else the one of its settings.
+    pub fn get_topology(&self) -> &Topology {
+        self.directory.get_topology()
+    }
+
+    /// The caller logs an error, with `prepare_refusal_record`.
+    pub(crate) fn run_control_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: &Command<'_>,
+        start_command: ControlHandler,
+    ) -> Result {
+        audit::check_log_capacity()?;
+        let audit_record = AuditRecord::new(&user, command);
+        let respond: Responder = Box::new(move |worker, context, result| {
+            audit_record.log_outcome(&result);
+            match worker.recheck_credential(&request).and_then(|()| worker.finish_origin_check(&request, result)) {
+                Ok(fields) => worker.send_success(context, &request, fields),
+                Err(failure) => worker.send_failure(context, &request, failure),
+            }
+        });
+        if command.name != "dropDatabase" {
+            require_admin_database(command.database, command.name)?;
+        }
+        if let Err(error) = self.start_origin_check(&request, command) {
+            respond(self, context, Err(error));
+            return Ok(());
+        }
+        start_command(self, context, ControlRequest { user, client: request, command, respond })
+    }
+
+    fn run_catalog_command(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        respond: Responder,
+    ) {
+        let receive: Continuation<Result<Reply>> =
+            Box::new(|worker, context, result| respond(worker, context, result.and_then(build_reply_fields)));
+        self.submit_catalog_command(context, client, command, receive);
+    }
+
+    /// Sends `command` to the catalog, unless its client has stopped waiting. The reply is never `Resubmit`.
+    pub(crate) fn submit_catalog_command(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        receive: Continuation<Result<Reply>>,
+    ) {
+        let (order, may_be_delayed) = self.take_checked_order(&client).unzip();
+        self.submit_in_order(context, client, command, order, may_be_delayed == Some(true), receive);
+    }
+
+    /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
+    /// started after the client gave up.
+    fn submit_in_order(
+        &mut self,
+        context: &mut dyn Context,
+        client: ClientRequest,
+        command: catalog::Command,
+        order: Option<CommandOrder>,
+        may_be_delayed: bool,
+        receive: Continuation<Result<Reply>>,
+    ) {
+        if self.is_command_abandoned(context, &client) {
+            return receive(self, context, Err(build_abandoned_error()));
+        }
+        let ticket = match order {
+            Some(order) => self.directory.resubmit_command(self.now, order, command.clone()),
+            None => self.directory.start_command(self.now, command.clone()),
+        };
+        self.continuations.await_ticket(ticket, move |worker, context, result| match result {
+            Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
+                let error = worker.request_repetition(&client, order);
+                receive(worker, context, Err(error));
+            }
+            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
+            result => receive(worker, context, result),
+        });
+    }
+
+    /// After a stall, a request and the end of its connection arrive together, but are delivered as separate events.
+    fn is_command_abandoned(&mut self, context: &dyn Context, client: &ClientRequest) -> bool {
+        !self.is_client_waiting(client) || context.has_pending_disconnect(client.connection)
+    }
+
+    fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {
+        let ticket = self.directory.start_query(self.now, query);
+        self.continuations.await_ticket(ticket, |worker, context, result| {
+            respond(worker, context, result.and_then(build_reply_fields));
+        });
+    }
+}
+
+fn build_reply_fields(reply: Reply) -> ReplyFields {
+    Ok(match reply {
+        Reply::Done => rawdoc! {},
+        Reply::Database(database) | Reply::MovePending { database, .. } => databases::build_description(&database),
+        Reply::SchemaVersion(version) => rawdoc! { "version": version as i64 },
+        Reply::Status(status) => regions::build_catalog_status(&status),
+        _ => return Err(build_unexpected_reply_error()),
+    })
+}
+
+fn build_abandoned_error() -> CommandError {
+    CommandError::new(ErrorCode::Interrupted, "the client has stopped waiting, so the command is not sent")
+}
+
+fn build_unexpected_reply_error() -> CommandError {
+    CommandError::new(ErrorCode::InternalError, "a node answered a control request with a reply of another type")
+}
+
+/// Returns one responder per name. Together they answer `{n, errors: [{index, name, code, errmsg}]}`. An item that
+/// has ended in the request that `client` repeats has none.
+fn split_bulk_responder(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    client: ClientRequest,
+    names: &[&str],
+    respond: Responder,
+) -> Result<Vec<Option<Responder>>> {
+    if !(1..=MAX_BULK_ITEMS).contains(&names.len()) {
+        let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", names.len());
+        return Err(CommandError::new(ErrorCode::InvalidLength, message));
+    }
+    let names: Vec<String> = names.iter().map(|name| format!("{name:.MAX_NAME_BYTES$}")).collect();
+    let previous_results = worker.take_item_results(&client, names.len());
+    let responders = split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
+        let mut errors = RawArrayBuf::new();
+        for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
+            if let Err(CommandError { code, message, .. }) = result {
+                errors.push(rawdoc! { "index": index, "name": name, "code": code.get_number(), "errmsg": &**message });
+            }
+        }
+        let fields = rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors };
+        worker.save_item_results(&client, results);
+        respond(worker, context, Ok(fields));
+    });
+    Ok(Vec::from_iter(responders.into_iter().zip(previous_results).map(|(respond, result)| {
+        let Some(result) = result else { return Some(respond) };
+        respond(worker, context, result);
+        None
+    })))
+}
+
+fn validate_name(kind: &str, name: &str) -> Result<String> {
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control) {
+        return Ok(name.into());
+    }
+    let message = format!("a {kind} name must have 1 to {MAX_NAME_BYTES} bytes and no control characters");
+    Err(CommandError::new(ErrorCode::BadValue, message))
+}

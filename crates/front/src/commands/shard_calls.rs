@@ -1,0 +1,67 @@
+//! Calls to shards for commands that concern a region, not one database.
+
+use crate::worker::continuation::{Continuation, split_continuation};
+use crate::worker::{CallOwner, FrontWorker};
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::CallOptions;
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub type CallResult = Result<Response, CommandError>;
+
+pub fn find_region(topology: &Topology, name: &str) -> Result<RegionId, CommandError> {
+    topology.find_region(name).map(|region| region.id).ok_or_else(|| {
+        let names: Vec<_> = topology.regions.iter().map(|region| region.name.as_str()).collect();
+        let message = format!("unknown region '{name:.100}': the regions are {}", names.join(", "));
+        CommandError::new(ErrorCode::BadValue, message)
+    })
+}
+
+pub fn call_shard(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    shard: ShardId,
+    request: Request,
+    receive: Continuation<CallResult>,
+) {
+    let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
+        let result = result.map_err(|error| {
+            let message = format!("shard {shard} in region {}: {error}", worker.get_region_name(shard.region));
+            CommandError::new(ErrorCode::HostUnreachable, message)
+        });
+        receive(worker, context, result);
+    }));
+    let options = CallOptions { timeout: CALL_TIMEOUT, expects_claim: false };
+    worker.router.start_call(context, shard, request, options, owner);
+}
+
+/// Sends `request` to every data shard in the front's copy of the map of `region`, which is at most 300 ms old while the
+/// region is reachable. The placement shard is not involved.
+pub fn call_data_shards(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    request: &Request,
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<(ShardId, CallResult)>) + 'static,
+) -> Result<(), CommandError> {
+    let records = worker.router.get_region_map(region).into_iter().flat_map(|map| &map.shards);
+    let shards: Vec<_> =
+        records.filter(|(shard, entry)| shard.is_data() && !entry.record.is_abandoned()).map(|(id, _)| *id).collect();
+    if shards.is_empty() {
+        let message = format!("the front knows no shard of region {}", worker.get_region_name(region));
+        return Err(CommandError::new(ErrorCode::HostUnreachable, message));
+    }
+    let receivers = split_continuation(shards.len(), finish);
+    for (shard, receive) in shards.into_iter().zip(receivers) {
+        let receive = move |worker: &mut FrontWorker, context: &mut dyn Context, result| {
+            receive(worker, context, (shard, result));
+        };
+        call_shard(worker, context, shard, request.clone(), Box::new(receive));
+    }
+    Ok(())
+}

@@ -1,0 +1,3 @@
+//! Behaviour that depends on the driver or library that a connection's handshake names.
+
+pub mod driver;

@@ -1,0 +1,470 @@
+//! Decodes a request, checks its credential and generic fields, and passes it to its handler.
+
+use super::arrival_order::RequestArrival;
+use super::input_buffer::BufferedMessage;
+use super::reply::{ClientRequest, build_revoked_failure};
+use super::wire::ReplyHeader;
+use super::{ActiveRequest, Login};
+use crate::authorization::{ADMIN_DATABASE, require_admin_database, require_monitor, require_role};
+use crate::commands::activity::{self, ActivityHandler};
+use crate::commands::control::{ControlHandler, find_control_command_name, find_control_handler};
+use crate::commands::fail_point::InjectedFault;
+use crate::commands::operation_listing::find_current_op_stage;
+use crate::commands::parser::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
+use crate::data::concerns::{check_read_concern, check_write_concern};
+use crate::failure::{Failure, RequestKind};
+use crate::fair_pool::Charge;
+use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
+use bson::raw::RawDocumentBuf;
+use hearthdb_base::JobClass;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Role, User};
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use hearthdb_query::{CommandClass, classify_command};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A larger message is validated and copied by a job.
+const MAX_INLINE_MESSAGE_BYTES: usize = 64 << 10;
+/// Up to this size that job is short, and uses the read threads, so that it does not queue behind much larger messages.
+const MAX_SHORT_JOB_MESSAGE_BYTES: usize = 1 << 20;
+/// Bounds the work of a command that the worker's thread runs by itself. `endSessions` takes 10,000 ids of 40 bytes.
+const MAX_LOCAL_COMMAND_BYTES: usize = 512 << 10;
+/// The same for a control command of a user who administers no other users. A schema has up to 1 MiB.
+const MAX_TENANT_CONTROL_COMMAND_BYTES: usize = 2 << 20;
+/// Drivers select fronts by the round trip of `hello`, so they avoid one that cannot serve unless they have no other. An
+/// error would make them drop their connections, and wait for a front instead of reporting the outage.
+const UNAVAILABLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(300);
+
+/// The fields of a successful reply, other than `ok`.
+pub type ReplyFields = Result<RawDocumentBuf, CommandError>;
+type PublicHandler = fn(&mut FrontWorker, &mut dyn Context, &ClientRequest, &Command<'_>) -> ReplyFields;
+type LocalHandler = fn(&mut FrontWorker, &mut dyn Context, &User, &Command<'_>) -> ReplyFields;
+
+#[derive(Clone, Copy)]
+enum Handler {
+    /// Needs no authentication, and is answered at once.
+    Public(PublicHandler),
+    SaslStart,
+    Authenticated(AuthenticatedHandler),
+}
+
+#[derive(Clone, Copy)]
+enum AuthenticatedHandler {
+    Statement(CommandClass),
+    EndTransaction {
+        is_commit: bool,
+    },
+    /// Is answered at once, for any user.
+    Local(LocalHandler),
+    /// Is answered at once, for a user who may monitor the cluster.
+    LocalMonitor(LocalHandler),
+    /// Is answered at once, for a `root` user.
+    LocalRoot(LocalHandler),
+    Activity(ActivityHandler),
+    Control(RequestKind, ControlHandler),
+}
+
+fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Handler> {
+    use AuthenticatedHandler::{Activity, Control, EndTransaction, Local, LocalMonitor, LocalRoot, Statement};
+    if find_current_op_stage(command).is_some() {
+        return Some(Handler::Authenticated(Activity(activity::list_operations)));
+    }
+    if let Some(class) = classify_command(command.name, command.body.as_bytes()) {
+        return Some(Handler::Authenticated(Statement(class)));
+    }
+    Some(match command.name {
+        "hello" | "isMaster" | "ismaster" => Handler::Public(FrontWorker::run_hello),
+        "saslStart" => Handler::SaslStart,
+        "saslContinue" => Handler::Public(FrontWorker::run_sasl_continue),
+        "logout" => Handler::Public(FrontWorker::run_logout),
+        "ping" => Handler::Public(|_, _, _, _| Ok(RawDocumentBuf::new())),
+        "buildInfo" | "buildinfo" => Handler::Public(FrontWorker::run_build_info),
+        "connectionStatus" => Handler::Public(FrontWorker::run_connection_status),
+        name => Handler::Authenticated(match name {
+            "commitTransaction" => EndTransaction { is_commit: true },
+            "abortTransaction" => EndTransaction { is_commit: false },
+            "killCursors" => Local(FrontWorker::run_kill_cursors),
+            "startSession" => Local(FrontWorker::run_start_session),
+            "refreshSessions" => Local(FrontWorker::run_refresh_sessions),
+            "endSessions" => Local(FrontWorker::run_end_sessions),
+            "killSessions" => Local(FrontWorker::run_kill_sessions),
+            "getParameter" => Local(FrontWorker::run_get_parameter),
+            "getLog" => Local(FrontWorker::run_get_log),
+            "killAllSessions" => LocalRoot(FrontWorker::run_kill_all_sessions),
+            "getCmdLineOpts" => LocalMonitor(FrontWorker::run_get_options),
+            "serverStatus" => LocalMonitor(FrontWorker::run_server_status),
+            "currentOp" => Activity(activity::list_operations),
+            "killOp" => Activity(activity::kill_operation),
+            "listTopDatabases" => Activity(activity::list_top_databases),
+            "configureFailPoint" if enable_test_commands => LocalRoot(FrontWorker::run_configure_fail_point),
+            _ => find_control_handler(name).map(|(kind, handler)| Control(kind, handler))?,
+        }),
+    })
+}
+
+fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
+    let is_write = match handler {
+        Handler::Authenticated(AuthenticatedHandler::EndTransaction { .. }) => return RequestKind::TransactionEnd,
+        Handler::Authenticated(AuthenticatedHandler::Statement(class)) => class != CommandClass::Read,
+        Handler::Authenticated(AuthenticatedHandler::Control(kind, _)) => kind == RequestKind::Write,
+        _ => false,
+    };
+    match role {
+        TransactionRole::First(_) => RequestKind::FirstStatement { is_write },
+        TransactionRole::Later(_) => RequestKind::LaterStatement,
+        TransactionRole::RetryableWrite(_) => RequestKind::RetryableWrite,
+        TransactionRole::None if is_write => RequestKind::Write,
+        TransactionRole::None => RequestKind::Read,
+    }
+}
+
+struct ParseFailure {
+    error: CommandError,
+    control_command_name: Option<String>,
+    role: TransactionRole,
+}
+
+fn parse_command(message: &[u8]) -> Result<Command<'_>, ParseFailure> {
+    let build_failure = |error| ParseFailure {
+        error,
+        control_command_name: find_control_command_name(message),
+        role: find_transaction_role(&[message]).unwrap_or_default(),
+    };
+    Command::parse(message).map_err(build_failure)
+}
+
+fn check_command_size(command: &Command<'_>, max_length: usize) -> Result<(), Failure> {
+    match command.body.as_bytes().len() {
+        length if length <= max_length => Ok(()),
+        length => Err(Failure::new(
+            ErrorCode::InvalidLength,
+            format!("{} has {length} bytes, above its limit of {max_length}", command.name),
+        )),
+    }
+}
+
+/// Checks that the command may have a `txnNumber`. The store checks which statements a transaction may contain.
+fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) -> Result<(), Failure> {
+    let name = command.name;
+    match (command.role, handler) {
+        (TransactionRole::RetryableWrite(_), _) => match name {
+            "insert" | "update" | "delete" | "findAndModify" | "findandmodify" => Ok(()),
+            _ => Err(Failure::new(ErrorCode::from_number(50768), format!("{name} is not a retryable write"))),
+        },
+        (TransactionRole::None, _)
+        | (_, AuthenticatedHandler::Statement(_))
+        | (TransactionRole::Later(_), AuthenticatedHandler::EndTransaction { .. }) => Ok(()),
+        (TransactionRole::Later(_), _) if name == "killCursors" => Ok(()),
+        _ => {
+            let message = format!("Cannot run '{name}' in a multi-document transaction.");
+            Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message))
+        }
+    }
+}
+
+impl FrontWorker {
+    pub(crate) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
+        if let Some(request) = self.register_request(context, id, message, None) {
+            self.dispatch_small_message(context, request, message);
+        }
+    }
+
+    fn dispatch_small_message(&mut self, context: &mut dyn Context, request: ClientRequest, message: &[u8]) {
+        let result = parse_command(message);
+        match result.as_ref().ok().and_then(|command| self.record_arrival(&request, command.role, false)) {
+            None => self.dispatch_parsed_command(context, request, result),
+            arrival => self.dispatch_detached_command(context, request, arrival, result.map(Command::detach)),
+        }
+    }
+
+    fn dispatch_detached_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        arrival: Option<RequestArrival>,
+        result: Result<DetachedCommand, ParseFailure>,
+    ) {
+        self.dispatch_in_order(context, request, arrival, move |worker, context| match result {
+            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+        });
+    }
+
+    pub(crate) fn start_buffered_request(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        message: BufferedMessage,
+    ) {
+        let BufferedMessage { blocks, charge } = message;
+        let Some(request) = self.register_request(context, id, &blocks[0], charge) else { return };
+        if let [message] = &blocks[..]
+            && message.len() <= MAX_INLINE_MESSAGE_BYTES
+        {
+            return self.dispatch_small_message(context, request, message);
+        }
+        let arrival = find_transaction_role(&blocks).and_then(|role| self.record_arrival(&request, role, true));
+        let length = blocks.iter().map(|block| block.len()).sum();
+        let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
+        let parse_message = move || {
+            let mut message = Vec::with_capacity(length);
+            blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
+            parse_command(&message).map(Command::detach)
+        };
+        self.continuations.await_job_of_class(context, class, parse_message, move |worker, context, result| {
+            worker.dispatch_detached_command(context, request, arrival, result)
+        });
+    }
+
+    /// Makes the message that starts with `prefix` the connection's request in progress.
+    pub(crate) fn register_request(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        prefix: &[u8],
+        memory_charge: Option<Charge>,
+    ) -> Option<ClientRequest> {
+        let (Some(header), Some(connection)) = (ReplyHeader::from_request(prefix), self.connections.get_mut(&id))
+        else {
+            self.close_connection(context, id, "unsupported_opcode");
+            return None;
+        };
+        connection.request = Some(ActiveRequest {
+            header,
+            extra_fields: None,
+            max_time_timer: None,
+            memory_charge,
+            job: None,
+            session_time: None,
+        });
+        connection.request_count += 1;
+        connection.last_write = None;
+        self.metrics.requests.increment(1);
+        Some(ClientRequest {
+            connection: id,
+            serial: connection.request_count,
+            arrival_time: self.now,
+            kind: RequestKind::Read,
+            driver: connection.driver,
+            role: TransactionRole::None,
+            transaction: None,
+            commit_number: None,
+        })
+    }
+
+    fn dispatch_parsed_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        result: Result<Command<'_>, ParseFailure>,
+    ) {
+        match result {
+            Ok(command) => {
+                let request = ClientRequest { role: command.role, ..request };
+                self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
+            }
+            Err(ParseFailure { error, control_command_name, role }) => {
+                control_command_name.into_iter().for_each(|name| self.log_parse_failure(&request, name, &error));
+                self.send_failure(context, &ClientRequest { role, ..request }, error.into());
+            }
+        }
+    }
+
+    fn dispatch_command(
+        &mut self,
+        context: &mut dyn Context,
+        mut request: ClientRequest,
+        command: Command<'_>,
+        should_check_fail_point: bool,
+    ) {
+        let refusal_record = self.prepare_refusal_record(&request, &command);
+        if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
+            refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            let failure = match (request.kind, failure.error.code) {
+                (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
+                _ => failure,
+            };
+            self.send_failure(context, &request, failure);
+        }
+    }
+
+    fn try_dispatch_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: &mut ClientRequest,
+        command: Command<'_>,
+        should_check_fail_point: bool,
+    ) -> Result<(), Failure> {
+        let name = command.name;
+        let handler = find_handler(&command, self.shared.settings.options.enable_test_commands)
+            .ok_or_else(|| Failure::new(ErrorCode::CommandNotFound, format!("no such command: '{name:.100}'")))?;
+        request.kind = classify_request(handler, command.role);
+        if !matches!(
+            handler,
+            Handler::Authenticated(AuthenticatedHandler::Statement(_) | AuthenticatedHandler::Control(..))
+        ) {
+            check_command_size(&command, MAX_LOCAL_COMMAND_BYTES)?;
+        }
+        if should_check_fail_point && let Some((delay, fault)) = self.trigger_fail_point(request, name) {
+            self.inject_fault(*request, command.detach(), delay, fault);
+            return Ok(());
+        }
+        if !is_hello(name) && self.should_await_proof() {
+            let (request, command) = (*request, command.detach());
+            self.continuations.await_proof(move |worker, context| {
+                command.attach(|command| worker.dispatch_command(context, request, command, false));
+            });
+            return Ok(());
+        }
+        match handler {
+            Handler::Public(run_command) => {
+                let fields = run_command(self, context, request, &command)?;
+                if is_hello(name) && request.serial > 1 && !self.directory.has_revocation_proof(self.now) {
+                    let request = *request;
+                    self.continuations.await_time(self.now + UNAVAILABLE_HEARTBEAT_DELAY, move |worker, context| {
+                        worker.send_success(context, &request, fields);
+                    });
+                } else {
+                    self.send_success(context, request, fields);
+                }
+                Ok(())
+            }
+            Handler::SaslStart => self.run_sasl_start(context, *request, &command),
+            Handler::Authenticated(handler) => self.run_authenticated_command(context, request, command, handler),
+        }
+    }
+
+    fn run_authenticated_command(
+        &mut self,
+        context: &mut dyn Context,
+        request: &mut ClientRequest,
+        mut command: Command<'_>,
+        handler: AuthenticatedHandler,
+    ) -> Result<(), Failure> {
+        if let AuthenticatedHandler::EndTransaction { is_commit: true } = handler {
+            request.commit_number = command.role.get_transaction();
+        }
+        let user = self.get_authenticated_user(request, command.name)?;
+        if self.defer_until_shutdown(request, user.id, &command) {
+            let refusal_record = self.prepare_refusal_record(request, &command);
+            refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
+            return Ok(());
+        }
+        // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
+        let id = match command.role {
+            TransactionRole::First(number) => {
+                self.sessions.advance_session(self.now, &user, number, Some(command.database.into()))?
+            }
+            TransactionRole::RetryableWrite(number) => self.sessions.advance_session(self.now, &user, number, None)?,
+            TransactionRole::None | TransactionRole::Later(_) => None,
+        };
+        if request.kind != RequestKind::TransactionEnd {
+            request.transaction = command.role.get_transaction().map(|number| (user.id, number));
+        }
+        if !self.directory.has_revocation_proof(self.now) {
+            return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
+        }
+        check_transaction_role(&command, handler)?;
+        self.apply_generic_fields(*request, &command)?;
+        if let (TransactionRole::First(number), None) = (command.role, id) {
+            (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);
+        }
+        let fields = match handler {
+            AuthenticatedHandler::Statement(class) => {
+                return self.start_statement(context, *request, user, command, class, id);
+            }
+            AuthenticatedHandler::EndTransaction { is_commit } => {
+                require_admin_database(command.database, command.name)?;
+                return match is_commit {
+                    true => self.start_commit(context, *request, user, command),
+                    false => self.start_abort(context, *request, user, command),
+                };
+            }
+            AuthenticatedHandler::Activity(start_command) => {
+                require_admin_database(command.database, command.name)?;
+                return start_command(self, context, *request, &user, &command);
+            }
+            AuthenticatedHandler::Control(_, start_command) => {
+                if !user.has_any_role(&[Role::UserAdmin, Role::Restore]) {
+                    check_command_size(&command, MAX_TENANT_CONTROL_COMMAND_BYTES)?;
+                }
+                return Ok(self.run_control_command(context, *request, user, &command, start_command)?);
+            }
+            AuthenticatedHandler::Local(run_command) => run_command(self, context, &user, &command)?,
+            AuthenticatedHandler::LocalMonitor(run_command) => {
+                require_monitor(&user, command.name)?;
+                run_command(self, context, &user, &command)?
+            }
+            AuthenticatedHandler::LocalRoot(run_command) => {
+                require_role(&user, Role::Root, ADMIN_DATABASE, command.name)?;
+                run_command(self, context, &user, &command)?
+            }
+        };
+        self.send_success(context, request, fields);
+        Ok(())
+    }
+
+    fn get_authenticated_user(&mut self, request: &ClientRequest, command_name: &str) -> Result<Arc<User>, Failure> {
+        match self.find_connection(request).map(|connection| (&connection.login, connection.revoked_user.clone())) {
+            Some((Login::Active(user), _)) => Ok(user.clone()),
+            Some((Login::Revoked, user)) => Err(match user.zip(request.commit_number) {
+                Some((user, number)) if self.sessions.may_have_committed(user.id, number) => {
+                    Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)
+                }
+                _ => build_revoked_failure(),
+            }),
+            _ => Err(Failure::new(ErrorCode::Unauthorized, format!("Command {command_name} requires authentication"))),
+        }
+    }
+
+    fn apply_generic_fields(&mut self, request: ClientRequest, command: &Command<'_>) -> Result<(), CommandError> {
+        check_read_concern(command)?;
+        let extra_fields = check_write_concern(command)?;
+        let max_time_ms = command.generic.max_time_ms;
+        let timer = (max_time_ms > 0).then(|| {
+            let deadline = request.arrival_time + Duration::from_millis(max_time_ms);
+            self.continuations.await_time(deadline, move |worker, context| {
+                worker.send_failure(context, &request, Failure::for_expired_time_limit(max_time_ms));
+            })
+        });
+        let session_time = command.generic.read_concern.and_then(super::reply::get_session_time);
+        if (timer.is_some() || extra_fields.is_some() || session_time.is_some())
+            && let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut())
+        {
+            (active.max_time_timer, active.session_time) = (timer, session_time);
+            active.extra_fields = active.extra_fields.take().or(extra_fields);
+        }
+        Ok(())
+    }
+
+    fn trigger_fail_point(&self, request: &ClientRequest, command_name: &str) -> Option<(Duration, InjectedFault)> {
+        let connection = self.connections.get(&request.connection);
+        let application_name = connection.and_then(|connection| connection.application_name.as_deref());
+        self.shared.fail_point.lock().trigger(command_name, application_name, request.kind)
+    }
+
+    fn inject_fault(
+        &mut self,
+        request: ClientRequest,
+        command: DetachedCommand,
+        delay: Duration,
+        fault: InjectedFault,
+    ) {
+        self.continuations.await_time(self.now + delay, move |worker, context| match fault {
+            InjectedFault::CloseConnection => {
+                worker.finish_request(request.connection);
+                worker.close_connection(context, request.connection, "fail_point");
+            }
+            InjectedFault::SendReply(reply) => worker.send_reply(context, &request, &reply, |_| {}),
+            InjectedFault::RunCommand(extra_fields) => {
+                if let Some(active) =
+                    worker.find_connection(&request).and_then(|connection| connection.request.as_mut())
+                {
+                    active.extra_fields = extra_fields;
+                }
+                command.attach(|command| worker.dispatch_command(context, request, command, false));
+            }
+        });
+    }
+}

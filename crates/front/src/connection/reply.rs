@@ -1,0 +1,330 @@
+//! Sends replies. Every request gets at most one: a result that arrives after `maxTimeMS` expired is dropped.
+
+use super::reply_memory::UnsentReply;
+use super::wire::{ReplyFormat, ReplyHeader, get_elements};
+use super::{Connection, Login};
+use crate::commands::parser::{SessionNumber, TransactionRole, append_element_header};
+use crate::compatibility::driver::DriverProperties;
+use crate::failure::{Failure, RequestKind};
+use crate::fair_pool::Charge;
+use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
+use bson::raw::{RawDocument, RawDocumentBuf, cstr};
+use bson::spec::{BinarySubtype, ElementType};
+use bson::{Binary, Timestamp, rawdoc};
+use bytes::Bytes;
+use hearthdb_base::Instant;
+use hearthdb_catalog::DirectoryClient;
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::UserId;
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Drivers resend a commit whose outcome is unknown without any backoff.
+const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
+/// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
+/// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
+const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// Marks the `operationTime` of a reply in a transaction.
+const TRANSACTION_TIME_INCREMENT: u32 = 2;
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// Identifies a request that awaits its reply.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientRequest {
+    pub connection: ConnectionId,
+    pub serial: u64,
+    pub arrival_time: Instant,
+    pub kind: RequestKind,
+    pub driver: DriverProperties,
+    /// From the session fields of the message.
+    pub role: TransactionRole,
+    /// The transaction of a statement, once its session has been advanced.
+    pub transaction: Option<(UserId, SessionNumber)>,
+    /// Set for `commitTransaction`.
+    pub commit_number: Option<SessionNumber>,
+}
+
+pub struct ReplyEncoder {
+    buffer: Vec<u8>,
+    /// `$clusterTime`, which drivers expect. They send the highest one back on all connections.
+    time_fields: RawDocumentBuf,
+    unix_time_s: u32,
+    /// From a front whose clock may be ahead.
+    client_time_s: u32,
+    catalog_position: u64,
+    /// Tells `catalog_position` from a position of another cluster.
+    history_nonce: u64,
+}
+
+impl ReplyEncoder {
+    pub fn new(unix_time_ms: i64) -> Self {
+        let mut encoder = Self {
+            buffer: Vec::new(),
+            time_fields: RawDocumentBuf::new(),
+            unix_time_s: 0,
+            client_time_s: 0,
+            catalog_position: 0,
+            history_nonce: 0,
+        };
+        encoder.set_cluster_time(unix_time_ms);
+        encoder
+    }
+
+    pub fn set_cluster_time(&mut self, unix_time_ms: i64) {
+        self.unix_time_s = (unix_time_ms / 1000) as u32;
+        self.encode_time_fields();
+    }
+
+    fn update_catalog_position(&mut self, directory: &DirectoryClient, client_time_s: u32) {
+        if (self.catalog_position, self.client_time_s) != (directory.get_catalog_position(), client_time_s) {
+            (self.catalog_position, self.client_time_s) = (directory.get_catalog_position(), client_time_s);
+            self.history_nonce = directory.iterate_history_nonces().last().unwrap_or(0);
+            self.encode_time_fields();
+        }
+    }
+
+    fn encode_time_fields(&mut self) {
+        // Within one second, a later position makes a higher time.
+        let increment = TRANSACTION_TIME_INCREMENT + (self.catalog_position % (1 << 30)) as u32;
+        let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
+        let mut hash = [0; 20];
+        hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
+        let signature = rawdoc! { "hash": build_binary(hash), "keyId": 0_i64 };
+        self.time_fields = rawdoc! { "$clusterTime": { "clusterTime": time, "signature": signature } };
+    }
+
+    pub fn send_document(
+        &mut self,
+        context: &mut dyn Context,
+        connection: ConnectionId,
+        header: ReplyHeader,
+        document: &[u8],
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        header.encode_reply(&mut self.buffer, document, |output| {
+            append_elements(output);
+            output.extend_from_slice(get_elements(self.time_fields.as_bytes()));
+        });
+        context.send_to_client(connection, &self.buffer);
+        if self.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+    }
+
+    fn send_large_document(
+        &self,
+        context: &mut dyn Context,
+        connection: ConnectionId,
+        header: ReplyHeader,
+        document: &Bytes,
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let parts = header.encode_reply_parts(document, |output| {
+            append_elements(output);
+            output.extend_from_slice(get_elements(self.time_fields.as_bytes()));
+        });
+        context.send_parts_to_client(connection, &parts);
+    }
+}
+
+/// Returns the catalog's position in a client's `$clusterTime`, if a front of this cluster has issued that.
+pub fn parse_catalog_position(cluster_time: &RawDocument, directory: &DirectoryClient) -> Option<u64> {
+    let hash = cluster_time.get_document("signature").ok()?.get_binary("hash").ok()?.bytes;
+    let [nonce, position] = hash.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+    directory.iterate_history_nonces().any(|known_nonce| known_nonce == nonce).then_some(position)
+}
+
+pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
+    Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
+}
+
+/// Returns whether the session object that sent `read_concern` was last used in a transaction. Drivers pool an `lsid`,
+/// but each session object sends back only the latest `operationTime` that it has received itself.
+pub fn follows_transaction(read_concern: &RawDocument) -> bool {
+    get_session_time(read_concern).is_some_and(|time| time.increment == TRANSACTION_TIME_INCREMENT)
+}
+
+pub fn get_session_time(read_concern: &RawDocument) -> Option<Timestamp> {
+    read_concern.get_timestamp("afterClusterTime").ok()
+}
+
+pub fn build_revoked_failure() -> Failure {
+    Failure::new(ErrorCode::Unauthorized, "the credential of this connection has been revoked")
+}
+
+impl Connection {
+    fn is_awaiting(&self, request: &ClientRequest) -> bool {
+        self.request.is_some() && self.request_count == request.serial
+    }
+}
+
+impl FrontWorker {
+    /// Returns `None` if `request` has been answered.
+    pub(crate) fn find_connection(&mut self, request: &ClientRequest) -> Option<&mut Connection> {
+        self.connections
+            .get_mut(&request.connection)
+            .map(Box::as_mut)
+            .filter(|connection| connection.is_awaiting(request))
+    }
+
+    /// Returns whether `request` has no reply yet and its client is still connected.
+    pub(crate) fn is_client_waiting(&mut self, request: &ClientRequest) -> bool {
+        self.find_connection(request).is_some_and(|connection| !connection.is_closed)
+    }
+
+    /// Sends `document` without checking the credential.
+    pub(crate) fn send_reply(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        document: &[u8],
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.send_charged_reply(context, request, document, None, append_elements);
+    }
+
+    /// Like `send_reply`. `owner` holds `document`, which is then not copied, and its charge.
+    pub(crate) fn send_charged_reply(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        document: &[u8],
+        owner: Option<(Bytes, Charge)>,
+        append_elements: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let connection = self.connections.get_mut(&request.connection);
+        let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
+        if let Some(active) = &connection.request
+            && active.header.format != ReplyFormat::Suppressed
+            && !connection.is_closed
+        {
+            connection.recent_reply_bytes += document.len();
+            self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
+            if let Some(mut time) = connection.answered_request_time.as_ref().and_then(|time| time.lock().ok()) {
+                *time = request.arrival_time;
+            }
+            // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
+            let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
+            let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;
+            let increment = if is_marked { TRANSACTION_TIME_INCREMENT } else { 1 };
+            let operation_time = [increment, time.max(self.reply_encoder.unix_time_s)].map(u32::to_le_bytes);
+            let append_elements = |output: &mut Vec<u8>| {
+                append_elements(output);
+                append_element_header(output, ElementType::Timestamp, "operationTime");
+                output.extend_from_slice(operation_time.as_flattened());
+                if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
+                    output.extend_from_slice(get_elements(fields.as_bytes()));
+                }
+            };
+            if let Some((document, charge)) = owner {
+                let (unsent_reply, document) = UnsentReply::new(self.now, document, charge);
+                connection.unsent_reply = Some(unsent_reply);
+                self.reply_encoder.send_large_document(
+                    context,
+                    request.connection,
+                    active.header,
+                    &document,
+                    append_elements,
+                );
+            } else {
+                self.reply_encoder.send_document(context, request.connection, active.header, document, append_elements);
+            }
+        }
+        self.metrics.record_latency(self.now - request.arrival_time);
+        self.finish_request(request.connection);
+    }
+
+    /// Sends `fields` and `ok: 1` without checking the credential.
+    pub(crate) fn send_success(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        mut fields: RawDocumentBuf,
+    ) {
+        fields.append(cstr!("ok"), 1.0);
+        self.send_reply(context, request, fields.as_bytes(), |_| {});
+    }
+
+    /// Aborts the transaction of a statement too, however early it has failed.
+    pub(crate) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
+        let Some(connection) = self.find_connection(request) else { return };
+        let user = connection.get_session_user().cloned();
+        let mut request = *request;
+        if let (None, Some(number), Some(user)) = (request.transaction, request.role.get_transaction(), &user)
+            && request.kind != RequestKind::TransactionEnd
+        {
+            if let TransactionRole::First(_) = request.role {
+                let _ = self.sessions.advance_session(self.now, user, number, Some(Arc::default()));
+            }
+            request.transaction = Some((user.id, number));
+        }
+        if let Some((user, transaction)) = request.transaction {
+            self.sessions.abort_transaction(user, transaction);
+        }
+        let failed_commit = request.commit_number.filter(|_| request.driver.mapper.is_some() && failure.is_transient());
+        match (user, request.transaction.map(|(_, number)| number).or(failed_commit)) {
+            (Some(user), Some(number)) if !request.driver.is_sequential => {
+                self.register_abort(context, request, &user, number, failure);
+            }
+            _ => self.send_error_reply(context, &request, failure),
+        }
+    }
+
+    pub(crate) fn send_error_reply(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
+        let Some(connection) = self.find_connection(request) else { return };
+        let should_close = (failure.error.code == ErrorCode::Unauthorized
+            || request.commit_number.is_some()
+            || request.transaction.is_some())
+            && matches!(connection.login, Login::Revoked)
+            && !connection.is_closed;
+        let mut failure = connection.origin.adjust_bulk_failure(request, failure);
+        if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_refusal {
+            failure = failure.replace_temporary_refusal();
+        }
+        let code = failure.error.code;
+        let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
+        if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time
+        {
+            let request = *request;
+            self.continuations.await_time(earliest_time, move |worker, context| {
+                worker.send_error_reply(context, &request, failure);
+            });
+            return;
+        }
+        self.metrics.record_failure(code);
+        self.report_failed_write(request.connection);
+        self.send_reply(context, request, &failure.build_reply(request.driver), |_| {});
+        if should_close {
+            self.close_connection(context, request.connection, "revoked");
+        }
+    }
+
+    /// Checks that a request that has waited may still be sent, and its result revealed.
+    pub(crate) fn recheck_credential(&self, request: &ClientRequest) -> Result<(), Failure> {
+        let connection = self.connections.get(&request.connection).map(Box::as_ref);
+        check_credential(self.now, request, connection, self.directory.has_revocation_proof(self.now))
+    }
+}
+
+pub fn check_credential(
+    now: Instant,
+    request: &ClientRequest,
+    connection: Option<&Connection>,
+    has_proof: bool,
+) -> Result<(), Failure> {
+    let is_revoked = !matches!(connection.map(|connection| &connection.login), Some(Login::Active(_)));
+    if !is_revoked && has_proof {
+        return Ok(());
+    }
+    match (request.kind.has_durable_effect(), is_revoked) {
+        (true, _) if now - request.arrival_time < WRITE_OUTCOME_GRACE_PERIOD => Ok(()),
+        (true, true) => Err(Failure::for_lost_reply(request.kind, &build_revoked_failure().error.message)),
+        (false, true) => Err(build_revoked_failure()),
+        (_, false) => Err(Failure::for_lost_reply(request.kind, MISSING_PROOF_CAUSE)),
+    }
+}
+
+fn is_success(reply: &[u8]) -> bool {
+    bson::RawDocument::from_bytes(reply).and_then(|reply| reply.get_f64("ok")).is_ok_and(|ok| ok != 0.0)
+}

@@ -1,0 +1,12 @@
+//! Turns data commands into operations, delivers them to the leader of their database, and reports the outcome.
+
+pub mod concerns;
+pub mod cursors;
+pub mod empty_database;
+pub mod forwarding;
+pub mod outcome;
+pub mod quarantine;
+pub mod recovery_token;
+pub mod stale_routes;
+pub mod statement;
+pub mod write_deliveries;

@@ -1,0 +1,634 @@
+//! Delivers an operation to the leader of its database's shard, across moves, elections and overload.
+//!
+//! # Invariants
+//! - Every delivery of an operation has the same id, and a store applies it at most once.
+//! - A statement that `Quarantine` suspects is not sent to another leader.
+//! - Routes come only from the directory and from stores' redirects, never from a client.
+//! - An operation that continues a transaction or cursor reaches only the database on which that began, and a write only
+//!   the database in which an earlier delivery may have taken effect.
+//! - The credential is checked before every delivery.
+//! - Only a store that has its outcome record acknowledges a retryable write.
+
+use super::quarantine::{Quarantine, Verdict};
+use super::write_deliveries::WriteDeliveries;
+use crate::commands::parser::{GenericFields, SessionId};
+use crate::compatibility::driver::ObjectMapper;
+use crate::connection::reply::{ClientRequest, follows_transaction};
+use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
+use crate::failure::{Failure, RequestKind};
+use crate::fair_pool::Charge;
+use crate::session::duplicate_writes::{DuplicateCheck, build_reused_number_failure};
+use crate::worker::continuation::Continuation;
+use crate::worker::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
+use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
+use hearthdb_catalog::{RefreshReason, Ticket};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::activity::RequestTrace;
+use hearthdb_protocol::catalog::{
+    self, CatalogRequest, CatalogResponse, Query, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User,
+};
+use hearthdb_protocol::data::{
+    DataOperation, DataRequest, DataResponse, Home, LeaderTime, SchemaConfirmation, SchemaHint, Statement,
+};
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::CallOptions;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+pub struct Operation {
+    pub request: ClientRequest,
+    pub user: Arc<User>,
+    pub database_name: Arc<str>,
+    pub session: Option<SessionId>,
+    pub action: DataOperation,
+    /// The cursor of a `getMore`.
+    pub continued_cursor_id: Option<i64>,
+    pub adds_data: bool,
+    /// A missing database is an error even for a user with `autoCreateRegion`.
+    pub requires_database: bool,
+    /// A `Recover` on behalf of `abortTransaction`.
+    pub is_abort: bool,
+    /// A `Recover` of a transaction that may have committed without writes, which leaves no record in its database.
+    pub may_lack_outcome_record: bool,
+    /// Set if a database that was created later under the same name must not receive the operation.
+    pub required_database: Option<DatabaseId>,
+    /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
+    pub was_sent: bool,
+    /// A delivery or an earlier request of the client may have been applied, and its reply was lost.
+    pub may_have_applied: bool,
+    /// The catalog has confirmed the staged name since the last delivery.
+    pub is_name_confirmed: bool,
+    pub duplicate_check: Option<DuplicateCheck>,
+    /// A first statement whose session object has just run a transaction.
+    pub may_be_rerun: bool,
+    /// The client's object mapper, until the statement's writes are registered.
+    pub mapper: Option<ObjectMapper>,
+    /// The `owner` of a first statement, until the database's home region has it too.
+    pub local_owner: Option<u64>,
+    /// The first statement was registered while the directory of the front's region was silent.
+    pub has_substitute_registration: bool,
+    pub comment: Option<Arc<str>>,
+    pub first_send_time: Option<Instant>,
+    /// From the last response that had one.
+    pub trace: Option<Box<RequestTrace>>,
+    /// Covers a large reply that has arrived or is expected.
+    pub reply_charge: Option<Charge>,
+    write_deliveries: WriteDeliveries,
+    max_time_ms: u64,
+    needs_schema_definition: bool,
+    /// Of the current home, over all calls. One machine can lead the old and the new home, so a move resets it.
+    lost_leader_count: u8,
+    /// The last route whose shard answered `Lost`.
+    lost_route: Option<(DatabaseId, Home)>,
+    /// The database whose creation the catalog had finished before the current delivery.
+    created_database: Option<DatabaseId>,
+    /// Set while the operation waits for admission or for a response.
+    pub route: Option<Route>,
+}
+
+impl Operation {
+    pub fn new(
+        request: ClientRequest,
+        user: Arc<User>,
+        database_name: Arc<str>,
+        action: DataOperation,
+        generic: &GenericFields<'_>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            request,
+            user,
+            database_name,
+            session: generic.session,
+            action,
+            continued_cursor_id: None,
+            adds_data: false,
+            requires_database: false,
+            is_abort: false,
+            may_lack_outcome_record: false,
+            required_database: None,
+            was_sent: false,
+            may_have_applied: false,
+            is_name_confirmed: false,
+            duplicate_check: None,
+            may_be_rerun: generic.read_concern.is_some_and(follows_transaction),
+            mapper: request.driver.mapper,
+            local_owner: None,
+            has_substitute_registration: false,
+            comment: generic.comment.clone(),
+            first_send_time: None,
+            trace: None,
+            reply_charge: None,
+            write_deliveries: WriteDeliveries::default(),
+            max_time_ms: generic.max_time_ms,
+            needs_schema_definition: false,
+            lost_leader_count: 0,
+            lost_route: None,
+            created_database: None,
+            route: None,
+        })
+    }
+
+    /// Returns `None` unless the operation starts new work.
+    fn get_schema_hint(&mut self) -> Option<&mut SchemaHint> {
+        self.action.get_schema_hint_mut()
+    }
+
+    /// Tells `quarantine` how the operation's call has ended. Returns whether that convicts its statement.
+    fn record_evidence(
+        &self,
+        quarantine: &Quarantine,
+        now: Instant,
+        database: DatabaseId,
+        response: Option<&Response>,
+        was_withheld: bool,
+    ) -> bool {
+        let Some(Statement { command, .. }) = self.action.get_statement() else { return false };
+        match (response, &self.action) {
+            (Some(Response::Data(DataResponse::Executed { .. })), _) => quarantine.record_execution(database, command),
+            (Some(Response::Data(DataResponse::Aborted { .. })), DataOperation::Continue { id, handle, .. })
+                if self.lost_leader_count > 0 =>
+            {
+                return quarantine.record_lost_transaction(now, database, command, id.session, *handle);
+            }
+            _ if was_withheld => quarantine.convict_statement(now, database, command),
+            _ => {}
+        }
+        was_withheld
+    }
+
+    fn get_client_deadline(&self) -> Option<Instant> {
+        (self.max_time_ms > 0).then(|| self.request.arrival_time + Duration::from_millis(self.max_time_ms))
+    }
+}
+
+/// What the router reports about the end of an operation's call.
+pub struct CallOutcome {
+    pub result: Result<Response, CallError>,
+    pub was_resent: bool,
+    pub has_unanswered_delivery: bool,
+    pub lost_leader_count: u8,
+    pub was_withheld: bool,
+}
+
+fn build_request(route: &Route, operation: DataOperation) -> Request {
+    Request::Data(DataRequest { database: route.database, epoch: route.home.epoch, operation })
+}
+
+impl FrontWorker {
+    pub(crate) fn send_one_way(&mut self, context: &mut dyn Context, route: &Route, operation: DataOperation) {
+        self.router.send_one_way(context, route.home.shard, build_request(route, operation));
+    }
+
+    pub(crate) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+        let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
+        let ticket = match cached_route {
+            Some(route) if operation.required_database.is_none_or(|database| database == route.database) => {
+                return self.accept_route(context, operation, route);
+            }
+            Some(route) => self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere),
+            None => self.directory.resolve_route(&operation.database_name),
+        };
+        self.await_route(ticket, operation);
+    }
+
+    fn await_route(&mut self, ticket: Ticket, operation: Box<Operation>) {
+        self.continuations
+            .await_ticket(ticket, |worker, context, result| worker.handle_route(context, operation, result));
+    }
+
+    fn handle_route(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        result: Result<Option<Route>, CommandError>,
+    ) {
+        match (result, operation.required_database) {
+            (Err(error), _) => self.fail_undelivered_operation(context, &operation, &error.message),
+            (Ok(route), Some(database)) if route.as_ref().is_none_or(|route| route.database != database) => {
+                self.fail_on_dropped_database(context, &operation);
+            }
+            (Ok(Some(route)), _) => self.accept_route(context, operation, route),
+            (Ok(None), _) => {
+                self.register_write(context, operation, None, |worker, context, mut operation, was_sent_elsewhere| {
+                    operation.may_have_applied = was_sent_elsewhere;
+                    match was_sent_elsewhere {
+                        true => worker.fail_on_dropped_database(context, &operation),
+                        false => worker.handle_missing_database(context, operation),
+                    }
+                })
+            }
+        }
+    }
+
+    /// Admits `operation`, unless it is the retry of a write that was sent to another database of the same name.
+    fn accept_route(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
+        self.register_write(
+            context,
+            operation,
+            Some(&route.clone()),
+            |worker, context, mut operation, was_sent_elsewhere| {
+                if !was_sent_elsewhere {
+                    return worker.admit_operation(context, operation, route);
+                }
+                // This front may be the one with the outdated route.
+                let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+                worker.continuations.await_ticket::<Option<Route>>(
+                    ticket,
+                    move |worker, context, result| match result {
+                        Ok(Some(new_route)) if new_route.database == route.database => {
+                            operation.may_have_applied = true;
+                            worker.fail_on_dropped_database(context, &operation);
+                        }
+                        result => worker.handle_route(context, operation, result),
+                    },
+                );
+            },
+        );
+    }
+
+    pub(crate) fn fail_on_dropped_database(&mut self, context: &mut dyn Context, operation: &Operation) {
+        let cause = format!("the database '{}' has been dropped or replaced", operation.database_name);
+        let failure = match operation.request.kind {
+            _ if !operation.may_have_applied => Failure::new(ErrorCode::NamespaceNotFound, cause),
+            // A restore may have kept the write, and no retry can find out.
+            RequestKind::RetryableWrite => Failure::for_lost_reply(RequestKind::Write, &cause),
+            kind => Failure::for_lost_reply(kind, &cause),
+        };
+        self.fail_operation(context, operation, failure);
+    }
+
+    fn handle_missing_database(&mut self, context: &mut dyn Context, mut operation: Box<Operation>) {
+        let name = operation.database_name.to_string();
+        let Some(region) = operation.user.auto_create_region.clone().filter(|_| !operation.requires_database) else {
+            let message = format!("the database '{name}' does not exist; create it with createDatabase");
+            return self.fail_operation(context, &operation, Failure::new(ErrorCode::NamespaceNotFound, message));
+        };
+        // A transaction that may write later needs a snapshot of the stored database for its first read.
+        let may_write =
+            operation.request.transaction.is_some() && operation.user.get_role(&name) >= Some(Role::ReadWrite);
+        // Only an outcome record keeps a delayed attempt of an acknowledged write from running later.
+        let needs_outcome_record = operation.request.kind == RequestKind::RetryableWrite;
+        if !operation.adds_data && !may_write && !needs_outcome_record {
+            return self.answer_as_empty_database(context, operation);
+        }
+        if let Err(failure) = self.recheck_credential(&operation.request) {
+            return self.fail_operation(context, &operation, failure);
+        }
+        let command = match operation.action {
+            DataOperation::Write { id, has_driver_id: true, .. } => {
+                catalog::Command::CreateDatabaseForWrite { name, region, write: id }
+            }
+            _ => catalog::Command::CreateDatabase { name, region, schema: None },
+        };
+        let client = operation.request;
+        let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
+            Ok(Reply::Database(description)) => worker.accept_route(context, operation, description.route),
+            Err(error) if error.code == ErrorCode::TransactionTooOld => {
+                operation.may_have_applied = true;
+                worker.fail_on_dropped_database(context, &operation);
+            }
+            Err(error) if error.code != ErrorCode::NamespaceExists => {
+                worker.fail_undelivered_operation(context, &operation, &error.message);
+            }
+            _ => worker.retry_operation(context, operation, "the database is being created or dropped"),
+        });
+        self.submit_catalog_command(context, client, command, receive);
+    }
+
+    pub(crate) fn retry_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>, cause: &str) {
+        let retry_time = self.now + RETRY_DELAY;
+        if retry_time >= self.get_deadline(&operation) {
+            return self.fail_undelivered_operation(context, &operation, cause);
+        }
+        self.continuations.await_time(retry_time, |worker, context| worker.route_operation(context, operation));
+    }
+
+    /// Gives new work its schema version and passes it through overload control.
+    fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        let needs_definition = operation.needs_schema_definition;
+        let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
+        *hint = SchemaHint::default();
+        if let Some(schema_name) = &route.schema {
+            let Some(schema) = self.directory.get_cached_schema(schema_name) else {
+                let ticket = self.directory.resolve_schema(schema_name);
+                return self.continuations.await_ticket::<Option<Schema>>(
+                    ticket,
+                    |worker, context, result| match result {
+                        Ok(Some(_)) => worker.admit_operation(context, operation, route),
+                        Ok(None) => worker.fail_undelivered_operation(context, &operation, "its schema is unknown"),
+                        Err(error) => worker.fail_undelivered_operation(context, &operation, &error.message),
+                    },
+                );
+            };
+            *hint = SchemaHint {
+                version: schema.version,
+                collections: needs_definition.then(|| schema.collections.clone()),
+                confirmation: SchemaConfirmation::Unrequested,
+            };
+        }
+        self.send_when_admitted(context, operation, route);
+    }
+
+    /// Resends an operation in response to `DataResponse::SchemaUnconfirmed`.
+    fn confirm_schema_version(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        route: Route,
+        time: LeaderTime,
+    ) {
+        let schema = route.schema.as_ref().and_then(|name| self.directory.get_cached_schema(name));
+        let known_version = schema.map(|schema| schema.version);
+        let age = context.get_time() - operation.request.arrival_time;
+        let Some(hint) = operation.get_schema_hint().filter(|hint| Some(hint.version) == known_version) else {
+            return self.admit_operation(context, operation, route);
+        };
+        hint.confirmation = match age < Duration::from_millis(SchemaHint::LIFETIME_MS as u64) {
+            true => SchemaConfirmation::Confirmed(time),
+            false => SchemaConfirmation::Declined,
+        };
+        self.send_operation(context, operation, route);
+    }
+
+    pub(crate) fn send_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        let timeout = self.get_deadline(&operation) - self.now;
+        if timeout.is_zero() {
+            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+        }
+        if self.should_await_proof() {
+            return self.continuations.await_proof(|worker, context| worker.send_operation(context, operation, route));
+        }
+        if let Err(failure) = self.recheck_credential(&operation.request) {
+            return self.fail_operation(context, &operation, failure);
+        }
+        if operation.database_name.starts_with(STAGED_NAME_PREFIX) && !std::mem::take(&mut operation.is_name_confirmed)
+        {
+            return self.confirm_staged_name(operation, route);
+        }
+        let statement = operation.action.get_statement();
+        let max_lost_leader_count = match statement
+            .map(|statement| self.shared.quarantine.judge_statement(self.now, route.database, &statement.command))
+        {
+            None => None,
+            Some(Verdict::Send { max_lost_leader_count }) => {
+                Some(max_lost_leader_count.saturating_sub(operation.lost_leader_count).max(1))
+            }
+            Some(Verdict::Reject { remaining_duration }) => {
+                let cause = format!(
+                    "an identical statement was running when a leader of the database failed, so this one is rejected for \
+                     another {} ms",
+                    remaining_duration.as_millis()
+                );
+                let failure = Failure::for_quarantine(operation.request.kind, operation.was_sent, &cause);
+                return self.fail_operation(context, &operation, failure);
+            }
+        };
+        operation.first_send_time.get_or_insert(self.now);
+        if operation.get_schema_hint().is_none() {
+            operation.required_database = Some(route.database);
+        }
+        let shard = route.home.shard;
+        if shard.region != self.shared.settings.region {
+            self.metrics.remote_requests.increment(1);
+        }
+        if let DataOperation::Write { term, .. } = &mut operation.action {
+            *term = self.router.get_leader_term(shard);
+            operation.write_deliveries.record_call(&route, *term, self.now);
+        }
+        // These are normally answered from a log entry.
+        let expects_claim =
+            !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
+        self.record_request(&route);
+        self.redirect_duplicate_check(context, &mut operation, shard);
+        // Only the leader that began a transaction executes its later statements.
+        let max_lost_leader_count =
+            max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));
+        let request = build_request(&route, operation.action.clone());
+        operation.route = Some(route);
+        let options = CallOptions { timeout, expects_claim };
+        let call = self.router.start_call(context, shard, request, options, CallOwner::Operation(operation));
+        max_lost_leader_count.inspect(|max_count| self.router.limit_leader_losses(call, *max_count));
+    }
+
+    pub(crate) fn handle_call_result(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        CallOutcome { result, was_resent, has_unanswered_delivery, lost_leader_count, was_withheld }: CallOutcome,
+    ) {
+        let route = operation.route.take().expect("a sent operation has a route");
+        let result = result.map(|response| match response {
+            Response::TracedData(response, trace) => {
+                operation.trace = Some(trace);
+                Response::Data(response)
+            }
+            response => response,
+        });
+        let has_other_delivery = operation.was_sent || was_resent;
+        // No leader executes a write of term 0, however often it is delivered.
+        operation.was_sent |= !matches!(
+            (&result, &operation.action),
+            (Err(CallError::NotSent), _)
+                | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
+        );
+        if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
+            && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
+        {
+            (operation.may_have_applied, operation.required_database) = (true, Some(route.database));
+        }
+        self.record_completion(&operation, &route, result.as_ref().ok());
+        operation.lost_leader_count = operation.lost_leader_count.saturating_add(lost_leader_count);
+        if operation.record_evidence(
+            &self.shared.quarantine,
+            self.now,
+            route.database,
+            result.as_ref().ok(),
+            was_withheld,
+        ) {
+            metrics::counter!("hearthdb_front_withheld_requests_total").increment(1);
+            let cause = "the database's leader failed while it ran the statement, which is not sent to another leader";
+            return self.fail_operation(
+                context,
+                &operation,
+                Failure::for_quarantine(operation.request.kind, true, cause),
+            );
+        }
+        let Ok(Response::Data(response)) = result else {
+            return self.handle_missing_response(context, operation, route);
+        };
+        if let (DataResponse::Refused { code, .. }, DataOperation::Write { id, .. }) = (&response, &operation.action)
+            && *code == ErrorCode::ConflictingOperationInProgress.get_number()
+        {
+            return self.fail_operation(context, &operation, build_reused_number_failure(*id));
+        }
+        match response {
+            DataResponse::Moved(home) => {
+                self.metrics.redirects.increment(1);
+                self.directory.record_redirect(&operation.database_name, route.database, home);
+                if matches!(operation.action, DataOperation::Continue { .. }) {
+                    return self.fail_undelivered_operation(context, &operation, "it has moved");
+                }
+                operation.lost_leader_count = 0;
+                if let Some(hint) = operation.get_schema_hint() {
+                    // The new home's leader has another clock, and may have the same term.
+                    hint.confirmation = SchemaConfirmation::Unrequested;
+                }
+                self.send_operation(context, operation, Route { home, ..route });
+            }
+            DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {
+                if operation.created_database != Some(route.database) {
+                    return self.confirm_creation(context, operation, route);
+                }
+                let message = format!(
+                    "the database '{}' was lost when the quorum of shard {} was overridden with --lost-nodes; drop it, \
+                     then create or restore it",
+                    operation.database_name, route.home.shard
+                );
+                self.fail_operation(context, &operation, Failure::new(ErrorCode::OperationFailed, message));
+            }
+            DataResponse::NotHere | DataResponse::Lost => {
+                operation.lost_route = matches!(response, DataResponse::Lost).then_some((route.database, route.home));
+                let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+                self.await_route(ticket, operation);
+            }
+            DataResponse::SchemaRequired => {
+                operation.needs_schema_definition = true;
+                self.admit_operation(context, operation, route);
+            }
+            DataResponse::SchemaUnconfirmed(time) => self.confirm_schema_version(context, operation, route, time),
+            DataResponse::StaleCopy { copy_token } => {
+                self.record_copy_token(route.database, copy_token);
+                self.send_operation(context, operation, route);
+            }
+            DataResponse::StaleTerm => self.send_operation(context, operation, route),
+            DataResponse::Overloaded => self.shed_operation(context, operation),
+            DataResponse::Refused { code, .. }
+                if code == ErrorCode::OutOfDiskSpace.get_number()
+                    && operation.write_deliveries.is_rejection_final(self.now) =>
+            {
+                // The reply needs `NoWritesPerformed`, because an earlier request of the client can still run.
+                operation.may_have_applied = false;
+                self.finish_operation(context, operation, route, response);
+            }
+            // Any other refusal is not recorded, so it says nothing about the write's other deliveries.
+            // `Interrupted` promises nothing about them either, and a driver must not retry a write that `killOp` has ended.
+            DataResponse::Refused { code, message }
+                if has_other_delivery
+                    && matches!(operation.action, DataOperation::Write { .. })
+                    && !matches!(
+                        ErrorCode::from_number(code),
+                        ErrorCode::TransactionTooOld | ErrorCode::Interrupted
+                    ) =>
+            {
+                self.fail_operation(context, &operation, Failure::for_lost_reply(operation.request.kind, &message));
+            }
+            DataResponse::Executed { ref reply, .. } if reply.len() >= MIN_CHARGED_REPLY_BYTES => {
+                if reserve_reply_memory(self, &mut operation, &route, reply.len()) {
+                    self.finish_operation(context, operation, route, response);
+                } else {
+                    await_reply_memory(self, operation, route, reply.len());
+                }
+            }
+            response => self.finish_operation(context, operation, route, response),
+        }
+    }
+
+    /// Resends an operation in response to `DataResponse::Lost`, which a shard also sends before it has created the database.
+    fn confirm_creation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        const CAUSE: &str = "its shard does not have it, and the catalog has not confirmed its creation";
+        let timeout = self.get_deadline(&operation) - self.now;
+        if timeout.is_zero() {
+            return self.fail_undelivered_operation(context, &operation, CAUSE);
+        }
+        let request = Request::Catalog(CatalogRequest::Query(Query::ConfirmCreation { database: route.database }));
+        let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
+            if !matches!(result, Ok(Response::Catalog(CatalogResponse::Completed(Ok(_))))) {
+                return worker.retry_operation(context, operation, CAUSE);
+            }
+            operation.created_database = Some(route.database);
+            // The database may have been dropped or moved since its creation.
+            let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+            worker.await_route(ticket, operation);
+        }));
+        self.router.start_call(
+            context,
+            ShardId::CATALOG,
+            request,
+            CallOptions { timeout, expects_claim: false },
+            owner,
+        );
+    }
+
+    /// The database may have left an unreachable region, which cannot send a redirect.
+    fn handle_missing_response(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        // The request may end first, but the next one then has the new route.
+        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
+        if self.now >= self.get_deadline(&operation) {
+            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+        }
+        if self.directory.has_revocation_proof(self.now)
+            && let Err(failure) = self.recheck_credential(&operation.request)
+        {
+            return self.fail_operation(context, &operation, failure);
+        }
+        let should_resend = operation.get_schema_hint().is_some() && self.should_await_restart(route.home.shard.region);
+        self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
+            Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
+                worker.handle_route(context, operation, result);
+            }
+            _ if should_resend => {
+                worker.continuations.await_time(worker.now + RETRY_DELAY, |worker, context| {
+                    worker.admit_operation(context, operation, route);
+                });
+            }
+            _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
+        });
+    }
+
+    /// The front's own region falls silent through a restart more often than through a partition.
+    pub(crate) fn should_await_restart(&self, region: RegionId) -> bool {
+        region == self.shared.settings.region && self.router.may_region_be_restarting(region)
+    }
+
+    fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {
+        let region_name = self.get_region_name(shard.region);
+        let cause = if !self.router.is_region_reachable(shard.region) {
+            format!("its home region {region_name} is unreachable")
+        } else if self.directory.has_revocation_proof(self.now) {
+            let timeout_ms = self.shared.settings.options.request_timeout_ms;
+            format!("shard {shard} in region {region_name} did not answer within request_timeout_ms of {timeout_ms}")
+        } else {
+            MISSING_PROOF_CAUSE.into()
+        };
+        self.fail_undelivered_operation(context, operation, &cause);
+    }
+
+    pub(crate) fn fail_undelivered_operation(&mut self, context: &mut dyn Context, operation: &Operation, cause: &str) {
+        let cause = format!("the database '{}' is unavailable: {cause}", operation.database_name);
+        let failure = match operation.get_client_deadline() {
+            Some(deadline) if self.now + RETRY_DELAY >= deadline => {
+                Failure::for_expired_time_limit(operation.max_time_ms)
+            }
+            _ if operation.was_sent => Failure::for_lost_reply(operation.request.kind, &cause),
+            _ => Failure::for_outage(operation.request.kind, &cause),
+        };
+        self.fail_operation(context, operation, failure);
+    }
+
+    pub(crate) fn get_request_deadline(&self, request: &ClientRequest) -> Instant {
+        request.arrival_time + Duration::from_millis(self.shared.settings.options.request_timeout_ms)
+    }
+
+    pub(crate) fn get_deadline(&self, operation: &Operation) -> Instant {
+        let deadline = self.get_request_deadline(&operation.request);
+        operation.get_client_deadline().map_or(deadline, |client_deadline| client_deadline.min(deadline))
+    }
+
+    pub(crate) fn get_region_name(&self, region: RegionId) -> String {
+        self.router.get_topology().get_region(region).map_or_else(|| region.0.to_string(), |region| region.name.clone())
+    }
+}

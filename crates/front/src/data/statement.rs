@@ -1,0 +1,322 @@
+//! Authorizes data commands, commits and aborts, and turns them into operations for a store.
+
+use super::forwarding::Operation;
+use super::recovery_token::RecoveryToken;
+use crate::authorization::{is_reserved_database, require_admin_database, require_role};
+use crate::commands::arguments::Arguments;
+use crate::commands::parser::{Command, SessionNumber, TransactionRole};
+use crate::connection::reply::ClientRequest;
+use crate::connection::reply_memory::attach_charge;
+use crate::failure::Failure;
+use crate::origin::Origin;
+use crate::session::table::{
+    EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
+    derive_version_1_key, is_repeated_statement,
+};
+use crate::worker::{FrontWorker, generate_random_bytes};
+use bson::raw::RawDocumentBuf;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
+use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
+use hearthdb_protocol::session_registry::SessionFact;
+use hearthdb_protocol::worker::Context;
+use hearthdb_query::{CommandClass, classify_command};
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+enum SessionUse {
+    /// Has the id from the driver for a retryable write and for the first statement of a transaction.
+    New(Option<TransactionId>),
+    Continued(Transaction),
+}
+
+/// The options of a command, such as `bypassDocumentValidation`, can raise its class but do not change this.
+fn adds_data(command_name: &str) -> bool {
+    classify_command(command_name, RawDocumentBuf::new().as_bytes()) == Some(CommandClass::Write)
+}
+
+/// Returns the name of the database on which `command` runs, if `user` may run it there.
+fn authorize_statement<'a>(
+    user: &User,
+    command: &'a Command<'_>,
+    class: CommandClass,
+) -> Result<&'a str, CommandError> {
+    let mut database_name = command.database;
+    if command.name == "renameCollection" {
+        require_admin_database(command.database, command.name)?;
+        let namespace: &str = Arguments(&command.body).get_required(command.name)?;
+        database_name = namespace.split_once('.').map_or(namespace, |(database_name, _)| database_name);
+    }
+    if !is_reserved_database(database_name) {
+        let role = match class {
+            CommandClass::Read => Role::Read,
+            CommandClass::Write | CommandClass::WriteExisting => Role::ReadWrite,
+            CommandClass::Admin => Role::DbOwner,
+        };
+        require_role(user, role, database_name, command.name)?;
+    } else if command.role.get_transaction().is_some() {
+        let message = format!("Cannot run command against the '{database_name}' database in a transaction.");
+        return Err(CommandError::new(ErrorCode::OperationNotSupportedInTransaction, message));
+    } else if adds_data(command.name) {
+        let message = format!("the database '{database_name}' is reserved and cannot hold data");
+        return Err(CommandError::new(ErrorCode::InvalidNamespace, message));
+    }
+    Ok(database_name)
+}
+
+impl FrontWorker {
+    /// `driver_id` is set for a retryable write and for the first statement of a transaction.
+    pub(crate) fn start_statement(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        driver_id: Option<TransactionId>,
+    ) -> Result<(), Failure> {
+        if let (Some(mapper), TransactionRole::Later(_)) = (request.driver.mapper, command.role)
+            && is_repeated_statement(command.body.as_bytes(), mapper)
+            && let Some(connection) = self.find_connection(&request)
+        {
+            connection.repeated_statement_serial = Some(request.serial);
+        }
+        match command.role {
+            TransactionRole::Later(_) => self.continue_transaction(context, request, user, command, class, None),
+            _ => self.run_statement(context, request, user, command, class, SessionUse::New(driver_id)),
+        }
+    }
+
+    fn continue_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        ticket: Option<Ticket>,
+    ) -> Result<(), Failure> {
+        let number = command.role.get_transaction().expect("a later statement has a txnNumber");
+        match self.sessions.start_statement(self.now, &user, number, request.arrival_time, ticket)? {
+            StatementStart::Ready(transaction) => {
+                self.run_statement(context, request, user, command, class, SessionUse::Continued(transaction))
+            }
+            StatementStart::Wait(wait) => {
+                self.await_transaction(
+                    request,
+                    user.id,
+                    number,
+                    command,
+                    wait,
+                    move |worker, context, command, ticket| {
+                        worker.continue_transaction(context, request, user, command, class, ticket)
+                    },
+                );
+                Ok(())
+            }
+        }
+    }
+
+    /// Calls `retry` after `wait`, unless the request has ended.
+    fn await_transaction(
+        &mut self,
+        request: ClientRequest,
+        user: UserId,
+        number: SessionNumber,
+        command: Command<'_>,
+        Wait { ticket, delay }: Wait,
+        retry: impl FnOnce(&mut Self, &mut dyn Context, Command<'_>, Option<Ticket>) -> Result<(), Failure> + 'static,
+    ) {
+        let command = command.detach();
+        self.continuations.await_time(self.now + delay, move |worker, context| {
+            if worker.find_connection(&request).is_none() {
+                return worker.sessions.leave_queue(user, number, ticket);
+            }
+            let result = worker.recheck_credential(&request);
+            if let Err(failure) =
+                result.and_then(|()| command.attach(|command| retry(worker, context, command, ticket)))
+            {
+                worker.sessions.leave_queue(user, number, ticket);
+                worker.send_failure(context, &request, failure);
+            }
+        });
+    }
+
+    fn run_statement(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        class: CommandClass,
+        session_use: SessionUse,
+    ) -> Result<(), Failure> {
+        let (driver_id, transaction) = match session_use {
+            SessionUse::New(driver_id) => (driver_id, None),
+            SessionUse::Continued(transaction) => (None, Some(transaction)),
+        };
+        let database_name = authorize_statement(&user, &command, class)?;
+        let (database_name, store) = match transaction {
+            None => (database_name.into(), None),
+            Some(Transaction { database_name: first_name, .. }) if *first_name != *database_name => {
+                let message = format!(
+                    "a transaction may use one database: it began on '{first_name}' and named '{database_name}'"
+                );
+                return Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message));
+            }
+            Some(transaction) => (transaction.database_name, transaction.store),
+        };
+        let (cursor_id, cursor) = if command.name == "getMore" {
+            let cursor_id = Arguments(&command.body).get_required("getMore")?;
+            (cursor_id, Some(self.shared.cursors.start_batch(&user, cursor_id, &command)?))
+        } else {
+            ((context.generate_random() >> 1).max(1) as i64, None)
+        };
+
+        let Command { name, body, role, generic, .. } = command;
+        let application_name =
+            self.connections.get(&request.connection).and_then(|connection| connection.application_name.as_deref());
+        // The store keeps the origin of a transaction's first statement.
+        let origin = (store.is_none() || generic.comment.is_some()).then(|| Origin {
+            user_name: &user.name,
+            front_name: &self.shared.settings.node_name,
+            application_name,
+            session: generic.session,
+            comment: generic.comment.as_deref(),
+        });
+        let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
+        let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
+        statement.is_from_owner = user.get_role(&database_name) >= Some(Role::DbOwner);
+        statement.is_from_mongorestore = application_name == Some("mongorestore");
+        statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
+        // A send queue or a wait can hold the command after its request has timed out.
+        if let Some(charge) =
+            self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take())
+        {
+            statement.command = attach_charge(statement.command, charge.into());
+        }
+        if let TransactionRole::RetryableWrite(number) = role {
+            let version_1_session = derive_version_1_key(user.id, number.session);
+            statement.retry_identity =
+                Some(RetryIdentity { command_hash: xxh3_64(&statement.command), version_1_session });
+        }
+        let schema = SchemaHint::default();
+        let is_empty =
+            is_reserved_database(&database_name) || (matches!(role, TransactionRole::Later(_)) && store.is_none());
+        let continued_cursor_id = cursor.as_ref().map(|_| cursor_id);
+        let (action, route) = match (store, cursor, driver_id) {
+            (Some(store), ..) => {
+                let (id, handle, statement_index) = (store.id, store.handle, store.statement_count);
+                (DataOperation::Continue { id, handle, statement_index, statement }, Some(store.route))
+            }
+            (_, Some(cursor), _) => {
+                (DataOperation::GetMore { statement, position: cursor.position }, Some(cursor.route))
+            }
+            (.., Some(id)) if request.transaction.is_some() => (DataOperation::Begin { id, statement, schema }, None),
+            _ if class == CommandClass::Read => (DataOperation::Read { statement, schema }, None),
+            _ => {
+                let id = driver_id.unwrap_or_else(|| self.take_internal_session(context));
+                (DataOperation::Write { id, has_driver_id: driver_id.is_some(), statement, schema, term: 0 }, None)
+            }
+        };
+        let mut operation = Operation::new(request, user, database_name, action, &generic);
+        operation.continued_cursor_id = continued_cursor_id;
+        operation.requires_database = name == "getLatestTimestamp";
+        operation.adds_data = class != CommandClass::Read && adds_data(name);
+        match route {
+            Some(route) => self.send_operation(context, operation, route),
+            None if is_empty => self.answer_as_empty_database(context, operation),
+            None => self.register_transaction(context, operation, Self::route_operation),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn end_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        is_commit: bool,
+        ticket: Option<Ticket>,
+    ) -> Result<(), Failure> {
+        let TransactionRole::Later(number) = command.role else {
+            let message = format!("{} must be run within a transaction", command.name);
+            return Err(Failure::new(ErrorCode::InvalidOptions, message));
+        };
+        let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
+        let token_handle = token.as_ref().map(|token| token.handle);
+        match self.sessions.end_transaction(self.now, &user, number, token_handle, is_commit, ticket)? {
+            EndAction::Wait(wait) => {
+                self.await_transaction(
+                    request,
+                    user.id,
+                    number,
+                    command,
+                    wait,
+                    move |worker, context, command, ticket| {
+                        worker.end_transaction(context, request, user, command, is_commit, ticket)
+                    },
+                );
+            }
+            EndAction::ReplyOk => {
+                self.metrics.commits.increment(is_commit.into());
+                if is_commit {
+                    let id = derive_transaction_id(&user.name, number);
+                    self.announce_fact(context, id, SessionFact::Committed);
+                }
+                self.send_success(context, &request, RawDocumentBuf::new());
+            }
+            EndAction::SendCommit { database_name, store, is_repeated } => {
+                let action = DataOperation::Commit {
+                    id: store.id,
+                    handle: store.handle,
+                    statement_count: store.statement_count,
+                };
+                let mut operation = Operation::new(request, user, database_name, action, &command.generic);
+                operation.may_have_applied = is_repeated;
+                self.send_operation(context, operation, store.route);
+            }
+            EndAction::Recover => {
+                let token = token.ok_or_else(|| build_missing_token_failure(number, is_commit))?;
+                let mut id = derive_transaction_id(&user.name, number);
+                if let Err(error) = require_role(&user, Role::Read, token.database_name, command.name) {
+                    let is_own_token = token.session.is_none_or(|session| session == id.session);
+                    // A refusal would tell the application that its transaction has not committed.
+                    return Err(match is_commit && is_own_token && error.code == ErrorCode::Unauthorized {
+                        true => Failure::for_lost_reply(request.kind, &error.message),
+                        false => error.into(),
+                    });
+                }
+                if token.session.is_none() {
+                    id.session = derive_version_1_key(user.id, number.session);
+                }
+                let action = DataOperation::Recover { id, handle: token.handle };
+                let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
+                operation.required_database = Some(token.database);
+                (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
+                self.recover_transaction(context, operation, id, token.read_only_region);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reusing sessions keeps the number of outcome records in a database small.
+    fn take_internal_session(&mut self, context: &mut dyn Context) -> TransactionId {
+        match self.internal_sessions.pop() {
+            Some(id) => TransactionId { number: id.number + 1, ..id },
+            None => TransactionId { session: SessionKey(generate_random_bytes(context)), number: 1 },
+        }
+    }
+}
+
+fn build_missing_token_failure(number: SessionNumber, is_commit: bool) -> Failure {
+    if is_commit {
+        // The transaction may have committed through another front, so the driver must not run it again.
+        let message =
+            "this front does not know the transaction, and cannot recover its outcome without a recoveryToken";
+        Failure::new(ErrorCode::from_number(50940), message)
+    } else {
+        build_unknown_transaction_failure(number)
+    }
+}

@@ -1,0 +1,576 @@
+//! The newest transaction or retryable write of each driver session.
+//!
+//! # Invariants
+//! - Only the front that ran every statement sends `Commit`. Until it has, it may abort the transaction by itself.
+//! - After `Commit` was sent, only the store's answer decides the outcome.
+//! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
+//! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
+
+pub use super::document_writes::{is_repeated_statement, list_requirements};
+pub use super::statement_queue::{Ticket, Wait, compute_poll_interval};
+
+use super::document_writes::DocumentWrites;
+use super::statement_queue::StatementQueue;
+use crate::commands::parser::{SessionId, SessionNumber};
+use crate::compatibility::driver::ObjectMapper;
+use crate::failure::Failure;
+use crate::settings::FrontSettings;
+use crate::sharded_map::ShardedMap;
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::catalog::{Route, User, UserId};
+use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
+use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
+use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+/// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
+const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
+const SESSION_OVERDRAFT_DIVISOR: usize = 8;
+
+pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
+
+/// A transaction's state on the leader of its database's shard.
+#[derive(Clone, Debug)]
+pub struct StoreTransaction {
+    pub id: TransactionId,
+    pub route: Route,
+    pub handle: TransactionHandle,
+    pub statement_count: u32,
+    pub has_writes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// A statement is in flight.
+    Executing,
+    Idle,
+    Committing,
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    pub phase: Phase,
+    pub database_name: Arc<str>,
+    /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
+    pub store: Option<StoreTransaction>,
+    /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
+    timeout_start_time: Instant,
+    revocation_count: u64,
+}
+
+impl Transaction {
+    pub fn is_in_progress(&self) -> bool {
+        !matches!(self.phase, Phase::Committed | Phase::Aborted)
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Executing | Phase::Idle)
+    }
+
+    /// Ends an open transaction without a write, and queues the release of its snapshot.
+    fn close(&mut self, phase: Phase, releases: &mut Vec<StoreTransaction>) {
+        if self.is_open() {
+            self.phase = phase;
+            if phase == Phase::Aborted {
+                // The name of a refused first statement can have any length.
+                self.database_name = Arc::default();
+            }
+            releases.extend(self.store.clone());
+        }
+    }
+}
+
+/// What links a transaction to other fronts, and to the attempts before and after it.
+#[derive(Default)]
+pub struct Attempt {
+    /// Set once the registry has shown that only this front has started the transaction.
+    pub owner: Option<u64>,
+    /// Precedes every registration of the transaction by this front.
+    pub start_time: Instant,
+    /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
+    pub needs_start_record: bool,
+    pub split_count: u8,
+    pub writes: DocumentWrites,
+    /// Set if the connection of a successful statement names one.
+    pub mapper: Option<ObjectMapper>,
+    /// `Connection::answered_request_time` of an object mapper's latest successful statement.
+    pub answered_request_time: Weak<Mutex<Instant>>,
+}
+
+pub struct Session {
+    id: TransactionId,
+    last_use_time: Instant,
+    /// This front has also received the `txnNumber` before `id.number`.
+    has_previous_number: bool,
+    /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
+    transaction: Option<Transaction>,
+    attempt: Option<Box<Attempt>>,
+    queue: StatementQueue,
+}
+
+impl Session {
+    /// Returns `None` if the request may use the transaction now, or must fail because it is not open.
+    fn poll_queue(&mut self, now: Instant, ticket: Option<Ticket>) -> Option<Wait> {
+        let Some(transaction) = self.transaction.as_ref().filter(|transaction| transaction.is_open()) else {
+            self.queue.clear_tickets();
+            return None;
+        };
+        self.queue.poll_request(ticket, (transaction.phase == Phase::Executing).then(|| now - self.last_use_time))
+    }
+
+    fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.close(Phase::Aborted, releases);
+        }
+        self.free_ended_writes();
+    }
+
+    fn free_ended_writes(&mut self) {
+        if let Some(attempt) =
+            self.attempt.as_mut().filter(|_| !self.transaction.as_ref().is_some_and(Transaction::is_open))
+        {
+            attempt.writes = DocumentWrites::default();
+        }
+    }
+}
+
+pub enum StatementStart {
+    Ready(Transaction),
+    Wait(Wait),
+}
+
+/// How to answer `commitTransaction` or `abortTransaction`.
+#[derive(Debug)]
+pub enum EndAction {
+    ReplyOk,
+    SendCommit {
+        database_name: Arc<str>,
+        store: StoreTransaction,
+        /// An earlier request may have committed the transaction.
+        is_repeated: bool,
+    },
+    /// Only the store knows the outcome.
+    Recover,
+    Wait(Wait),
+}
+
+/// One worker's access to the shared sessions.
+pub struct SessionTable {
+    entries: Arc<SessionMap>,
+    max_sessions: usize,
+    max_transaction_duration: Duration,
+    /// Transactions whose snapshots the worker must release.
+    pub releases: Vec<StoreTransaction>,
+}
+
+impl SessionTable {
+    pub fn new(entries: Arc<SessionMap>, settings: &FrontSettings) -> Self {
+        let max_transaction_duration = Duration::from_millis(settings.limits.max_transaction_duration_ms);
+        Self { entries, max_sessions: settings.options.max_sessions, max_transaction_duration, releases: Vec::new() }
+    }
+
+    /// Starts a transaction on `database_name`, or a retryable write if that is `None`. Returns `None` if another
+    /// first statement has started the transaction, so that this one must run as a later statement.
+    pub fn advance_session(
+        &mut self,
+        now: Instant,
+        user: &User,
+        request: SessionNumber,
+        database_name: Option<Arc<str>>,
+    ) -> Result<Option<TransactionId>, Failure> {
+        let key = (user.id, request.session);
+        self.entries.update_partition(&key, |entries| {
+            if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
+                && !entries.contains_key(&key)
+            {
+                let is_overdrawn = excess_count > self.max_sessions / SESSION_OVERDRAFT_DIVISOR;
+                let previous_count = entries.len();
+                entries.retain(|_, session| session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
+                if entries.len() == previous_count
+                    && is_over_share(entries, (user.id, database_name.as_deref()), is_overdrawn)
+                {
+                    let message = format!("the front has reached max_sessions of {}", self.max_sessions);
+                    let failure = Failure::new(ErrorCode::TooManyLogicalSessions, message);
+                    return Err(if database_name.is_none() { failure.mark_as_unwritten() } else { failure });
+                }
+            }
+            let session = entries.entry(key).or_insert_with(|| Session {
+                id: derive_transaction_id(&user.name, request),
+                last_use_time: now,
+                has_previous_number: false,
+                transaction: None,
+                attempt: None,
+                queue: StatementQueue::default(),
+            });
+            check_number(session, request)?;
+            if request.number == session.id.number && session.transaction.is_some() {
+                // A driver may mark every statement as the first until it has received a reply.
+                if database_name.is_some() {
+                    return Ok(None);
+                }
+                let message = format!("txnNumber {} already belongs to a transaction of this session", request.number);
+                return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, message));
+            }
+            session.abort_transaction(&mut self.releases);
+            session.queue.clear_tickets();
+            if request.number > session.id.number {
+                session.has_previous_number = request.number - session.id.number == 1;
+            }
+            session.id.number = request.number;
+            session.last_use_time = now;
+            session.attempt =
+                database_name.is_some().then(|| Box::new(Attempt { start_time: now, ..Attempt::default() }));
+            session.transaction = database_name.map(|database_name| Transaction {
+                phase: Phase::Executing,
+                database_name,
+                store: None,
+                timeout_start_time: now,
+                revocation_count: user.revocation_count,
+            });
+            Ok(Some(session.id))
+        })
+    }
+
+    /// Admits a statement after the first. `ticket` is from its previous `Wait`.
+    pub fn start_statement(
+        &mut self,
+        now: Instant,
+        user: &User,
+        request: SessionNumber,
+        arrival_time: Instant,
+        ticket: Option<Ticket>,
+    ) -> Result<StatementStart, Failure> {
+        let max_duration = self.max_transaction_duration;
+        let result = self.update_session(user.id, request, |session, releases| {
+            if let Some(wait) = session.poll_queue(now, ticket) {
+                return Some(Ok(StatementStart::Wait(wait)));
+            }
+            let transaction = session.transaction.as_mut()?;
+            Some(check_usable(transaction, now, user, max_duration, releases).map(|()| {
+                transaction.phase = Phase::Executing;
+                session.last_use_time = now;
+                if transaction.store.as_ref().is_none_or(|store| !store.has_writes) {
+                    transaction.timeout_start_time = now;
+                }
+                StatementStart::Ready(transaction.clone())
+            }))
+        });
+        result?.unwrap_or_else(|| match now - arrival_time {
+            elapsed if elapsed < FIRST_STATEMENT_TIMEOUT => {
+                Ok(StatementStart::Wait(Wait::for_first_statement(elapsed)))
+            }
+            _ => Err(build_unknown_transaction_failure(request)),
+        })
+    }
+
+    /// Removes a request that has ended while it waited.
+    pub fn leave_queue(&mut self, user: UserId, request: SessionNumber, ticket: Option<Ticket>) {
+        let _ =
+            self.update_session(user, request, |session, _| ticket.map(|ticket| session.queue.remove_ticket(ticket)));
+    }
+
+    /// Records the success of a statement. Fails if the transaction was aborted in the meantime.
+    pub fn finish_statement(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        mut store: Option<StoreTransaction>,
+    ) -> Result<(), Failure> {
+        let result = self.update_session(user, request, |session, _| {
+            let transaction =
+                session.transaction.as_mut().filter(|transaction| transaction.phase == Phase::Executing)?;
+            transaction.phase = Phase::Idle;
+            transaction.store = store.take();
+            Some(())
+        });
+        self.releases.extend(store);
+        result?.ok_or_else(|| build_unknown_transaction_failure(request))
+    }
+
+    pub fn end_transaction(
+        &mut self,
+        now: Instant,
+        user: &User,
+        request: SessionNumber,
+        token_handle: Option<TransactionHandle>,
+        is_commit: bool,
+        ticket: Option<Ticket>,
+    ) -> Result<EndAction, Failure> {
+        let max_duration = self.max_transaction_duration;
+        let result = self.update_session(user.id, request, |session, releases| {
+            if is_commit && let Some(wait) = session.poll_queue(now, ticket) {
+                return Some(Ok(EndAction::Wait(wait)));
+            }
+            let transaction = session.transaction.as_mut()?;
+            // A token with another handle comes from a run of this `txnNumber` on another front.
+            if token_handle.is_some() && token_handle != transaction.store.as_ref().map(|store| store.handle) {
+                return None;
+            }
+            match (transaction.phase, is_commit) {
+                // After a revocation the user may learn the outcome, given a role, but no longer cause it.
+                (Phase::Committed, true) if user.get_role(&transaction.database_name).is_none() => return None,
+                (Phase::Committing, true) if transaction.revocation_count != user.revocation_count => return None,
+                (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk)),
+                (Phase::Committing, false) => return None,
+                (Phase::Committing, true) | (Phase::Executing | Phase::Idle, false) => {}
+                _ => {
+                    if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
+                        return Some(Err(failure));
+                    }
+                    if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
+                        transaction.close(Phase::Aborted, releases);
+                        let message = "the transaction omits a write that its aborted attempt had made or doubles it, or the \
+                                       writes of the session's previous transaction are unknown";
+                        return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
+                    }
+                }
+            }
+            if let Some(store) = transaction.store.as_ref().filter(|store| is_commit && store.has_writes) {
+                let is_repeated = std::mem::replace(&mut transaction.phase, Phase::Committing) == Phase::Committing;
+                let database_name = transaction.database_name.clone();
+                return Some(Ok(EndAction::SendCommit { database_name, store: store.clone(), is_repeated }));
+            }
+            transaction.close(if is_commit { Phase::Committed } else { Phase::Aborted }, releases);
+            Some(Ok(EndAction::ReplyOk))
+        });
+        result?.unwrap_or(Ok(EndAction::Recover))
+    }
+
+    /// Returns `None` if this front does not know the transaction.
+    pub fn update_attempt<R>(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        update: impl FnOnce(&mut Attempt) -> R,
+    ) -> Option<R> {
+        self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
+    }
+
+    /// Returns `Attempt::owner`, `Attempt::start_time` and the database's shard, while the transaction is open.
+    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Instant, Option<ShardId>)> {
+        let result = self.update_session(user, request, |session, _| {
+            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
+            let attempt = session.attempt.as_ref()?;
+            Some((attempt.owner?, attempt.start_time, transaction.store.as_ref().map(|store| store.route.home.shard)))
+        });
+        result.ok()?
+    }
+
+    /// Returns when the transaction's latest statement started, or when its connection, if still open, was last used.
+    /// Returns `None` if this front has run no statement.
+    pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
+        let result = self.update_session(user, request, |session, _| {
+            let request_time = session.attempt.as_ref().and_then(|attempt| attempt.answered_request_time.upgrade());
+            request_time.and_then(|time| time.lock().ok().map(|time| *time)).max(Some(session.last_use_time))
+        });
+        result.ok()?
+    }
+
+    /// Returns whether this front has received the `txnNumber` before that of `request`.
+    pub fn has_previous_number(&mut self, user: UserId, request: SessionNumber) -> bool {
+        matches!(self.update_session(user, request, |session, _| Some(session.has_previous_number)), Ok(Some(true)))
+    }
+
+    /// Returns whether this front has started the transaction, which may have ended since.
+    pub fn has_transaction(&mut self, user: UserId, request: SessionNumber) -> bool {
+        matches!(self.update_session(user, request, |session, _| Some(session.transaction.is_some())), Ok(Some(true)))
+    }
+
+    /// Returns false only if this front knows that the transaction has not committed.
+    pub fn may_have_committed(&mut self, user: UserId, request: SessionNumber) -> bool {
+        let phase = self.update_session(user, request, |session, _| Some(session.transaction.as_ref()?.phase));
+        !matches!(phase, Ok(Some(Phase::Executing | Phase::Idle | Phase::Aborted)))
+    }
+
+    /// Records the store's answer to `Commit`.
+    pub fn record_outcome(&mut self, user: UserId, request: SessionNumber, phase: Phase) {
+        let _ = self.update_session(user, request, |session, _| {
+            session.transaction.as_mut().map(|transaction| transaction.phase = phase)
+        });
+    }
+
+    /// Does nothing unless the transaction is open on this front.
+    pub fn abort_transaction(&mut self, user: UserId, request: SessionNumber) {
+        let _ = self.update_session(user, request, |session, releases| {
+            session.abort_transaction(releases);
+            Some(())
+        });
+    }
+
+    /// Forgets a transaction whose first statement was shed, so that a sequential driver can send it again.
+    pub fn forget_transaction(&mut self, user: UserId, request: SessionNumber) {
+        let _ = self.update_session(user, request, |session, _| session.transaction.take());
+    }
+
+    /// Aborts the open transaction of a session, if it has one.
+    pub fn abort_session(&mut self, user: UserId, session: SessionId) {
+        let key = (user, session);
+        self.entries.update_partition(&key, |entries| {
+            entries.entry(key).and_modify(|session| session.abort_transaction(&mut self.releases));
+        });
+    }
+
+    /// Aborts the open transactions of `user`, or of all users.
+    pub fn abort_all_sessions(&mut self, user: Option<UserId>) {
+        let range = user.map_or((Bound::Unbounded, Bound::Unbounded), |user| {
+            (Bound::Included((user, SessionId::MIN)), Bound::Included((user, SessionId::MAX)))
+        });
+        self.entries.retain_entries(range, |_, session| {
+            session.abort_transaction(&mut self.releases);
+            true
+        });
+    }
+
+    pub fn count_transactions_in_progress(&self) -> usize {
+        let mut transaction_count = 0;
+        self.entries.retain_entries(.., |_, session| {
+            transaction_count += usize::from(session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
+            true
+        });
+        transaction_count
+    }
+
+    /// Returns whether a transaction with writes is in progress, and has started a statement within `max_age`.
+    pub fn has_recent_writer(&self, now: Instant, max_age: Duration) -> bool {
+        let mut has_writer = false;
+        self.entries.retain_entries(.., |_, session| {
+            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_in_progress());
+            has_writer |= now - session.last_use_time < max_age
+                && transaction.and_then(|transaction| transaction.store.as_ref()).is_some_and(|store| store.has_writes);
+            true
+        });
+        has_writer
+    }
+
+    /// Expires the abandoned transactions and idle sessions in a part of the table.
+    pub fn sweep_sessions(&mut self, now: Instant) {
+        // A client that returns within twice the limit gets the error from `check_usable`, which names the limit.
+        let abandoned_age = self.max_transaction_duration.saturating_mul(2);
+        self.entries.sweep_next_partition(|_, session| {
+            let age = now - session.last_use_time;
+            if age > abandoned_age {
+                session.abort_transaction(&mut self.releases);
+                session.transaction.take_if(|transaction| transaction.is_in_progress());
+                session.attempt = None;
+            }
+            age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
+        });
+    }
+
+    /// Runs `update` if the session exists and is at `request.number`.
+    fn update_session<R>(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
+    ) -> Result<Option<R>, Failure> {
+        let key = (user, request.session);
+        self.entries.update_partition(&key, |entries| {
+            let Some(session) = entries.get_mut(&key) else { return Ok(None) };
+            check_number(session, request)?;
+            let result = if session.id.number == request.number { update(session, &mut self.releases) } else { None };
+            session.free_ended_writes();
+            Ok(result)
+        })
+    }
+}
+
+fn hash_session_key(parts: &[&[u8]]) -> SessionKey {
+    let digest = parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize();
+    SessionKey(std::array::from_fn(|index| digest[index]))
+}
+
+/// The hash is part of the stored format: every front must derive the same key. It covers the user's name and not its
+/// id, so that a retry finds its outcome after the user was dropped and created again.
+pub fn derive_transaction_id(user_name: &str, request: SessionNumber) -> TransactionId {
+    let session = hash_session_key(&[b"session key 2", &request.session.to_le_bytes(), user_name.as_bytes()]);
+    TransactionId { session, number: request.number }
+}
+
+/// Returns the key that the session has in outcome records of version 1.
+pub fn derive_version_1_key(user: UserId, session: SessionId) -> SessionKey {
+    hash_session_key(&[&user.0.to_le_bytes(), &session.to_le_bytes()])
+}
+
+/// Returns the id under which the registry knows the retryable write `id` to `database_name`.
+pub fn derive_write_id(id: TransactionId, database_name: &str) -> TransactionId {
+    TransactionId { session: hash_session_key(&[b"write", &id.session.0, database_name.as_bytes()]), ..id }
+}
+
+/// Returns the id under which the registry knows which numbers the session of `id` has used.
+pub fn derive_numbering_id(id: TransactionId) -> TransactionId {
+    TransactionId { session: hash_session_key(&[b"numbering", &id.session.0]), ..id }
+}
+
+pub fn build_unknown_transaction_failure(request: SessionNumber) -> Failure {
+    let message = format!("the transaction with txnNumber {} is not in progress on this front", request.number);
+    Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, message)
+}
+
+pub fn build_committed_failure() -> Failure {
+    Failure::new(ErrorCode::TransactionCommitted, "the transaction has been committed")
+}
+
+/// Decides whom to reject at `max_sessions`. `partition` holds only transactions, and is a sample of all of them.
+/// `owner` is a user and a database. If `is_overdrawn`, a user's databases also count together.
+fn is_over_share(
+    partition: &BTreeMap<(UserId, SessionId), Session>,
+    owner: (UserId, Option<&str>),
+    is_overdrawn: bool,
+) -> bool {
+    let owners = partition.iter().map(|((user, _), session)| {
+        (*user, session.transaction.as_ref().map(|transaction| &*transaction.database_name))
+    });
+    has_average_count(owners.clone(), &owner)
+        || (is_overdrawn && has_average_count(owners.map(|(user, _)| user), &owner.0))
+}
+
+/// Returns whether `owner` occurs in `owners` at least as often as the average owner.
+fn has_average_count<T: Ord>(owners: impl Iterator<Item = T>, owner: &T) -> bool {
+    let mut counts = BTreeMap::new();
+    owners.for_each(|owner| *counts.entry(owner).or_insert(0) += 1);
+    counts.get(owner).is_some_and(|count| count * counts.len() >= counts.values().sum())
+}
+
+fn check_number(session: &Session, request: SessionNumber) -> Result<(), Failure> {
+    if request.number >= session.id.number {
+        return Ok(());
+    }
+    let message =
+        format!("txnNumber {} is less than the session's last txnNumber {}", request.number, session.id.number);
+    Err(Failure::new(ErrorCode::TransactionTooOld, message))
+}
+
+/// Succeeds if the transaction can take another statement or its first commit. Otherwise an open one is aborted.
+fn check_usable(
+    transaction: &mut Transaction,
+    now: Instant,
+    user: &User,
+    max_duration: Duration,
+    releases: &mut Vec<StoreTransaction>,
+) -> Result<(), Failure> {
+    let cause = match transaction.phase {
+        Phase::Committed => return Err(build_committed_failure()),
+        Phase::Committing => {
+            return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, "the transaction is being committed"));
+        }
+        Phase::Aborted => String::new(),
+        Phase::Executing => unreachable!("a request waits in the queue while a statement is in flight"),
+        Phase::Idle if transaction.revocation_count != user.revocation_count => ": its credential was revoked".into(),
+        Phase::Idle if now - transaction.timeout_start_time > max_duration => {
+            format!(": it exceeded max_transaction_duration_ms of {}", max_duration.as_millis())
+        }
+        Phase::Idle => return Ok(()),
+    };
+    transaction.close(Phase::Aborted, releases);
+    Err(Failure::for_aborted_transaction(
+        ErrorCode::NoSuchTransaction,
+        format!("the transaction has been aborted{cause}"),
+    ))
+}

@@ -1,0 +1,346 @@
+//! The event loop of one front thread. `connection` frames and authenticates a request and sends its reply. Between
+//! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
+
+pub mod continuation;
+mod shutdown;
+
+pub(crate) use crate::commands::control::resends_after_reauthentication;
+
+use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
+use crate::commands::activity::ListingSchedule;
+use crate::commands::fail_point::FailPoint;
+use crate::connection::Connection;
+use crate::connection::arrival_order::ArrivalQueues;
+use crate::connection::reply::ReplyEncoder;
+use crate::connection::wire::MAX_MESSAGE_BYTES;
+use crate::data::cursors::CursorTable;
+use crate::data::forwarding::{CallOutcome, Operation};
+use crate::data::quarantine::Quarantine;
+use crate::fair_pool::FairPool;
+use crate::metrics::FrontMetrics;
+use crate::quota::Quota;
+use crate::session::registry::RegistryClient;
+use crate::session::table::{SessionMap, SessionTable};
+use crate::settings::FrontSettings;
+use crate::slow_log::SlowLogLimiter;
+use continuation::{Continuation, Continuations};
+use hearthdb_base::{DatabaseId, Instant};
+use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
+use hearthdb_protocol::data::{DataOperation, TransactionId};
+use hearthdb_protocol::message::{Message, Response};
+use hearthdb_protocol::service::CallError;
+use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
+use hearthdb_routing::{CallOptions, Router};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use shutdown::Shutdown;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicI32;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The `share_factor` of the memory pools: one account gets about half, which leaves room for others' large messages.
+const MEMORY_SHARE_FACTOR: usize = 1;
+/// The `share_factor` for connections and cursors: one account gets about four fifths.
+const COUNT_SHARE_FACTOR: usize = 15;
+/// A message of any size must fit in a memory pool beside its reserve.
+const MIN_MEMORY_POOL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories of a majority of regions, so it cannot \
+                                   verify credentials; its region may be cut off";
+
+/// The state that all workers of one front share.
+pub struct SharedState {
+    pub(crate) settings: FrontSettings,
+    pub(crate) sessions: Arc<SessionMap>,
+    pub(crate) arrival_queues: ArrivalQueues,
+    pub(crate) cursors: CursorTable,
+    pub(crate) connection_quota: Quota,
+    pub(crate) created_connection_count: AtomicI32,
+    /// The authenticated connections. Its limit depends on the driver, so the first worker creates it.
+    logins: OnceLock<Arc<FairPool>>,
+    pub(crate) cursor_pool: Arc<FairPool>,
+    pub(crate) request_memory: Arc<FairPool>,
+    pub(crate) reply_memory: Arc<FairPool>,
+    pub(crate) quarantine: Quarantine,
+    pub(crate) slow_log_limiter: SlowLogLimiter,
+    pub(crate) listing_schedule: ListingSchedule,
+    pub(crate) fail_point: Mutex<FailPoint>,
+}
+
+impl SharedState {
+    pub fn new(settings: FrontSettings) -> Arc<Self> {
+        let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
+        Arc::new(Self {
+            sessions: Arc::default(),
+            arrival_queues: ArrivalQueues::default(),
+            cursors: CursorTable::default(),
+            connection_quota: Quota::new(settings.options.max_connections),
+            created_connection_count: AtomicI32::new(0),
+            logins: OnceLock::new(),
+            cursor_pool: FairPool::new(settings.options.max_cursors, COUNT_SHARE_FACTOR),
+            request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
+            reply_memory: create_memory_pool(settings.options.max_reply_memory_bytes),
+            quarantine: Quarantine::default(),
+            slow_log_limiter: SlowLogLimiter::default(),
+            listing_schedule: ListingSchedule::default(),
+            fail_point: Mutex::default(),
+            settings,
+        })
+    }
+}
+
+/// The receiver of a call's result.
+pub enum CallOwner {
+    Directory,
+    Operation(Box<Operation>),
+    Continuation(Continuation<Result<Response, CallError>>),
+}
+
+pub struct FrontWorker {
+    pub(crate) shared: Arc<SharedState>,
+    /// The time at which the current event or flush began.
+    pub(crate) now: Instant,
+    pub(crate) start_time: Instant,
+    pub(crate) router: Router<CallOwner>,
+    pub(crate) directory: DirectoryClient,
+    pub(crate) sessions: SessionTable,
+    pub(crate) registry: RegistryClient,
+    /// The `Statement::copy_token` of each staged database.
+    pub(crate) copy_tokens: FxHashMap<DatabaseId, u64>,
+    /// The idle sessions under which writes without a `txnNumber` are sent.
+    pub(crate) internal_sessions: Vec<TransactionId>,
+    pub(crate) connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// Connections that have buffered input and no request in progress.
+    pub(crate) resumable_connections: Vec<ConnectionId>,
+    /// Connections whose next message waits for `request_memory`.
+    pub(crate) memory_waiters: Vec<ConnectionId>,
+    /// A copy of `SharedState::logins`, whose limit is the effective `max_connections`.
+    pub(crate) logins: Arc<FairPool>,
+    pub(crate) continuations: Continuations,
+    pub(crate) admission: AdmissionControl<Box<Operation>>,
+    next_control_time: Instant,
+    next_maintenance_time: Instant,
+    pub(crate) shutdown: Option<Shutdown>,
+    /// The scheduled or running registrations of a write's end. Without them, an equal write would count as a retry.
+    pub(crate) pending_write_end_count: usize,
+    /// In the order of their times.
+    pub(crate) pending_answers: VecDeque<crate::session::duplicate_writes::PendingAnswer>,
+    pub(crate) reply_encoder: ReplyEncoder,
+    pub(crate) metrics: FrontMetrics,
+}
+
+impl FrontWorker {
+    pub fn new(shared: Arc<SharedState>, context: &mut dyn Context) -> Self {
+        let settings = &shared.settings;
+        let now = context.get_time();
+        let mut router = Router::new(settings.topology.clone());
+        router.set_own_region(settings.region);
+        let max_connection_count = settings.options.max_connections.min(context.get_max_client_count());
+        Self {
+            now,
+            start_time: now,
+            router,
+            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
+            sessions: SessionTable::new(shared.sessions.clone(), settings),
+            registry: RegistryClient::default(),
+            copy_tokens: FxHashMap::default(),
+            internal_sessions: Vec::new(),
+            connections: FxHashMap::default(),
+            resumable_connections: Vec::new(),
+            memory_waiters: Vec::new(),
+            logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
+            continuations: Continuations::default(),
+            admission: AdmissionControl::new(&settings.options),
+            next_control_time: now,
+            next_maintenance_time: now,
+            shutdown: None,
+            pending_write_end_count: 0,
+            pending_answers: VecDeque::new(),
+            reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
+            metrics: FrontMetrics::new(),
+            shared,
+        }
+    }
+
+    /// Handles directory events before any other completion, so that no reply relies on a proof whose revocations have
+    /// not been applied. Returns whether there was anything to handle.
+    fn handle_completions(&mut self, context: &mut dyn Context) -> bool {
+        let mut has_progressed = false;
+        loop {
+            if let Some(event) = self.directory.poll_event() {
+                self.handle_directory_event(context, event);
+            } else if let Some(completion) = self.router.poll_completion() {
+                match completion.token {
+                    CallOwner::Directory => {
+                        self.directory.handle_response(self.now, completion.call, completion.result)
+                    }
+                    CallOwner::Operation(operation) => {
+                        let outcome = CallOutcome {
+                            result: completion.result,
+                            was_resent: completion.was_resent,
+                            has_unanswered_delivery: completion.has_unanswered_delivery,
+                            lost_leader_count: completion.lost_leader_count,
+                            was_withheld: completion.was_withheld,
+                        };
+                        self.handle_call_result(context, operation, outcome)
+                    }
+                    CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
+                }
+            } else {
+                return has_progressed;
+            }
+            has_progressed = true;
+        }
+    }
+
+    fn handle_directory_event(&mut self, context: &mut dyn Context, event: DirectoryEvent) {
+        match event {
+            DirectoryEvent::UserRevoked(user) => {
+                self.connections.values_mut().for_each(|connection| connection.revoke_user(user));
+            }
+            DirectoryEvent::UserUpdated(user) => {
+                self.connections.values_mut().for_each(|connection| connection.update_user(&user));
+            }
+            DirectoryEvent::TopologyChanged(topology) => self.router.update_topology(context, &topology),
+            DirectoryEvent::FencedShardsChanged(shards) => self.router.set_fenced_shards(shards),
+            DirectoryEvent::RouteResolved { ticket, .. }
+            | DirectoryEvent::UserResolved { ticket, .. }
+            | DirectoryEvent::SchemaResolved { ticket, .. }
+            | DirectoryEvent::Completed { ticket, .. } => self.resume_ticket(context, ticket, event),
+        }
+    }
+
+    /// A write or commit continues without its client, which may have sent it with `w: 0`. Nothing continues without its
+    /// credential.
+    fn cancel_abandoned_operations(&mut self) {
+        // A call waits for a missing proof, without which it is not resent and its result is not revealed.
+        let has_proof = true;
+        self.router.expire_matching_calls(|owner| {
+            let CallOwner::Operation(operation) = owner else { return false };
+            let request = &operation.request;
+            let connection = self.connections.get(&request.connection).map(Box::as_ref);
+            (!request.kind.has_durable_effect() && connection.is_some_and(|connection| connection.is_closed))
+                || crate::connection::reply::check_credential(self.now, request, connection, has_proof).is_err()
+        });
+    }
+
+    fn run_maintenance(&mut self, context: &mut dyn Context) {
+        let now = self.now;
+        for (id, reason) in crate::connection::eviction::select_evicted_connections(
+            now,
+            &self.shared,
+            self.logins.get_limit(),
+            &self.connections,
+        ) {
+            self.close_connection(context, id, reason);
+        }
+        self.shared.quarantine.sweep_suspects(now);
+        self.cancel_abandoned_operations();
+        self.refresh_slow_routes();
+        self.sessions.sweep_sessions(now);
+        self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
+        let SharedState { settings, cursors, .. } = &*self.shared;
+        let cursor_timeout = Duration::from_millis(settings.limits.cursor_idle_timeout_ms);
+        cursors.entries.sweep_next_partition(|_, cursor| now - cursor.last_use_time <= cursor_timeout);
+        self.metrics.cursors.set(cursors.entries.get_entry_count() as f64);
+        self.metrics.sessions.set(self.shared.sessions.get_entry_count() as f64);
+        self.metrics.connections.set(self.shared.connection_quota.get_used_amount() as f64);
+        self.metrics.request_memory_bytes.set(self.shared.request_memory.get_usage() as f64);
+        self.metrics.reply_memory_bytes.set(self.shared.reply_memory.get_usage() as f64);
+        self.metrics.has_revocation_proof.set(u8::from(self.directory.has_revocation_proof(now)));
+    }
+}
+
+impl Worker for FrontWorker {
+    fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
+        self.now = context.get_time();
+        match event {
+            Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
+            Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
+                self.router.record_long_run(call);
+            }
+            Event::Message { from, message: Message::SessionRegistered { call, record, coverage } } => {
+                self.handle_registry_reply(context, from.node, call, record, coverage);
+            }
+            Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
+            Event::ClientConnected(connection) => self.accept_connection(context, connection),
+            Event::ClientDisconnected(connection) => self.release_connection(connection),
+            Event::PeerDisconnected(node) => self.router.handle_peer_disconnected(context, node),
+            Event::JobCompleted { job, output } => self.resume_job(context, job, output),
+            Event::ShutdownRequested => self.start_shutdown(),
+        }
+        self.handle_completions(context);
+    }
+
+    fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        let now = context.get_time();
+        self.now = now;
+        if now >= self.next_maintenance_time {
+            self.next_maintenance_time = now + MAINTENANCE_INTERVAL;
+            self.run_maintenance(context);
+        }
+        if now >= self.next_control_time {
+            self.next_control_time = now + CONTROL_INTERVAL;
+            self.finish_control_interval(context);
+            self.poll_memory_waiters(context);
+            self.resend_registrations(context);
+            self.advance_shutdown(context);
+        }
+        self.resume_due_continuations(context);
+        for connection in std::mem::take(&mut self.resumable_connections) {
+            self.process_buffered_input(context, connection);
+        }
+        self.handle_completions(context);
+        while let Some(store) = self.sessions.releases.pop() {
+            self.send_one_way(context, &store.route, DataOperation::Release { id: store.id, handle: store.handle });
+        }
+        self.send_waiting_operations(context);
+        let directory_deadline = self.directory.flush(now, &mut |shard, request, timeout| {
+            let options = CallOptions { timeout, expects_claim: hearthdb_catalog::expects_claim(&request) };
+            self.router.start_call(context, shard, request, options, CallOwner::Directory)
+        });
+        let router_deadline = self.router.flush_with_filter(context, |owner| {
+            let CallOwner::Operation(operation) = owner else { return true };
+            let connection = self.connections.get(&operation.request.connection).map(Box::as_ref);
+            crate::connection::reply::check_credential(
+                now,
+                &operation.request,
+                connection,
+                self.directory.has_revocation_proof(now),
+            )
+            .is_ok()
+        });
+        if self.handle_completions(context) || !self.resumable_connections.is_empty() {
+            return now;
+        }
+        let needs_control = !self.admission.is_idle()
+            || !self.registry.is_idle()
+            || !self.memory_waiters.is_empty()
+            || self.shutdown.is_some();
+        [
+            self.continuations.get_next_deadline(),
+            self.admission.get_deadline(),
+            needs_control.then_some(self.next_control_time),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(directory_deadline.min(router_deadline).min(self.next_maintenance_time), Instant::min)
+    }
+
+    fn get_status(&self) -> WorkerStatus {
+        if let Some(reason) = self.router.get_failure().or(self.directory.get_failure()) {
+            return WorkerStatus::Failed { reason: reason.into() };
+        }
+        match &self.shutdown {
+            Some(shutdown) if shutdown.is_complete => WorkerStatus::Stopped,
+            Some(_) => WorkerStatus::NotReady { reason: "the front is shutting down".into() },
+            None if self.directory.has_revocation_proof(self.now) => WorkerStatus::Ready,
+            None => WorkerStatus::NotReady { reason: MISSING_PROOF_CAUSE.into() },
+        }
+    }
+}
+
+pub fn generate_random_bytes<const LENGTH: usize>(context: &mut dyn Context) -> [u8; LENGTH] {
+    std::array::from_fn(|_| context.generate_random() as u8)
+}

@@ -1,0 +1,307 @@
+//! The state of a database while this shard serves it, and the dispatch of its data operations.
+
+mod capacity;
+mod commit;
+mod expiry;
+mod inherited_sessions;
+mod maintenance;
+mod read;
+mod repair;
+mod schema;
+mod staged_name;
+mod statement;
+mod stored_replies;
+mod transaction;
+mod ttl;
+mod write;
+mod write_priority;
+
+pub(crate) use expiry::build_version_limit_response;
+pub(crate) use inherited_sessions::{read_dropped_sessions, write_dropped_sessions};
+pub(crate) use schema::{SchemaCache, SchemaReporter};
+pub(crate) use transaction::Transaction;
+
+use crate::execution::DatabaseSettings;
+use crate::memory::UnsentReplies;
+use crate::retry_queue::RetryQueues;
+use crate::shard::{AppliedAction, Shard, Validity};
+use crate::state::captured_changes::CapturedChanges;
+use crate::state::outcome::LogPosition;
+use crate::state::record::ActivatedCopy;
+use crate::state::versions::Versions;
+use crate::state::view::View;
+use crate::task::{Blocked, Progress, Task};
+use hearthdb_base::Instant;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::data::{DataOperation, DataResponse, DatabaseContention, SchemaHint, SessionKey};
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::{Caller, ProposalId};
+use hearthdb_storage::Snapshot;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) struct ServingCopy {
+    identity: ActivatedCopy,
+    versions: Versions,
+    executor: statement::Executor,
+    /// A session has at most one open transaction.
+    transactions: FxHashMap<SessionKey, Box<transaction::Transaction>>,
+    /// The cursors opened outside transactions.
+    cursors: FxHashMap<i64, read::OpenCursor>,
+    pub retry_queues: RetryQueues,
+    schema: schema::SchemaAdoption,
+    expiry: ttl::DocumentExpiry,
+    has_maintenance_task: bool,
+    /// The `reply_cutoff` of the next maintenance step.
+    requested_reply_cutoff: Option<LogPosition>,
+    /// The latest step of an index build or of maintenance. The next one waits until it is applied.
+    unapplied_step: Option<ProposalId>,
+    /// The writes that a running move has not sent yet.
+    captured_changes: Option<CapturedChanges>,
+    is_frozen: bool,
+    /// A `Drop` is listing the sessions, so no commit may follow.
+    is_dropping: bool,
+    name_state: staged_name::NameState,
+    write_priority: write_priority::WritePriority,
+    pub unsent_replies: UnsentReplies,
+    size: capacity::DatabaseSize,
+    stored_replies: stored_replies::StoredReplies,
+    should_resume: bool,
+    conflict_count: u64,
+    repair_count: u64,
+}
+
+/// A handler's response, and when it is sent.
+enum HandlerResult {
+    NoResponse,
+    Respond(DataResponse, Validity),
+    /// The response reflects commits that may still be replicating.
+    RespondWhenApplied(DataResponse, Validity),
+}
+
+/// Returns `Some` for the operations that start new work, as opposed to continuing a transaction or a cursor.
+pub(crate) fn get_schema_hint(operation: &DataOperation) -> Option<&SchemaHint> {
+    match operation {
+        DataOperation::Read { schema, .. }
+        | DataOperation::Write { schema, .. }
+        | DataOperation::Begin { schema, .. } => Some(schema),
+        _ => None,
+    }
+}
+
+pub(crate) fn build_no_such_transaction(cause: &str) -> DataResponse {
+    let message = format!("the transaction was aborted: {cause}");
+    DataResponse::Aborted { code: ErrorCode::NoSuchTransaction.get_number(), message }
+}
+
+fn build_rejection(error: CommandError) -> DataResponse {
+    DataResponse::Refused { code: error.code.get_number(), message: error.message }
+}
+
+fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
+    let message = format!("txnNumber {number} is not above {latest_number}, which the session has already used");
+    HandlerResult::RespondWhenApplied(
+        build_rejection(CommandError::new(ErrorCode::TransactionTooOld, message)),
+        Validity::Permanent,
+    )
+}
+
+impl ServingCopy {
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: String) -> Self {
+        let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
+        Self {
+            identity,
+            versions: Versions::new(&shard.resources.version_bytes),
+            executor: statement::Executor::new(settings),
+            transactions: FxHashMap::default(),
+            cursors: FxHashMap::default(),
+            retry_queues: RetryQueues::default(),
+            schema: schema::SchemaAdoption::default(),
+            expiry: Default::default(),
+            has_maintenance_task: false,
+            requested_reply_cutoff: None,
+            unapplied_step: None,
+            captured_changes: None,
+            is_frozen: false,
+            is_dropping: false,
+            name_state: staged_name::NameState::Unknown,
+            write_priority: Default::default(),
+            unsent_replies: UnsentReplies::default(),
+            size: Default::default(),
+            stored_replies: Default::default(),
+            should_resume: false,
+            conflict_count: 0,
+            repair_count: 0,
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.executor.settings.name
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.identity.epoch
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_snapshots()
+            && !self.versions.has_pending_commits()
+            && self.retry_queues.is_empty()
+            && self.schema.lookup.get_call().is_none()
+            && self.unsent_replies.get_unsent_bytes() == 0
+    }
+
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        if self.versions.is_pruning() { Some(now + Duration::from_micros(1)) } else { self.retry_queues.get_deadline() }
+    }
+
+    pub fn get_contention(&self) -> Option<DatabaseContention> {
+        (self.conflict_count + self.repair_count > 0).then(|| DatabaseContention {
+            name: self.get_name().to_owned(),
+            conflict_count: self.conflict_count,
+            repair_count: self.repair_count,
+            queued_transaction_count: self.retry_queues.count_queued_retries() as u64,
+        })
+    }
+
+    pub fn handle_operation(
+        &mut self,
+        shard: &mut Shard<'_>,
+        caller: Caller,
+        operation: &DataOperation,
+        progress: &mut Progress,
+    ) -> Result<(), Blocked> {
+        let front = caller.address.node;
+        if self.unsent_replies.is_backlogged(front) && operation.get_statement().is_some() && !progress.has_executed {
+            return Err(Blocked::UnsentReplies);
+        }
+        let (mut response, validity, must_wait) = match self.run_operation(shard, operation, progress)? {
+            HandlerResult::NoResponse => return Ok(()),
+            HandlerResult::Respond(response, validity) => (response, validity, false),
+            HandlerResult::RespondWhenApplied(response, validity) => {
+                (response, validity, self.versions.has_pending_commits())
+            }
+        };
+        if let DataResponse::Executed { reply, .. } = &mut response {
+            self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
+        }
+        let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));
+        if must_wait && shard.state.applied_proposal < shard.state.last_proposal {
+            timer.finish_execution(shard.now);
+            let action = AppliedAction::Respond(caller, response, validity, Some(timer));
+            shard.state.applied_actions.push_back((shard.state.last_proposal, action));
+        } else {
+            shard.send_response(caller, timer.attach_trace(response, shard.now), validity);
+        }
+        Ok(())
+    }
+
+    fn run_operation(
+        &mut self,
+        shard: &mut Shard<'_>,
+        operation: &DataOperation,
+        progress: &mut Progress,
+    ) -> Result<HandlerResult, Blocked> {
+        if let Some(refusal) = self.check_staged_name(shard, operation)? {
+            return Ok(HandlerResult::Respond(refusal, Validity::Permanent));
+        }
+        if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
+            // A transaction or cursor that started now would be lost to the move or the leader transfer.
+            if self.is_frozen || shard.state.is_draining {
+                return Err(Blocked::Wait);
+            }
+            if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
+                return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
+            }
+            if self.is_schema_required(shard, hint)? || self.lacks_schema_definition(shard, operation) {
+                return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
+            }
+            if let Some(response) = self.wait_for_expiry(shard, hint, progress)? {
+                return Ok(HandlerResult::Respond(response, Validity::Permanent));
+            }
+        }
+        match *operation {
+            DataOperation::Read { ref statement, .. } => self.run_read(shard, statement, progress),
+            DataOperation::GetMore { ref statement, position } => {
+                self.run_get_more(shard, statement, position, progress)
+            }
+            DataOperation::Write { term, .. } if term != shard.context.get_term() => {
+                Ok(HandlerResult::Respond(DataResponse::StaleTerm, Validity::CurrentTerm))
+            }
+            DataOperation::Write { id, has_driver_id, ref statement, ref schema, .. } => {
+                self.run_write(shard, id, has_driver_id, statement, schema, progress)
+            }
+            DataOperation::Begin { id, ref statement, .. } => self.begin_transaction(shard, id, statement, progress),
+            DataOperation::Continue { id, handle, statement_index, ref statement } => {
+                self.run_statement(shard, id, handle, statement_index, statement, progress)
+            }
+            DataOperation::Commit { id, handle, statement_count } => {
+                self.commit_transaction(shard, id, handle, statement_count, progress)
+            }
+            DataOperation::Recover { id, handle } => self.recover_outcome(shard, id, handle),
+            DataOperation::Release { id, handle } => {
+                self.close_transaction(id, handle);
+                Ok(HandlerResult::NoResponse)
+            }
+            DataOperation::KillCursor { cursor_id } => {
+                self.cursors.remove(&cursor_id);
+                Ok(HandlerResult::NoResponse)
+            }
+            DataOperation::Cancel { .. } => Ok(HandlerResult::NoResponse),
+        }
+    }
+
+    pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
+        let was_backlogged = self.versions.is_backlogged();
+        self.versions.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
+        self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
+        if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
+            self.expiry.handle_step_applied();
+            self.should_resume = true;
+        }
+        self.enforce_version_limit(shard);
+    }
+
+    /// Returns whether something that a task may wait for has ended since the last call.
+    pub fn take_resume_signal(&mut self, now: Instant) -> bool {
+        std::mem::take(&mut self.should_resume)
+            | self.retry_queues.take_slot_end_signal(self.write_priority.get_holder(), now)
+    }
+
+    /// Returns a task of the copy's own that can start: a schema adoption, or maintenance.
+    pub fn take_ready_task(&mut self) -> Option<Task> {
+        self.schema.take_task().or_else(|| self.take_maintenance_task())
+    }
+
+    /// Returns the applied state, and collects every write that it lacks until `stop_change_capture`.
+    pub fn start_change_capture(&mut self, shard: &mut Shard<'_>) -> Arc<dyn Snapshot> {
+        let view = self.get_newest_view(shard);
+        let changes = self.captured_changes.insert(CapturedChanges::default());
+        view.pending_writes.into_iter().chain(view.large_writes).for_each(|writes| changes.add_shared_writes(writes));
+        view.snapshot
+    }
+
+    pub fn get_captured_changes(&mut self) -> &mut CapturedChanges {
+        self.captured_changes.as_mut().expect("a move attempt captures changes while it runs")
+    }
+
+    pub fn freeze_writes(&mut self) {
+        self.is_frozen = !is_planted(PlantedBug::NoMoveFence);
+    }
+
+    pub fn stop_change_capture(&mut self) {
+        (self.captured_changes, self.is_frozen, self.should_resume) = (None, false, true);
+    }
+
+    fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {
+        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None, large_writes: None }
+    }
+
+    fn get_newest_view(&mut self, shard: &mut Shard<'_>) -> View {
+        let large_writes = self.versions.get_pending_large_writes().cloned();
+        View { pending_writes: self.versions.get_pending_writes(), large_writes, ..self.get_applied_view(shard) }
+    }
+}

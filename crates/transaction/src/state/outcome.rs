@@ -1,0 +1,350 @@
+//! Outcome records, which make commits and retryable writes take effect exactly once.
+//!
+//! A database keeps the latest outcome of each session, written in the same log entry as the session's writes.
+//! Records are packed into buckets, and a bucket drops its expired records whenever it is rewritten, so expiry needs
+//! no scan and leaves no tombstones.
+//!
+//! # Format
+//! - `00 01 PREFIX`: a version byte and a postcard `Bucket`, where `PREFIX` is the first byte of the session key. Version 2
+//!   appends the list of the records' command hashes. A full bucket overflows into buckets whose prefixes are one byte
+//!   longer.
+//! - `00 02 SESSION`: a reply that is too large for its bucket.
+//!
+//! A reply can hold copies of documents, so an erasure removes it. The record stays, and still prevents a second run.
+//!
+//! # Invariants
+//! - Age is measured in log positions, never by a wall clock.
+//! - A transaction without a record has not committed, unless a bucket on its path has dropped a record that was
+//!   written at or after the transaction's read version.
+
+mod inheritance;
+
+pub(crate) use inheritance::{build_inherited_records, list_sessions};
+
+use super::record::{decode_with, encode_with_version};
+use super::view::View;
+use super::write_set::WriteSet;
+use bytes::Bytes;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_document::Document;
+use hearthdb_protocol::data::{RetryIdentity, SessionKey, TransactionId};
+use hearthdb_query::{Interrupt, KeyValueAccess};
+use hearthdb_storage::{ReadError, ReadMode};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+const FORMAT_VERSION: u8 = 2;
+const BUCKET_PREFIX: [u8; 2] = [0, 1];
+const REPLY_PREFIX: [u8; 2] = [0, 2];
+pub(crate) const REPLY_KEYS: std::ops::Range<&[u8]> = &REPLY_PREFIX..&[0, REPLY_PREFIX[1] + 1];
+const MAX_BUCKET_RECORD_COUNT: usize = 8;
+pub(crate) const MAX_INLINE_REPLY_BYTES: usize = 96;
+const SCAN_BATCH_BUCKET_COUNT: usize = 64;
+
+/// Orders the states of one database across its moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub epoch: u64,
+    /// An applied index of the shard that served `epoch`.
+    pub index: u64,
+}
+
+impl LogPosition {
+    pub const MAX: Self = Self { epoch: u64::MAX, index: u64::MAX };
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredReply {
+    /// The record is a transaction's.
+    None,
+    Inline(Bytes),
+    Separate,
+    Erased,
+    /// The write went to an earlier database of the same name.
+    Inherited,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    session: [u8; 16],
+    number: u64,
+    written_at: LogPosition,
+    reply: StoredReply,
+    /// That of a retryable write's `RetryIdentity`.
+    #[serde(skip)]
+    command_hash: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Bucket {
+    /// The position of the newest record that has expired.
+    horizon: LogPosition,
+    has_overflow: bool,
+    records: Vec<Record>,
+}
+
+fn has_only_counts(reply: &[u8]) -> bool {
+    Document::new(reply).iter().all(|(name, _)| matches!(name, b"n" | b"nModified" | b"ok"))
+}
+
+impl Bucket {
+    fn encode_bucket(&self) -> Bytes {
+        let hashes: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
+            self.records.iter().map(|record| record.command_hash).collect();
+        encode_with_version(FORMAT_VERSION, &(self, &hashes[..]))
+    }
+
+    /// Returns an empty bucket for a missing value.
+    fn decode_bucket(value: Option<Bytes>) -> Result<Self, ReadError> {
+        decode_with(value.as_deref(), |value| {
+            let (mut bucket, hashes): (Self, Vec<Option<u64>>) = match value {
+                [1, encoded @ ..] => (postcard::from_bytes(encoded).ok()?, Vec::new()),
+                [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded).ok()?,
+                _ => return None,
+            };
+            bucket.records.iter_mut().zip(hashes).for_each(|(record, hash)| record.command_hash = hash);
+            Some(bucket)
+        })
+    }
+
+    /// Erases the replies that were written before `cutoff` and hold more than counts. Returns whether there was one,
+    /// and adds the keys of the separate ones to `reply_keys`.
+    fn erase_replies(&mut self, cutoff: LogPosition, reply_keys: &mut Vec<Bytes>) -> bool {
+        let mut is_changed = false;
+        for record in self.records.iter_mut().filter(|record| record.written_at < cutoff) {
+            match &record.reply {
+                StoredReply::Separate => reply_keys.push(build_reply_key(record.session)),
+                StoredReply::Inline(reply) if !has_only_counts(reply) => {}
+                _ => continue,
+            }
+            (record.reply, is_changed) = (StoredReply::Erased, true);
+        }
+        is_changed
+    }
+}
+
+/// Erases the database's stored replies that were written before `cutoff` and may hold values of documents.
+pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition) -> Result<(), Interrupt> {
+    let (mut start, mut rows, mut reply_keys) = (BUCKET_PREFIX.to_vec(), Vec::new(), Vec::new());
+    loop {
+        access.scan(&start, &REPLY_PREFIX, false, SCAN_BATCH_BUCKET_COUNT, &mut rows)?;
+        let Some((last_key, _)) = rows.last() else { return Ok(()) };
+        start = [last_key, &[0][..]].concat();
+        for (key, value) in rows.drain(..) {
+            // This runs within a statement, whose panic fails only that statement.
+            let mut bucket = Bucket::decode_bucket(Some(value)).expect("a stored value matches its format version");
+            if bucket.erase_replies(cutoff, &mut reply_keys) {
+                access.put(key, bucket.encode_bucket())?;
+            }
+            reply_keys.drain(..).try_for_each(|key| access.delete(key))?;
+        }
+    }
+}
+
+/// The buckets on the path of one session, from the shortest prefix to the one with its record.
+pub(crate) struct SessionOutcome {
+    session: [u8; 16],
+    buckets: SmallVec<[Bucket; 2]>,
+    /// The command hash of the write that the outcome was loaded for.
+    command_hash: Option<u64>,
+}
+
+fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
+    let mut key = SmallVec::from_slice(&prefix);
+    key.extend_from_slice(suffix);
+    key
+}
+
+pub(crate) fn build_reply_key(session: [u8; 16]) -> Bytes {
+    Bytes::copy_from_slice(&build_key(REPLY_PREFIX, &session))
+}
+
+impl SessionOutcome {
+    pub fn load(view: &View, session: SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
+        Self::load_buckets(session, |key| view.get(key, mode))
+    }
+
+    fn load_buckets(
+        SessionKey(session): SessionKey,
+        read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
+    ) -> Result<Self, ReadError> {
+        let mut outcome = Self { session, buckets: SmallVec::new(), command_hash: None };
+        for prefix_length in 1..=session.len() {
+            let bucket = Bucket::decode_bucket(read_row(&build_key(BUCKET_PREFIX, &session[..prefix_length]))?)?;
+            let has_overflow = bucket.has_overflow;
+            outcome.buckets.push(bucket);
+            if !has_overflow || outcome.find_record().is_some() {
+                break;
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Like `load`, but finds a record of the write `id` under the session's key of version 1 too.
+    pub fn load_for_write(
+        view: &View,
+        id: TransactionId,
+        identity: Option<RetryIdentity>,
+        mode: ReadMode,
+    ) -> Result<Self, ReadError> {
+        let outcome = Self::load(view, id.session, mode)?;
+        let Some(identity) = identity else { return Ok(outcome) };
+        if outcome.get_number().is_none() {
+            let old_outcome = Self::load(view, identity.version_1_session, mode)?;
+            if old_outcome.get_number() >= Some(id.number) {
+                return Ok(old_outcome);
+            }
+        }
+        Ok(Self { command_hash: Some(identity.command_hash), ..outcome })
+    }
+
+    /// Returns whether the record is that of another command than the write that it was loaded for.
+    pub fn has_other_command(&self) -> bool {
+        self.find_record().and_then(|record| record.command_hash).is_some_and(|hash| Some(hash) != self.command_hash)
+    }
+
+    /// Returns the `txnNumber` of the session's latest commit or write.
+    pub fn get_number(&self) -> Option<u64> {
+        self.find_record().map(|record| record.number)
+    }
+
+    /// Returns the reply of the latest write, or `None` if it is erased or the latest outcome is a transaction's.
+    pub fn load_reply(&self, view: &View, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.find_record().map(|record| &record.reply) {
+            None | Some(StoredReply::None | StoredReply::Erased | StoredReply::Inherited) => Ok(None),
+            Some(StoredReply::Inline(reply)) => Ok(Some(reply.clone())),
+            Some(StoredReply::Separate) => view.get(&build_reply_key(self.session), mode),
+        }
+    }
+
+    /// Repeats `erase_replies` on these copies of the buckets, so that `write_record` does not restore a reply.
+    pub fn erase_replies(&mut self) {
+        for bucket in &mut self.buckets {
+            bucket.erase_replies(LogPosition::MAX, &mut Vec::new());
+        }
+    }
+
+    pub fn is_transaction(&self) -> bool {
+        self.find_record().is_some_and(|record| matches!(record.reply, StoredReply::None))
+    }
+
+    /// Returns whether the record of a transaction that started at `read_position` could have expired.
+    pub fn may_have_expired(&self, read_position: LogPosition) -> bool {
+        self.buckets.iter().any(|bucket| bucket.horizon >= read_position)
+    }
+
+    /// Adds to `writes` what records this outcome, and drops the records written before `expiry` from its bucket.
+    pub fn write_record(
+        self,
+        number: u64,
+        reply: Option<&Bytes>,
+        written_at: LogPosition,
+        expiry: LogPosition,
+        writes: &mut WriteSet,
+    ) {
+        if is_planted(PlantedBug::NoOutcomeRecord) {
+            return;
+        }
+        let session = self.session;
+        let (stored_reply, separate_reply) = match reply {
+            None => (StoredReply::None, None),
+            Some(reply) if reply.len() <= MAX_INLINE_REPLY_BYTES => (StoredReply::Inline(reply.clone()), None),
+            Some(reply) => (StoredReply::Separate, Some(reply)),
+        };
+        self.replace_record(number, stored_reply, written_at, expiry, writes);
+        if let Some(reply) = separate_reply {
+            writes.insert(build_reply_key(session), Some(reply.clone()));
+        }
+    }
+
+    fn replace_record(
+        mut self,
+        number: u64,
+        reply: StoredReply,
+        written_at: LogPosition,
+        expiry: LogPosition,
+        writes: &mut WriteSet,
+    ) {
+        let session = self.session;
+        let bucket_index = self.select_bucket(expiry, writes);
+        let bucket = &mut self.buckets[bucket_index];
+        for record in bucket.records.extract_if(.., |record| record.session == session || record.written_at < expiry) {
+            if record.session != session && !is_planted(PlantedBug::OutcomeExpiryWithoutTrace) {
+                bucket.horizon = bucket.horizon.max(record.written_at);
+            }
+            if matches!(record.reply, StoredReply::Separate) {
+                writes.insert(build_reply_key(record.session), None);
+            }
+        }
+        bucket.records.push(Record { session, number, written_at, reply, command_hash: self.command_hash });
+        self.write_bucket(bucket_index, writes);
+    }
+
+    fn find_record(&self) -> Option<&Record> {
+        self.buckets.last()?.records.iter().find(|record| record.session == self.session)
+    }
+
+    /// Returns the index of the bucket that has the session's record, or else of the first one with room for it.
+    fn select_bucket(&mut self, expiry: LogPosition, writes: &mut WriteSet) -> usize {
+        let last_index = self.buckets.len() - 1;
+        if self.find_record().is_some() {
+            return last_index;
+        }
+        let has_room = |bucket: &Bucket| {
+            bucket.records.iter().filter(|record| record.written_at >= expiry).count() < MAX_BUCKET_RECORD_COUNT
+        };
+        self.buckets.iter().position(has_room).unwrap_or_else(|| {
+            self.buckets[last_index].has_overflow = true;
+            self.write_bucket(last_index, writes);
+            self.buckets.push(Bucket::default());
+            last_index + 1
+        })
+    }
+
+    fn write_bucket(&self, bucket_index: usize, writes: &mut WriteSet) {
+        let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &self.session[..=bucket_index]));
+        writes.insert(key, Some(self.buckets[bucket_index].encode_bucket()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_the_stored_encoding() {
+        let replies =
+            [StoredReply::None, StoredReply::Inline(vec![9].into()), StoredReply::Separate, StoredReply::Erased];
+        let written_at = LogPosition { epoch: 3, index: 4 };
+        let records = replies
+            .map(|reply| Record { session: [7; 16], number: 300, written_at, reply, command_hash: Some(5) })
+            .into();
+        let bucket = Bucket { horizon: LogPosition { epoch: 1, index: 2 }, has_overflow: true, records };
+        let mut expected = vec![1, 1, 2, 1, 4];
+        for reply in [&[0][..], &[1, 1, 9], &[2], &[3]] {
+            expected.extend([&[7; 16][..], &[0xAC, 2, 3, 4], reply].concat());
+        }
+        let build_version_2 = |hash: &[u8]| [&[2], &expected[1..], &[4], &hash.repeat(4)].concat();
+        assert_eq!(bucket.encode_bucket(), build_version_2(&[1, 5]));
+        assert_eq!(
+            Bucket::decode_bucket(Some(bucket.encode_bucket())).unwrap().encode_bucket(),
+            build_version_2(&[1, 5])
+        );
+        assert_eq!(
+            Bucket::decode_bucket(Some(expected.clone().into())).unwrap().encode_bucket(),
+            build_version_2(&[0])
+        );
+    }
+
+    #[test]
+    fn fuzz_outcome_records() {
+        let bucket = [&[1, 2, 1, 1][..], &[7; 16], &[0xAC, 2, 3, 4, 1, 5, 5, 0, 0, 0, 0]].concat();
+        let seeds = [[&[1], &bucket[..]].concat(), [&[2], &bucket[..], &[1, 1, 5]].concat()];
+        hearthdb_fuzz::run_target(seeds, |value| {
+            let Ok(bucket) = Bucket::decode_bucket(Some(Bytes::copy_from_slice(value))) else { return false };
+            let encoded = bucket.encode_bucket();
+            assert_eq!(Bucket::decode_bucket(Some(encoded.clone())).unwrap().encode_bucket(), encoded);
+            true
+        });
+    }
+}

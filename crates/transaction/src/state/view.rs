@@ -1,0 +1,195 @@
+//! Reads through layers of unapplied writes down to a storage snapshot.
+
+use super::empty_ranges::{EmptyRanges, build_successor_key};
+use super::write_set::{CursorSerial, WriteSet, to_bounds};
+use crate::work_meter::{TimeLimitExceeded, WorkMeter};
+use bytes::Bytes;
+use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
+use std::sync::Arc;
+
+/// The estimated cost of one call to storage, and of comparing a deletion with the row that it hides.
+pub(crate) const LOOKUP_NS: u64 = 500;
+const SKIPPED_ROW_NS: u64 = 250;
+/// A scan across deletions reads the lower layer in batches that double up to this size.
+const MAX_LOWER_BATCH_ROWS: usize = 256;
+/// A shorter run of deletions is cheaper to scan again than to record.
+const MIN_RECORDED_DELETION_COUNT: usize = 16;
+
+pub(crate) type Rows = Vec<(Bytes, Bytes)>;
+
+pub(crate) enum ScanError {
+    Read(ReadError),
+    TimeLimitExceeded,
+}
+
+impl From<TimeLimitExceeded> for ScanError {
+    fn from(_: TimeLimitExceeded) -> Self {
+        Self::TimeLimitExceeded
+    }
+}
+
+/// One state of a database: applied data, and optionally the commits that are still being replicated.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub snapshot: Arc<dyn Snapshot>,
+    pub pending_writes: Option<Arc<WriteSet>>,
+    /// A large commit that follows `pending_writes`.
+    pub large_writes: Option<Arc<WriteSet>>,
+}
+
+impl View {
+    pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.snapshot.get(key, mode),
+        }
+    }
+
+    /// Reads `key` as if `writes` had been applied to this state.
+    pub fn get_after(&self, writes: &WriteSet, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        writes.get(key).map_or_else(|| self.get(key, mode), |value| Ok(value.clone()))
+    }
+
+    /// Scans `range` as if `writes` had been applied to this state. Charges `meter` for the rows that it skips.
+    pub fn scan_after(
+        &self,
+        writes: &WriteSet,
+        empty_ranges: &mut EmptyRanges,
+        range: ScanRange<'_>,
+        mode: ReadMode,
+        meter: &WorkMeter,
+        rows: &mut Rows,
+    ) -> Result<(), ScanError> {
+        let layers = self.list_layers(writes, None);
+        let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
+        let mut found_ranges = Vec::new();
+        let max_row_count = rows.len().saturating_add(range.limit);
+        let ScanRange { mut start, mut end, is_reverse, .. } = range;
+        let result = loop {
+            let skipped = empty_ranges.find_first_overlap(start, end, is_reverse);
+            let part = match skipped {
+                None => (start, end),
+                Some((_, skipped_end)) if is_reverse => (skipped_end, end),
+                Some((skipped_start, _)) => (start, skipped_start),
+            };
+            let part = ScanRange { start: part.0, end: part.1, is_reverse, limit: max_row_count - rows.len() };
+            if part.start < part.end
+                && let Err(error) = scan.scan_layers(&layers, part, rows, Some(&mut found_ranges))
+            {
+                break Err(error);
+            }
+            match skipped.filter(|_| rows.len() < max_row_count) {
+                None => break Ok(()),
+                Some((skipped_start, _)) if is_reverse => end = skipped_start,
+                Some((_, skipped_end)) => start = skipped_end,
+            }
+            if let Err(error) = meter.charge_work_ns(LOOKUP_NS) {
+                break Err(error.into());
+            }
+        };
+        found_ranges.into_iter().for_each(|(start, end)| empty_ranges.add_range(start, end));
+        result
+    }
+
+    /// Like `scan_after`, with the index entries that `writes` had when the cursor `serial` was opened.
+    pub fn scan_cursor_snapshot(
+        &self,
+        writes: &WriteSet,
+        serial: CursorSerial,
+        range: ScanRange<'_>,
+        mode: ReadMode,
+        meter: &WorkMeter,
+        rows: &mut Rows,
+    ) -> Result<(), ScanError> {
+        let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
+        scan.scan_layers(&self.list_layers(writes, Some(serial)), range, rows, None)
+    }
+
+    fn list_layers<'a>(&'a self, writes: &'a WriteSet, serial: Option<CursorSerial>) -> [Layer<'a>; 3] {
+        [(Some(writes), serial), (self.large_writes.as_deref(), None), (self.pending_writes.as_deref(), None)]
+    }
+}
+
+/// Writes, and the cursor as of whose opening they are read.
+type Layer<'a> = (Option<&'a WriteSet>, Option<CursorSerial>);
+
+struct LayeredScan<'a> {
+    snapshot: &'a dyn Snapshot,
+    mode: ReadMode,
+    meter: &'a WorkMeter,
+}
+
+impl LayeredScan<'_> {
+    /// `layers` has the newest writes first. Adds the long runs of deletions that it passes to `empty_ranges`.
+    fn scan_layers(
+        &self,
+        layers: &[Layer<'_>],
+        range: ScanRange<'_>,
+        rows: &mut Rows,
+        mut empty_ranges: Option<&mut Vec<(Vec<u8>, Vec<u8>)>>,
+    ) -> Result<(), ScanError> {
+        let (writes, serial, lower_layers) = match layers {
+            [] => return self.snapshot.scan(range, self.mode, rows).map_err(ScanError::Read),
+            [(Some(writes), serial), lower_layers @ ..] if writes.overlaps_range(range.start, range.end) => {
+                (writes, *serial, lower_layers)
+            }
+            [_, lower_layers @ ..] => return self.scan_layers(lower_layers, range, rows, None),
+        };
+        let mut upper_range = writes.iter_range(to_bounds(range.start, range.end));
+        let mut upper_rows =
+            std::iter::from_fn(|| if range.is_reverse { upper_range.next_back() } else { upper_range.next() })
+                .peekable();
+        let (mut start, mut end) = (range.start.to_vec(), range.end.to_vec());
+        let mut lower_rows = Rows::new().into_iter().peekable();
+        let (mut batch_size, mut is_lower_exhausted) = (range.limit, false);
+        let (first_index, max_row_count) = (rows.len(), rows.len().saturating_add(range.limit));
+        let mut deletion_count = 0;
+        while rows.len() < max_row_count {
+            if lower_rows.peek().is_none() && !is_lower_exhausted {
+                let mut batch = Rows::new();
+                let lower_range = ScanRange { start: &start, end: &end, limit: batch_size, ..range };
+                self.scan_layers(lower_layers, lower_range, &mut batch, None)?;
+                is_lower_exhausted = batch.len() < batch_size;
+                match batch.last() {
+                    Some((key, _)) if range.is_reverse => end = key.to_vec(),
+                    Some((key, _)) => start = build_successor_key(key),
+                    None => {}
+                }
+                batch_size = batch_size.saturating_mul(2).min(MAX_LOWER_BATCH_ROWS.max(range.limit));
+                lower_rows = batch.into_iter().peekable();
+            }
+            let lower_key = lower_rows.peek().map(|(key, _)| key);
+            let is_next =
+                |key: &Bytes| lower_key.is_none_or(|lower| if range.is_reverse { key >= lower } else { key <= lower });
+            let row = if let Some((key, value)) = upper_rows.next_if(|(key, _)| is_next(key)) {
+                let Some(value) =
+                    serial.and_then(|serial| writes.find_replaced_write(key, serial)).unwrap_or(Some(value))
+                else {
+                    self.meter.charge_work_ns(SKIPPED_ROW_NS)?;
+                    continue;
+                };
+                lower_rows.next_if(|(lower_key, _)| lower_key == key);
+                let Some(value) = value else {
+                    deletion_count += 1;
+                    self.meter.charge_work_ns(SKIPPED_ROW_NS)?;
+                    continue;
+                };
+                Some((key.clone(), value.clone()))
+            } else {
+                lower_rows.next()
+            };
+            // A short run at the edge of a known range is recorded once it has grown to the minimum.
+            if let Some(empty_ranges) = &mut empty_ranges
+                && std::mem::take(&mut deletion_count) >= MIN_RECORDED_DELETION_COUNT
+            {
+                let neighbors = [rows[first_index..].last(), row.as_ref()].map(|row| row.map(|(key, _)| key));
+                let [below, above] = if range.is_reverse { [neighbors[1], neighbors[0]] } else { neighbors };
+                let empty_start = below.map_or_else(|| range.start.to_vec(), |key| build_successor_key(key));
+                empty_ranges.push((empty_start, above.map_or(range.end, |key| key).to_vec()));
+            }
+            let Some(row) = row else { break };
+            rows.push(row);
+        }
+        Ok(())
+    }
+}
