@@ -2,6 +2,7 @@
 
 pub mod concerns;
 pub mod cursors;
+mod dump_writes;
 pub mod empty_database;
 pub mod forwarding;
 pub mod outcome;

@@ -48,6 +48,8 @@ pub struct Operation {
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
+    /// A write of `mongorestore`.
+    pub is_dump_write: bool,
     /// A missing database is an error even for a user with `autoCreateRegion`.
     pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
@@ -106,6 +108,7 @@ impl Operation {
             action,
             continued_cursor_id: None,
             adds_data: false,
+            is_dump_write: false,
             requires_database: false,
             is_abort: false,
             may_lack_outcome_record: false,
@@ -200,7 +203,7 @@ impl FrontWorker {
             .await_ticket(ticket, |worker, context, result| worker.handle_route(context, operation, result));
     }
 
-    fn handle_route(
+    pub(super) fn handle_route(
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
@@ -309,6 +312,9 @@ impl FrontWorker {
 
     /// Gives new work its schema version and passes it through overload control.
     fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        if operation.is_dump_write && route.schema.is_some() {
+            return super::dump_writes::refuse_dump_write(self, operation, route);
+        }
         let needs_definition = operation.needs_schema_definition;
         let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
         *hint = SchemaHint::default();

@@ -186,8 +186,7 @@ impl FrontWorker {
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
-        statement.is_from_owner = user.get_role(&database_name) >= Some(Role::DbOwner);
-        statement.is_from_mongorestore = application_name == Some("mongorestore");
+        let is_dump_write = super::dump_writes::is_dump_write(application_name, class);
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =
@@ -222,6 +221,7 @@ impl FrontWorker {
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
         operation.requires_database = name == "getLatestTimestamp";
+        operation.is_dump_write = is_dump_write;
         operation.adds_data = class != CommandClass::Read && adds_data(name);
         match route {
             Some(route) => self.send_operation(context, operation, route),
