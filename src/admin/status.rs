@@ -12,7 +12,7 @@ const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store and every shard are healthy, and no schema adoption fails
+    /// Exit with code 1 unless the catalog, every store and every shard are healthy, no schema adoption fails, and no index is damaged
     #[arg(long)]
     check: bool,
 }
@@ -40,7 +40,7 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         let moves = list_documents(&status, "moves").map(|entry| format_fields(entry, &fields));
         print_table(&["MOVING DATABASE", "FROM", "TO", "STATE", "WAITING FOR"], moves)?;
         if failure_count > 0 {
-            print_line(format!("Databases that cannot adopt their schema: {failure_count}"))?;
+            print_line(format!("Databases that cannot adopt their schema, or have a damaged index: {failure_count}"))?;
             let rows = list_documents(&status, "schemaFailures").map(|row| format_fields(row, SCHEMA_FAILURES.columns));
             print_table(&["DATABASE", "SCHEMA", "ADOPTED", "FAILED", "REASON"], rows)?;
         }

@@ -2,6 +2,9 @@
 
 use crate::{Document, Value, compare_values};
 
+/// The greatest `expireAfterSeconds`. An index with it deletes no document.
+pub const UNLIMITED_TTL_SECONDS: i64 = i32::MAX as i64;
+
 /// Two indexes with equal scopes would delete the same documents if they had the same TTL.
 #[derive(Clone, Copy)]
 pub struct ExpiryScope<'a> {
@@ -23,26 +26,6 @@ impl<'a> ExpiryScope<'a> {
     pub fn has_same_path_and_filter(&self, other: &Self) -> bool {
         self.path == other.path && compare_values(self.filter, other.filter, None).is_eq()
     }
-
-    /// Returns whether the filter may match a document that it excludes under another collation.
-    pub fn may_exceed_other_collation(&self) -> bool {
-        if self.collation.is_missing() { has_string_range(self.filter) } else { contains_string(self.filter) }
-    }
-
-    /// Returns whether `other` is known to have every document of this scope. Identical strings are equal under any collation.
-    pub fn is_subset_of(&self, other: &Self) -> bool {
-        self == other
-            || (self.has_same_path_and_filter(other) && self.collation.is_missing() && !has_string_range(self.filter))
-    }
-}
-
-/// Returns whether a partial filter, which has no negation, depends on the order of strings.
-fn has_string_range(filter: Value<'_>) -> bool {
-    let (Value::Document(fields) | Value::Array(fields)) = filter else { return false };
-    fields.iter_named().any(|(name, value)| match name {
-        "$lt" | "$lte" | "$gt" | "$gte" => contains_string(value),
-        _ => has_string_range(value),
-    })
 }
 
 /// Returns whether a collation can affect a comparison with `value`.

@@ -12,7 +12,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Document, ExpiryScope, MAX_COMMAND_DEPTH, Value, Writer, validate_bson};
+use crate::declared_collation::{check_omitted_collations, iter_declared_indexes};
+use crate::{Document, ExpiryScope, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
 
 const FORMAT_FIELD: &str = "$format";
 const FORMAT_VERSION: i32 = 2;
@@ -28,11 +29,6 @@ pub struct StoredSchema<'a> {
 /// The catalog treats a definition that is not BSON as opaque.
 fn parse_document(bytes: &[u8]) -> Document<'_> {
     validate_bson(bytes, MAX_COMMAND_DEPTH + 1).map_or(Document::EMPTY, |_| Document::new(bytes))
-}
-
-fn iter_indexes(declaration: Value<'_>) -> impl Iterator<Item = Document<'_>> + Clone {
-    let indexes = declaration.as_document().unwrap_or_default().get("indexes").as_array().unwrap_or_default();
-    indexes.iter_values().map(|index| index.as_document().unwrap_or_default())
 }
 
 /// The options of a TTL index that decide which documents it deletes, and when.
@@ -64,13 +60,21 @@ impl<'a> StoredSchema<'a> {
         }
     }
 
+    /// Fails unless `collections` may replace this definition.
+    pub fn check_successor(self, collections: &[u8]) -> Result<()> {
+        let previous_declarations: BTreeMap<_, _> = parse_document(self.collections).iter_named().collect();
+        parse_document(collections).iter_named().try_for_each(|(name, declaration)| {
+            check_omitted_collations(name, previous_declarations.get(name).copied().unwrap_or_default(), declaration)
+        })
+    }
+
     /// Returns the stored form of `collections`, which replaces this definition as `version`.
     pub fn encode_successor(self, collections: &[u8], version: u64) -> Vec<u8> {
         let previous_declarations: BTreeMap<_, _> = parse_document(self.collections).iter().collect();
         let previous_versions: BTreeMap<_, _> = self.ttl_versions.iter().collect();
         let mut ttl_versions = Writer::default();
         for (name, declaration) in parse_document(collections).iter() {
-            let previous_indexes = iter_indexes(previous_declarations.get(name).copied().unwrap_or_default());
+            let previous_indexes = iter_declared_indexes(previous_declarations.get(name).copied().unwrap_or_default());
             let previous_rules: Vec<_> = previous_indexes.map(ExpiryRule::from_index).collect();
             let get_previous_version =
                 |position| previous_versions.get(name)?.as_array()?.iter_values().nth(position)?.as_integer();
@@ -78,8 +82,9 @@ impl<'a> StoredSchema<'a> {
                 Some(position) => get_previous_version(position).unwrap_or(0),
                 None => version as i64,
             };
-            let versions: Vec<_> =
-                iter_indexes(declaration).map(|index| ExpiryRule::from_index(index).map_or(0, find_version)).collect();
+            let versions: Vec<_> = iter_declared_indexes(declaration)
+                .map(|index| ExpiryRule::from_index(index).map_or(0, find_version))
+                .collect();
             if versions.iter().any(|version| *version != 0) {
                 ttl_versions.append_array(name, versions.into_iter().map(Value::from));
             }

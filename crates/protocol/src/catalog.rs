@@ -62,6 +62,12 @@ pub struct SchemaFailure {
     pub reason: String,
 }
 
+impl SchemaFailure {
+    /// The `failed_version` of a database with a damaged index, which need not have a schema. No report supersedes it,
+    /// so it lasts until the database is dropped or replaced.
+    pub const DAMAGED_INDEX_VERSION: u64 = u64::MAX;
+}
+
 /// Names an entry that the catalog replicates to the directories.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum EntryKey {

@@ -44,10 +44,6 @@ pub struct Statement {
     /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
-    /// The user has `dbOwner` on the database.
-    pub is_from_owner: bool,
-    /// The connection's handshake names `mongorestore` as its application.
-    pub is_from_mongorestore: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -69,17 +65,7 @@ pub struct RetryIdentity {
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self {
-            command,
-            cursor_id,
-            user,
-            is_from_owner: false,
-            is_from_mongorestore: false,
-            origin,
-            uses_staged_name: false,
-            copy_token: 0,
-            retry_identity: None,
-        }
+        Self { command, cursor_id, user, origin, uses_staged_name: false, copy_token: 0, retry_identity: None }
     }
 }
 

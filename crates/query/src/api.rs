@@ -113,14 +113,6 @@ pub struct StatementContext<'a> {
     pub cursor_id: i64,
     pub limits: QueryLimits,
     pub schema: SchemaContext,
-    /// A write outside a transaction, from a user with `dbOwner`.
-    pub is_from_owner: bool,
-    /// A write outside a transaction, on a connection of `mongorestore`.
-    pub is_from_mongorestore: bool,
-    /// For a write outside a transaction, the newest known version of the schema, if the database has not adopted it.
-    pub pending_schema_version: Option<u64>,
-    /// The newest known version of the schema, as a `StoredSchema`. The caller must set it if `needs_schema_definition`.
-    pub schema_definition: Option<&'a [u8]>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -155,6 +147,8 @@ pub struct MaintenanceReport {
     pub expiry_forecast: ExpiryForecast,
     /// The result of `read_stored_size`, after `Maintenance::StartStatistics` only.
     pub size_bytes: Option<u64>,
+    /// Names an index that lacks an entry because of an earlier release, and the remedy. It quotes no document.
+    pub index_damage: Option<String>,
 }
 
 /// A request for work that no client waits for. Of several requests, only the greatest needs to run.

@@ -2,7 +2,6 @@
 
 mod collections;
 mod count;
-mod dump_indexes;
 mod explain;
 mod indexes;
 mod modify;

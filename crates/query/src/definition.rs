@@ -1,9 +1,9 @@
 //! Changes a collection's definition, and brings its rows in line.
 
-use hearthdb_document::{Document, Result, Value};
+use hearthdb_document::Result;
 
 use crate::keyspace::StepBudget;
-use crate::metadata::{CollationOrigin, CollectionRecord, IndexRecord};
+use crate::metadata::{CollectionRecord, IndexRecord, select_collation};
 use crate::statement::Statement;
 use crate::writer::{Bypasses, CollectionWriter};
 
@@ -27,29 +27,6 @@ pub(crate) fn check_new_collection_name(name: &str) -> Result<()> {
 pub(crate) fn check_index_count(record: &CollectionRecord) -> Result<()> {
     if record.indexes.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes", record.name);
-    }
-    Ok(())
-}
-
-/// Fails if it is unknown which documents an index of the schema must refuse or expire after a `drop` of `record`.
-fn check_collation_origins(record: &CollectionRecord) -> Result<()> {
-    let collation = Document::new(&record.options).get("collation");
-    let is_ambiguous = |index: &&IndexRecord| {
-        let is_unique = Document::new(&index.specification).get("unique").is_truthy();
-        index.has_unknown_collation_origin()
-            && !collation.is_missing()
-            && index.get_collation() == collation
-            && (is_unique || (!index.is_ttl_suspended && index.has_different_expiry([collation, Value::Missing])))
-    };
-    if let Some(index) = record.indexes.iter().find(is_ambiguous) {
-        fail!(
-            IllegalOperation,
-            "cannot drop collection {:?} until the database adopts its schema's newest version, which does not show whether \
-             index {:?} inherits the collection's collation; delete the documents instead, or correct the schemaError \
-             of describeDatabase",
-            record.name,
-            index.get_name()
-        );
     }
     Ok(())
 }
@@ -93,34 +70,20 @@ impl Statement<'_> {
         Ok(())
     }
 
-    /// Deletes a collection's rows, and all of its definition that the schema does not declare.
+    /// Deletes a collection's rows, and its definition. A declared collection keeps its collation and what the schema declares.
     pub fn drop_collection(&self, record: &CollectionRecord) -> Result<()> {
-        let mut record = record.clone();
-        self.resolve_collation_origins(&mut record)?;
-        check_collation_origins(&record)?;
         self.drop_index_builds(|build| build.collection_id == record.id)?;
-        self.end_expiry_hold(record.id)?;
         self.set_restored_version(record.id, None)?;
         record.indexes.iter().map(|index| index.id).chain([record.id]).try_for_each(|id| self.release_id(id))?;
         self.change_definitions(|definitions| definitions.collections.retain(|other| other.id != record.id))?;
         if record.schema_options.is_none() {
             return Ok(());
         }
-        let (mut indexes, collation) = (Vec::new(), Document::new(&record.options).get("collation"));
-        for declared in record.indexes.iter().filter(|index| index.is_from_schema) {
-            let mut index = IndexRecord::new(declared.specification.clone(), true);
-            index.collation_origin = declared.collation_origin.clone();
-            // The index did not follow the collection's collation, which a later `create` could no longer detect.
-            if index.has_unknown_collation_origin() && index.get_collation() != collation {
-                index.collation_origin = CollationOrigin::Declaration;
-            }
-            index.is_ttl_suspended = declared.is_ttl_suspended;
-            index.apply_collation_change([collation, Value::Missing], self.context.pending_schema_version.is_some())?;
-            indexes.push(index);
-        }
+        let indexes = record.indexes.iter().filter(|index| index.is_from_schema);
         self.define_collection(CollectionRecord {
+            options: select_collation(&record.options)?,
             schema_options: record.schema_options.clone(),
-            indexes,
+            indexes: indexes.map(|index| IndexRecord::new(index.specification.clone(), true)).collect(),
             ..CollectionRecord::new(&record.name)
         })
     }

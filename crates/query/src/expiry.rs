@@ -4,16 +4,13 @@
 //! with the transactions that read the document, and is permanent. No read consults the clock: if it did, two
 //! transactions could disagree about a document without any conflict between them.
 
-use hearthdb_document::{Comparison, Document, Result, Value};
+use hearthdb_document::{Comparison, Document, Result, UNLIMITED_TTL_SECONDS, Value};
 
 use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget};
-use crate::metadata::{Collection, ExpiryHold, Index, Metadata};
+use crate::metadata::{Collection, Index};
 use crate::planner::build_comparison_range;
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
-
-/// Ends a hold whose dump has no indexes, or whose restore has stopped.
-const EXPIRY_HOLD_MS: i64 = 3_600_000;
 
 /// When the next document of a database expires, unless a write changes that.
 #[derive(Clone, Debug)]
@@ -53,13 +50,16 @@ impl ExpiryForecast {
     }
 }
 
-/// Returns each unsuspended TTL index of `collections` with its collection and its lifetime in milliseconds.
+/// Returns each index of `collections` that expires documents, with its collection and its lifetime in milliseconds.
 fn iter_ttl_indexes<'s, 'a>(
     collections: &'s [Collection<'a>],
 ) -> impl Iterator<Item = (&'s Collection<'a>, &'s Index<'a>, i64)> {
     collections.iter().flat_map(|collection| {
-        let indexes = collection.get_secondary_indexes().iter().filter(|index| !index.is_ttl_suspended);
-        indexes.filter_map(move |index| Some((collection, index, index.expire_after_ms?)))
+        collection.get_secondary_indexes().iter().filter_map(move |index| {
+            let lifetime_ms =
+                index.expire_after_ms.filter(|lifetime_ms| *lifetime_ms < UNLIMITED_TTL_SECONDS * 1000)?;
+            Some((collection, index, lifetime_ms))
+        })
     })
 }
 
@@ -68,61 +68,7 @@ fn build_date_range(index: &Index<'_>, max_date_ms: i64) -> KeyRange {
     build_comparison_range(&index.prefix, (Comparison::LessOrEqual, Value::Date(max_date_ms)), index, 0)
 }
 
-/// Returns the end of the hold that suspends `index`.
-fn find_hold_end_ms(metadata: &Metadata, collection: &Collection<'_>, index: &Index<'_>) -> Option<i64> {
-    metadata.find_expiry_hold(collection.record.id).filter(|_| index.is_from_schema).map(|hold| hold.end_time_ms)
-}
-
 impl Statement<'_> {
-    /// Starts a hold on a collection that has a TTL of the schema, unless one is running or the user lacks `dbOwner`. As long
-    /// as the hold is stored, the schema's indexes delete no document of the collection.
-    ///
-    /// A hold is never extended, because periodic restores without indexes would then suspend the TTL indefinitely.
-    pub fn start_expiry_hold(&self, collection_name: &str) -> Result<()> {
-        let (metadata, now_ms) = (self.get_metadata(), self.context.now_ms);
-        let Some(collection) = metadata.find_collection(collection_name) else { return Ok(()) };
-        let collection_id = collection.record.id;
-        if !self.context.is_from_owner
-            || !collection.indexes.iter().any(|index| index.is_from_schema && index.expire_after_ms.is_some())
-            || metadata.find_expiry_hold(collection_id).is_some_and(|hold| hold.end_time_ms > now_ms)
-        {
-            return Ok(());
-        }
-        self.set_expiry_hold(collection_id, i64::MAX)
-    }
-
-    /// Stores a hold until `end_time_ms`, or for at most `EXPIRY_HOLD_MS`.
-    pub fn set_expiry_hold(&self, collection_id: u16, end_time_ms: i64) -> Result<()> {
-        let end_time_ms = end_time_ms.min(self.context.now_ms.saturating_add(EXPIRY_HOLD_MS));
-        self.change_definitions(|definitions| {
-            definitions.expiry_holds.retain(|hold| hold.collection_id != collection_id);
-            definitions.expiry_holds.push(ExpiryHold { collection_id, end_time_ms });
-        })
-    }
-
-    /// Removes the collection's hold, and the record of its timeout.
-    pub fn end_expiry_hold(&self, collection_id: u16) -> Result<()> {
-        let metadata = self.get_metadata();
-        if metadata.find_expiry_hold(collection_id).is_none() && !metadata.has_timed_out_hold(collection_id) {
-            return Ok(());
-        }
-        self.change_definitions(|definitions| {
-            definitions.expiry_holds.retain(|hold| hold.collection_id != collection_id);
-            definitions.timed_out_holds.remove(&collection_id);
-        })
-    }
-
-    fn end_timed_out_holds(&self) -> Result<()> {
-        let has_timed_out = |hold: &ExpiryHold| hold.end_time_ms <= self.context.now_ms;
-        if !self.borrow_metadata().borrow_owner().expiry_holds.iter().any(has_timed_out) {
-            return Ok(());
-        }
-        self.change_definitions(|definitions| {
-            let holds = definitions.expiry_holds.extract_if(.., |hold| has_timed_out(hold));
-            definitions.timed_out_holds.extend(holds.map(|hold| hold.collection_id));
-        })
-    }
-
     /// Records the schema version that a collection's restored TTLs follow. Only a later one shortens them.
     pub fn set_restored_version(&self, collection_id: u16, version: Option<u64>) -> Result<()> {
         if self.borrow_metadata().find_restored_version(collection_id) == version {
@@ -142,12 +88,8 @@ impl Statement<'_> {
 
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
-        self.end_timed_out_holds()?;
         let metadata = self.get_metadata();
         for (collection, index, lifetime_ms) in iter_ttl_indexes(metadata.get_collections()) {
-            if find_hold_end_ms(&metadata, collection, index).is_some() {
-                continue;
-            }
             let limit_ms = if self.needs_confirmation(collection, index) {
                 self.context.schema.confirmed_time_ms
             } else {
@@ -184,8 +126,7 @@ impl Statement<'_> {
                     hearthdb_document::key_encoding::decode_date(&key[index.prefix.len()..], is_descending);
                 Ok(false)
             })?;
-            let hold_end_ms = find_hold_end_ms(&metadata, collection, index).unwrap_or(i64::MIN);
-            let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms).max(hold_end_ms));
+            let expiry_ms = oldest_date_ms.map(|date_ms| date_ms.saturating_add(lifetime_ms));
             let owner_time_ms = if self.needs_confirmation(collection, index) {
                 &mut forecast.schema_time_ms
             } else {

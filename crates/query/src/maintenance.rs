@@ -1,5 +1,6 @@
 //! Work that statements request and no client waits for: deleting expired documents and the rows of dropped
-//! collections and indexes, dropping abandoned index builds, and updating statistics.
+//! collections and indexes, dropping abandoned index builds, updating statistics, and checking the
+//! indexes of an earlier release.
 //!
 //! Every statement sees in the definitions whether work remains, so work that a failover or a move has interrupted
 //! continues with the database's next statement.
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use hearthdb_document::{Document, Result, Writer};
 
 use crate::commands::parse_collection_name;
+use crate::index_check::IndexCheck;
 use crate::keyspace::StepBudget;
 use crate::metadata::{END_POSITION, IndexBuild, Progress};
 use crate::statement::Statement;
@@ -40,13 +42,15 @@ impl Statement<'_> {
             Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
         }
         self.advance_statistics()?;
+        let index_damage = self.advance_index_check()?;
         let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);
         if self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
         // Reading the size conflicts with every concurrent write, so other steps do without it.
         let size_bytes = if maintenance == Maintenance::StartStatistics { self.read_stored_size()? } else { None };
-        let maintenance_report = Some(Box::new(MaintenanceReport { time_ms, expiry_forecast, size_bytes }));
+        let maintenance_report =
+            Some(Box::new(MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_damage }));
         Ok(StatementOutput { maintenance_report, ..StatementOutput::from_reply(Writer::default()) })
     }
 
@@ -72,7 +76,11 @@ impl Statement<'_> {
         if let Some(state) = &mut progress.statistics {
             state.position = self.keyspace.find_next_position(metadata.list_live_ids(), &state.position)?;
         }
-        self.change_definitions(|definitions| definitions.progress = progress)
+        let mut index_check = metadata.borrow_owner().index_check.clone();
+        if let Some(IndexCheck::Pending(position)) = &mut index_check {
+            *position = self.keyspace.find_next_position(metadata.list_live_ids(), position)?;
+        }
+        self.change_definitions(|definitions| (definitions.progress, definitions.index_check) = (progress, index_check))
     }
 
     /// Drops the abandoned builds of the collection in which `command` stores documents, so that they refuse none.

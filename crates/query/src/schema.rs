@@ -4,15 +4,15 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearthdb_document::{
-    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, Value, Writer, validate_bson,
+    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, UNLIMITED_TTL_SECONDS, Value, Writer,
+    resolve_declared_collation, validate_bson,
 };
 
 use crate::StatementOutput;
-use crate::commands::parse_collection_name;
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    CollationOrigin, Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS,
-    check_index_options, merge_options, normalize_index_specification,
+    Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS, check_index_options,
+    merge_options, normalize_index_specification,
 };
 use crate::statement::Statement;
 
@@ -26,6 +26,18 @@ const VALIDATORS_ONLY_FIELD: &str = "$validatorsOnly";
 const PROBE_FIELD: &str = "$probe";
 /// In a probe, and in the reply of a failed build: the keys of the documents that violate an index.
 const DOCUMENT_KEYS_FIELD: &str = "documentKeys";
+
+/// How much of a version a collection takes.
+#[derive(Clone, Copy)]
+enum Step {
+    LongerTtls,
+    /// Includes `LongerTtls`.
+    Validators,
+    Everything,
+}
+
+/// Tells whether a version since the adopted one is known to have set the TTL of the index at a position of a declaration.
+type TtlChanges<'a> = &'a dyn Fn(usize) -> bool;
 
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,7 +98,7 @@ fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
         let record = indexes
             .filter(|_| !is_restored)
             .try_for_each(check_index_options)
-            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), |_| true))
+            .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), &|_| true))
             .and_then(|record| {
                 let parse = || Collection::parse(&record, &[], &environment).map(drop);
                 if is_restored { environment.parse_stored_definitions(parse) } else { parse() }.map(|()| record)
@@ -106,28 +118,28 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     let (metadata, collections) = (statement.get_metadata(), Document::new(schema.collections));
     let declarations: BTreeMap<_, _> = collections.iter_named().collect();
     let ttl_versions: BTreeMap<_, _> = schema.ttl_versions.iter_named().collect();
-    let apply = |record: CollectionRecord, declaration| {
-        if wrapped_schema.is_some() {
-            return apply_validator(extend_ttls(record, declaration)?, declaration);
-        }
+    let apply = |record: CollectionRecord, declaration, step| {
         let versions = ttl_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
         let get_ttl_version = |position| versions?.iter_values().nth(position)?.as_integer();
         let base_version =
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
-        let has_ttl_changed = |position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
-        let is_restored = |index: &&IndexRecord| statement.context.schema.adopted_version == 0 && index.is_from_schema;
-        let restored: Vec<_> = record.indexes.iter().filter(is_restored).cloned().collect();
-        apply_declaration(record, declaration, has_ttl_changed).map(|record| suspend_widened_ttls(record, &restored))
+        let has_ttl_changed = &|position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
+        match step {
+            Step::LongerTtls => extend_ttls(record, declaration, has_ttl_changed),
+            Step::Validators => apply_validator(extend_ttls(record, declaration, has_ttl_changed)?, declaration),
+            Step::Everything => apply_declaration(record, declaration, has_ttl_changed),
+        }
     };
+    let step = if wrapped_schema.is_some() { Step::Validators } else { Step::Everything };
     let mut records = Vec::new();
     for record in metadata.get_records().iter().filter(|record| !declarations.contains_key(record.name.as_str())) {
         statement.environment.charge_work(500)?;
-        records.push(apply(record.clone(), None)?);
+        records.push(apply(record.clone(), None, step)?);
     }
     for (name, declaration) in collections.iter_named() {
         statement.environment.charge_work(2000)?;
-        records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?))?);
+        records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?), step)?);
     }
     records.retain(|record| record.id != UNASSIGNED_ID || record.schema_options.is_some());
     if probed_schema.is_some() {
@@ -148,7 +160,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         for record in statement.get_metadata().get_records().iter().filter(|_| output.is_unfinished) {
             statement.environment.charge_work(500)?;
             let declaration = declarations.get(record.name.as_str()).and_then(|declaration| declaration.as_document());
-            statement.define_collection(extend_ttls(record.clone(), declaration)?)?;
+            statement.define_collection(apply(record.clone(), declaration, Step::LongerTtls)?)?;
         }
         return Ok(output);
     }
@@ -159,29 +171,17 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     Ok(StatementOutput::from_reply(Writer::default()))
 }
 
-/// Suspends each TTL that inherits the simple collation and thereby matches documents that the `restored` TTLs with its
-/// filter exclude. Their collation may be stale, and then no version of the schema has requested these deletions.
-///
-/// A TTL with the scope of a `restored` one that the backup recorded as suspended also stays suspended.
-fn suspend_widened_ttls(mut record: CollectionRecord, restored: &[IndexRecord]) -> CollectionRecord {
-    for index in record.indexes.iter_mut().filter(|index| index.get_ttl_seconds().is_some()) {
-        index.is_ttl_suspended |= index.collation_origin == CollationOrigin::Collection
-            && index.get_collation().is_missing()
-            && restored.iter().any(|other| index.is_related_ttl(other))
-            && index.find_superset_ttl(restored).is_none();
-        let suspended = restored.iter().filter(|other| other.is_ttl_suspended);
-        index.is_ttl_suspended |= index.is_from_schema && index.find_scope_ttl(suspended).is_some();
-    }
-    record
-}
-
-/// Lengthens, suspends or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
-fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
-    let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some();
+/// Lengthens or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
+fn extend_ttls(
+    mut record: CollectionRecord,
+    declaration: Option<Document<'_>>,
+    has_ttl_changed: TtlChanges<'_>,
+) -> Result<CollectionRecord> {
+    let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some_and(|seconds| seconds < UNLIMITED_TTL_SECONDS);
     if !record.indexes.iter().any(has_ttl) {
         return Ok(record);
     }
-    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default())?;
+    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default(), has_ttl_changed)?;
     for index in record.indexes.iter_mut().filter(|index| has_ttl(index)) {
         let declared = declared.iter().map(|(_, other)| other);
         let is_replacement = |other: &IndexRecord| {
@@ -190,13 +190,7 @@ fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) 
         if index.is_from_command && !declared.clone().any(is_replacement) {
             continue;
         }
-        let mut seconds = index.find_scope_ttl(declared.clone());
-        // Only a version that has removed the rule may erase its duration, because then every later rule is a change.
-        // An index of `createIndexes` outlasts its declaration, so nothing would keep its duration from applying again.
-        if seconds.is_none() && !index.is_from_command && declared.clone().any(|other| index.is_related_ttl(other)) {
-            index.is_ttl_suspended = true;
-            seconds = index.find_counterpart_ttl(declared).or(index.get_ttl_seconds());
-        }
+        let seconds = index.find_scope_ttl(declared);
         if seconds.is_none() || seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(seconds)?;
         }
@@ -205,59 +199,33 @@ fn extend_ttls(mut record: CollectionRecord, declaration: Option<Document<'_>>) 
 }
 
 /// Returns the secondary indexes of `declaration`, each with its position in the `indexes` array.
-fn parse_declared_indexes(record: &CollectionRecord, declaration: Document<'_>) -> Result<Vec<(usize, IndexRecord)>> {
+fn parse_declared_indexes(
+    record: &CollectionRecord,
+    declaration: Document<'_>,
+    has_ttl_changed: TtlChanges<'_>,
+) -> Result<Vec<(usize, IndexRecord)>> {
     let specifications = declaration.get("indexes").replace_missing(Value::Array(Document::EMPTY));
     let (mut declared, mut positions) = (CollectionRecord::new(&record.name), Vec::new());
     for (position, specification) in specifications.require_array("indexes")?.iter_values().enumerate() {
         let specification = specification.require_document("indexes")?;
-        if let Some(normalized) = normalize_index_specification(specification, Document::new(&record.options), false)? {
-            let collation_origin = match specification.get("collation").is_missing() {
-                true => CollationOrigin::Collection,
-                false => CollationOrigin::Declaration,
-            };
-            declared.indexes.push(IndexRecord { collation_origin, ..IndexRecord::new(normalized, true) });
+        // A changed TTL is a new rule. The database may have skipped the version that removed the old rule's collation.
+        let existing = record.indexes.iter().filter(|index| index.is_from_schema && !has_ttl_changed(position));
+        let existing = existing.map(|index| Document::new(&index.specification));
+        let collation =
+            resolve_declared_collation(declaration, specification, Document::new(&record.options), existing);
+        let inherited = build_document! { "collation" => collation };
+        // The index on `_id` must have the collation of the collection, also if the declaration names one.
+        let options = match specification.get("collation") {
+            Value::Missing => inherited.as_document(),
+            _ => Document::new(&record.options),
+        };
+        if let Some(normalized) = normalize_index_specification(specification, options, false)? {
+            declared.indexes.push(IndexRecord::new(normalized, true));
             positions.push(position);
             check_index_count(&declared)?;
         }
     }
     Ok(positions.into_iter().zip(declared.indexes).collect())
-}
-
-/// Returns whether `command` may change a collation that an index with an unknown `CollationOrigin` inherits.
-pub(crate) fn needs_schema_definition(statement: &Statement<'_>, command: Document<'_>) -> Result<bool> {
-    let metadata = statement.get_metadata();
-    let Some(collection) = metadata.find_collection(parse_collection_name(command)?) else { return Ok(false) };
-    Ok(collection.record.indexes.iter().any(|index| {
-        let collation = command.get("collation").replace_missing(index.get_collation());
-        index.has_unknown_collation_origin() && !collation.is_missing()
-    }))
-}
-
-impl Statement<'_> {
-    /// Takes each unknown `CollationOrigin` of `record` from `StatementContext::schema_definition`, if that declares the index.
-    pub fn resolve_collation_origins(&self, record: &mut CollectionRecord) -> Result<()> {
-        let Some(definition) = self.context.schema_definition else { return Ok(()) };
-        if !record.indexes.iter().any(IndexRecord::has_unknown_collation_origin) {
-            return Ok(());
-        }
-        self.environment.charge_work(10 * definition.len())?;
-        let declaration = Document::new(StoredSchema::decode_bytes(definition).collections).get(record.name.as_str());
-        let declared = parse_declared_indexes(record, declaration.as_document().unwrap_or_default())?;
-        for index in record.indexes.iter_mut().filter(|index| index.has_unknown_collation_origin()) {
-            self.environment.charge_work(500 * declared.len())?;
-            let has_name = |other: &IndexRecord| other.get_name() == index.get_name();
-            // An unadopted version may have removed `locale: "simple"`, and the documents may violate any other collation.
-            if self.context.pending_schema_version.is_some() && index.get_collation().is_missing() {
-                continue;
-            }
-            // A stale collation matches no inheriting index. It must remain, because dumped documents were written under it.
-            let candidates = declared.iter().map(|(_, other)| other).filter(|other| other.has_same_signature(index));
-            if let Some(other) = candidates.max_by_key(|other| has_name(other)) {
-                index.collation_origin = other.collation_origin.clone();
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Like `apply_declaration`, but leaves the indexes as they are.
@@ -272,12 +240,11 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
     Ok(CollectionRecord { schema_options, ..record })
 }
 
-/// Replaces what the previous schema version declared for a collection. `has_ttl_changed` tells whether a version
-/// since the adopted one is known to have set the TTL of the index at a position of `declaration`.
+/// Replaces what the previous schema version declared for a collection.
 fn apply_declaration(
     mut record: CollectionRecord,
     declaration: Option<Document<'_>>,
-    has_ttl_changed: impl Fn(usize) -> bool,
+    has_ttl_changed: TtlChanges<'_>,
 ) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
     if let Some((name, _)) =
@@ -286,19 +253,18 @@ fn apply_declaration(
         fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {VALIDATION_OPTIONS:?}");
     }
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
-    let mut declared = parse_declared_indexes(&record, fields)?;
+    let mut declared = parse_declared_indexes(&record, fields, has_ttl_changed)?;
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
     let previous = record.indexes.iter().filter(|other| other.is_from_schema);
-    let has_successor =
-        |other: &IndexRecord| other.find_counterpart_ttl(declared.iter().map(|(_, index)| index)).is_some();
+    let has_successor = |other: &IndexRecord| other.find_scope_ttl(declared.iter().map(|(_, index)| index)).is_some();
     let unmatched: Vec<_> =
         previous.clone().filter(|other| other.get_ttl_seconds().is_some() && !has_successor(other)).collect();
     for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
-        // A renamed index with a stale collation has neither the scope nor the name of its successor.
-        let renamed = unmatched.iter().filter(|other| index.is_related_ttl(other));
+        // A declaration that names another collation changes the scope, which release 6d89d5c did not record.
+        let related = unmatched.iter().filter(|other| index.is_related_ttl(other));
         let previous_seconds = index
-            .find_counterpart_ttl(previous.clone())
-            .or_else(|| renamed.filter_map(|other| other.get_ttl_seconds()).max());
+            .find_scope_ttl(previous.clone())
+            .or_else(|| related.filter_map(|other| other.get_ttl_seconds()).max());
         if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
             index.set_ttl_seconds(previous_seconds)?;
         }
@@ -315,7 +281,7 @@ fn apply_declaration(
         let is_changed =
             |other: &IndexRecord| other.get_name() == index.get_name() && !other.has_same_specification(index);
         index.is_from_command &= !declared.iter().any(|(_, other)| is_changed(other));
-        (index.is_from_schema, index.collation_origin) = (false, CollationOrigin::Unknown);
+        index.is_from_schema = false;
     }
     for (_, index) in declared {
         let is_kept = |other: &IndexRecord| other.is_from_schema || other.is_from_command;
@@ -334,12 +300,10 @@ fn apply_declaration(
             Some(position) => {
                 let existing = &mut record.indexes[position];
                 (existing.specification, existing.is_from_schema) = (index.specification, true);
-                existing.collation_origin = index.collation_origin;
             }
             None => record.indexes.push(index),
         }
     }
     record.indexes.retain(|index| index.is_from_schema || index.is_from_command);
-    record.indexes.iter_mut().for_each(|index| index.is_ttl_suspended = false);
     Ok(record)
 }

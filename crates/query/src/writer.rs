@@ -232,19 +232,6 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         })
     }
 
-    #[cold]
-    fn record_refused_dump_document(&self, index: &Index<'_>) -> Result<()> {
-        let metadata = self.statement.get_metadata();
-        let records = &metadata.require_collection(&self.collection.record.name)?.record.indexes;
-        if records.iter().all(|record| record.id != index.id || record.has_refused_dump_document) {
-            return Ok(());
-        }
-        self.statement.change_definitions(|definitions| {
-            let records = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes);
-            records.filter(|record| record.id == index.id).for_each(|record| record.has_refused_dump_document = true);
-        })
-    }
-
     fn check_new_key(&self, index: &Index<'_>, key: &[u8], document: Document<'_>) -> Result<()> {
         let keyspace = self.statement.keyspace;
         if key.len() > MAX_KEY_BYTES {
@@ -252,9 +239,6 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
         if !index.is_unique || keyspace.get(key)?.is_none() {
             return Ok(());
-        }
-        if self.statement.context.is_from_mongorestore && index.is_from_schema {
-            self.record_refused_dump_document(index)?;
         }
         let values = index.pattern.find_key_values(
             document,
@@ -291,6 +275,25 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 violating_keys,
             )
         })
+    }
+
+    /// Returns whether `index` has every entry of `document`.
+    pub fn has_entries(
+        &self,
+        index: &Index<'_>,
+        document_key: &[u8],
+        document: Document<'_>,
+        budget: &StepBudget,
+    ) -> Result<bool> {
+        let environment = self.statement.environment;
+        let memory = &mut environment.create_reservation();
+        for key in environment.encode_stored_keys(|| self.generate_keys(index, Some(document), document_key, memory))? {
+            budget.charge_write(key.len());
+            if self.statement.keyspace.get(&key)?.as_deref() != Some(document_key) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Runs `build_index` for one document.

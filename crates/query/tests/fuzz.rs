@@ -69,7 +69,9 @@ fn fuzz_stored_definitions() {
     let (key, definitions) = database.keyspace.rows.pop_first().unwrap();
     // Version 2, with an empty progress, one expiry hold, one restored version and one timed-out hold.
     let held_definitions = [&[2], &definitions[1..], &[0, 0, 0, 1, 2, 8, 1, 2, 3, 1, 2]].concat();
-    run_target([definitions.to_vec(), held_definitions], |definitions| {
+    // Version 3, with an empty progress, one restored version and a pending check of the indexes.
+    let checked_definitions = [&definitions[..], &[0, 0, 0, 1, 2, 3, 1, 0, 1, 2]].concat();
+    run_target([definitions.to_vec(), held_definitions, checked_definitions], |definitions| {
         database.keyspace.rows.insert(key.clone(), definitions.to_vec().into());
         commands.iter().all(|command| check_statement(&mut database, command))
     });
@@ -85,6 +87,10 @@ fn fuzz_stored_schemas() {
     assert_ne!(wrapped, versions[1]);
     run_target([versions[1].clone(), wrapped], |stored| {
         let schema = StoredSchema::decode_bytes(stored);
+        assert!(
+            schema.check_successor(schema.collections).is_ok()
+                || hearthdb_query::validate_schema(schema.collections).is_err()
+        );
         assert_eq!(StoredSchema::decode_bytes(&schema.encode_successor(&versions[1], 3)).collections, versions[1]);
         hearthdb_query::validate_schema(schema.collections).is_ok()
     });

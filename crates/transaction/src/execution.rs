@@ -60,10 +60,6 @@ pub(crate) struct Program {
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
     pub schema: SchemaContext,
-    pub is_from_owner: bool,
-    pub is_from_mongorestore: bool,
-    pub pending_schema_version: Option<u64>,
-    pub schema_definition: Option<Bytes>,
 }
 
 /// A statement and the reply that its client has seen.

@@ -215,7 +215,7 @@ impl ServingCopy {
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
-            if self.is_schema_required(shard, hint)? || self.lacks_schema_definition(shard, operation) {
+            if self.is_schema_required(shard, hint)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
             if let Some(response) = self.wait_for_expiry(shard, hint, progress)? {
@@ -230,8 +230,8 @@ impl ServingCopy {
             DataOperation::Write { term, .. } if term != shard.context.get_term() => {
                 Ok(HandlerResult::Respond(DataResponse::StaleTerm, Validity::CurrentTerm))
             }
-            DataOperation::Write { id, has_driver_id, ref statement, ref schema, .. } => {
-                self.run_write(shard, id, has_driver_id, statement, schema, progress)
+            DataOperation::Write { id, has_driver_id, ref statement, .. } => {
+                self.run_write(shard, id, has_driver_id, statement, progress)
             }
             DataOperation::Begin { id, ref statement, .. } => self.begin_transaction(shard, id, statement, progress),
             DataOperation::Continue { id, handle, statement_index, ref statement } => {

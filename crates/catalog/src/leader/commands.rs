@@ -263,6 +263,9 @@ impl Catalog {
                 format!("schema {name:?} has version {current_version}, but expectedVersion is {expected_version}");
             return refuse_command(ErrorCode::WriteConflict, message);
         }
+        if let Some(Err(error)) = current.map(|current| current.check_successor(collections)) {
+            return refuse_command(error.code, error.message);
+        }
         let version = current_version + u64::from(!is_unchanged);
         if !is_unchanged {
             let collections = current

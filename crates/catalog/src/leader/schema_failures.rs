@@ -45,7 +45,7 @@ impl Catalog {
         let &SchemaReport { ref name, adopted_version, .. } = report;
         let done = Outcome::new(Reply::Done, []);
         let route = self.state.read_entry(context, &EntryKey::Route(name.clone()))?.and_then(Entry::into_route);
-        let Some(Route { schema: Some(schema), .. }) = route.filter(|route| route.database == report.database) else {
+        let Some(Route { schema, .. }) = route.filter(|route| route.database == report.database) else {
             return Ok(done);
         };
         let rows = self.read_schema_rows(context, name)?;
@@ -58,7 +58,7 @@ impl Catalog {
             return Ok(done);
         }
         let failure = report.failure.clone().map(|(failed_version, reason)| SchemaFailure {
-            schema,
+            schema: schema.unwrap_or_default(),
             adopted_version,
             failed_version,
             reason,

@@ -8,8 +8,8 @@ use super::{check_option_names, get_option, iter_options, parse_collection_name,
 use crate::StatementOutput;
 use crate::definition::check_new_collection_name;
 use crate::metadata::{
-    CollationOrigin, Collection, CollectionRecord, IndexRecord, VALIDATION_OPTIONS, check_validation_options,
-    merge_options, normalize_index_specification,
+    Collection, CollectionRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
+    normalize_index_specification, select_collation,
 };
 use crate::statement::Statement;
 
@@ -19,27 +19,11 @@ fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
     compare_values(Document::new(left).into(), Document::new(right).into(), None).is_eq()
 }
 
-/// Returns whether the collection has nothing but what the schema declares.
-fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord) -> Result<bool> {
+/// Returns whether the collection has nothing but what the schema declares, and the collation in `options`.
+fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord, options: &[u8]) -> Result<bool> {
     Ok(record.schema_options.is_some()
-        && Document::new(&record.options).is_empty()
+        && are_equal_options(&record.options, &select_collation(options)?)
         && !statement.keyspace.has_rows(record.id)?)
-}
-
-/// A new collation must not change which values a unique index treats as equal, unless the index has a collation or had one
-/// before `drop`. Nor may it make the filter of a TTL index match other documents than it does, or did before `drop`.
-fn accepts_collation(record: &CollectionRecord, options: &[u8]) -> bool {
-    let collation = Document::new(options).get("collation");
-    let is_compatible = |index: &IndexRecord| {
-        let previous_collation = match &index.collation_origin {
-            CollationOrigin::DroppedCollection(dropped) => Document::new(dropped).into(),
-            _ => index.get_collation(),
-        };
-        let is_unique = Document::new(&index.specification).get("unique").is_truthy();
-        let changes_uniqueness = is_unique && previous_collation.is_missing();
-        !changes_uniqueness && !index.has_different_expiry([previous_collation, collation])
-    };
-    collation.is_missing() || record.indexes.iter().all(is_compatible)
 }
 
 pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
@@ -57,38 +41,17 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
             _ => refuse_option(command, option)?,
         }
     }
-    // Only `mongorestore` sends `idIndex`. It sends the dump's other indexes after the documents.
-    // The collection need not be empty, because an application may have written since the `drop`.
-    let is_from_dump = !get_option(command, "idIndex").is_missing();
-    if is_from_dump {
-        statement.start_expiry_hold(name)?;
-    }
     let metadata = statement.get_metadata();
     match metadata.find_collection(name) {
         None => statement.define_collection(CollectionRecord { options, ..CollectionRecord::new(name) })?,
         Some(existing) if are_equal_options(&options, &existing.record.options) => {}
         Some(existing) if are_equal_options(&options, &existing.build_options()?) => {}
         // The schema has created the collection, or kept it after `drop`, so for the client it does not exist yet.
-        // A dump's collation is always accepted: the documents were written under it, and the dump's indexes follow.
-        Some(existing)
-            if is_only_declared(statement, existing.record)?
-                && (is_from_dump || accepts_collation(existing.record, &options)) =>
-        {
-            // A dump's validator is one of the schema's versions, so it must not outlast the schema's.
-            let collation = build_document! { "collation" => Document::new(&options).get("collation") };
-            let options = match existing.record.has_schema_validator() {
-                true => merge_options(Document::EMPTY, collation.as_document())?,
-                false => options,
-            };
-            let mut record = existing.record.clone();
-            statement.resolve_collation_origins(&mut record)?;
-            record.options = options;
-            let collation = collation.as_document().get("collation");
-            let has_pending_version = statement.context.pending_schema_version.is_some();
-            for index in &mut record.indexes {
-                index.apply_collation_change([Value::Missing, collation], has_pending_version)?;
+        Some(existing) if is_only_declared(statement, existing.record, &options)? => {
+            // The client's validator is probably one of the schema's versions, so it must not outlast the schema's.
+            if !existing.record.has_schema_validator() {
+                statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
             }
-            statement.define_collection(record)?
         }
         Some(existing) => {
             let (namespace, options) = (statement.format_namespace(name), existing.build_options()?);
@@ -248,14 +211,12 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
         let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
         let options: &[u8] = if excludes_schema { &collection.record.options } else { &options };
-        let hold = metadata.find_expiry_hold(collection.record.id).filter(|_| excludes_schema);
         let description = build_document! {
             "name" => name,
             "type" => "collection",
             "options" => Document::new(options),
             "info" => information.as_value(),
             "idIndex" => id_index.as_value(),
-            "expiryHoldEnd" => hold.map_or(Value::Missing, |hold| Value::Date(hold.end_time_ms)),
         };
         if filter.matches_document(description.as_document(), &scope)? {
             results.push(if is_name_only {

@@ -8,7 +8,7 @@ use hearthdb_document::{Document, MAX_COMMAND_DEPTH, Result, Value, Writer, vali
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
-use crate::metadata::{CollationOrigin, CollectionRecord, IndexRecord, merge_options, normalize_index_specification};
+use crate::metadata::{CollectionRecord, IndexRecord, merge_options, normalize_index_specification};
 use crate::statement::Statement;
 use crate::timestamp::{read_latest_timestamp, write_latest_timestamp};
 
@@ -18,38 +18,10 @@ fn parse_definition<'a>(value: Value<'a>, name: &str) -> Result<Document<'a>> {
     validate_bson(bytes, MAX_COMMAND_DEPTH).map(|()| Document::new(bytes))
 }
 
-/// Adds the state that the specification of `index` lacks to its `listing` for a backup.
-pub(super) fn append_index_state(listing: &mut Writer, index: &IndexRecord) {
-    if index.is_ttl_suspended {
-        listing.append("isTtlSuspended", true);
-    }
-    if index.collation_origin != CollationOrigin::Unknown {
-        listing.append("inheritsCollation", index.collation_origin != CollationOrigin::Declaration);
-    }
-    if let CollationOrigin::DroppedCollection(collation) = &index.collation_origin {
-        listing.append("droppedCollation", Document::new(collation));
-    }
-}
-
-/// Reads the fields of `append_index_state`, which the backup of an earlier release lacks.
-fn restore_index_state(index: &mut IndexRecord, listing: Document<'_>) -> Result<()> {
-    index.is_ttl_suspended = parse_flag(listing, "isTtlSuspended")?;
-    index.collation_origin = match (listing.get("inheritsCollation"), listing.get("droppedCollation")) {
-        (Value::Missing, Value::Missing) => CollationOrigin::Unknown,
-        (Value::Boolean(false), Value::Missing) => CollationOrigin::Declaration,
-        (Value::Boolean(true), Value::Missing) => CollationOrigin::Collection,
-        (Value::Boolean(true), Value::Document(collation)) => {
-            CollationOrigin::DroppedCollection(Bytes::copy_from_slice(collation.as_bytes()))
-        }
-        (inherits, dropped) => fail!(BadValue, "invalid inheritsCollation={inherits} or droppedCollation={dropped}"),
-    };
-    Ok(())
-}
-
 /// Creates the collection and the indexes that do not exist yet. They come from listings of stored definitions, so the
 /// checks for new input do not apply.
 pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &["options", "indexes", "schemaVersion", "expiryHoldEnd", "awaitsSchema"])?;
+    check_option_names(command, &["options", "indexes", "schemaVersion", "awaitsSchema"])?;
     let name = parse_collection_name(command)?;
     statement.environment.charge_work(4 * command.get("options").get_payload_bytes())?;
     let options = merge_options(Document::EMPTY, parse_definition(command.get("options"), "options")?)?;
@@ -68,9 +40,6 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
         index.is_from_command |= parse_flag(fields, "isFromCommand")?;
-        if index.is_from_schema {
-            restore_index_state(&mut index, listing)?;
-        }
         // The TTLs of a declared collection delete nothing before an adoption, which may lengthen them.
         if index.is_from_schema || (index.get_ttl_seconds().is_some() && parse_flag(command, "awaitsSchema")?) {
             record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
@@ -90,13 +59,6 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
     if !command.get("schemaVersion").is_nullish() {
         let version = command.get("schemaVersion").require_count("schemaVersion")?;
         statement.set_restored_version(collection_id, Some(version as u64))?;
-    }
-    match command.get("expiryHoldEnd") {
-        Value::Date(time_ms) if time_ms > statement.context.now_ms => {
-            statement.set_expiry_hold(collection_id, time_ms)?
-        }
-        Value::Date(_) | Value::Missing | Value::Null => {}
-        value => fail!(TypeMismatch, "'expiryHoldEnd' needs a date, but got {value}"),
     }
     Ok(StatementOutput::from_reply(Writer::default()))
 }

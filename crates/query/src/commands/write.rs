@@ -2,7 +2,6 @@
 
 use hearthdb_document::{CommandError, Document, IndexName, Projection, Result, Value, Writer};
 
-use super::dump_indexes::clear_stale_refusals;
 use super::modify::{Modification, Outcome};
 use super::{iter_options, refuse_option};
 use crate::StatementOutput;
@@ -129,10 +128,6 @@ fn start_reply(affected_count: usize) -> Writer {
 
 pub(super) fn insert_documents(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let batch = WriteBatch::parse(command, "documents")?;
-    if statement.context.is_from_mongorestore {
-        statement.start_expiry_hold(batch.template.query.collection_name)?;
-        clear_stale_refusals(statement, batch.template.query.collection_name)?;
-    }
     let mut inserted_count = 0;
     let errors = statement.with_writer(batch.template.query.collection_name, batch.template.bypasses, |writer| {
         batch.run_entries(statement, |_, entry| {

@@ -38,6 +38,12 @@ pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Res
     Ok(merged.into_bytes().into())
 }
 
+/// Returns `options` with no other field than the collation.
+pub(crate) fn select_collation(options: &[u8]) -> Result<Bytes> {
+    let collation = build_document! { "collation" => Document::new(options).get("collation") };
+    merge_options(Document::EMPTY, collation.as_document())
+}
+
 /// Returns the collection's own options that are in effect, and the schema's, which take precedence.
 fn get_validation_options(record: &CollectionRecord) -> [Document<'_>; 2] {
     let own_options = if record.has_schema_validator() { Document::EMPTY } else { Document::new(&record.options) };

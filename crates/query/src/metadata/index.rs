@@ -10,7 +10,7 @@ use hearthdb_document::{
     Writer, compare_values, to_text,
 };
 
-use super::{CollationOrigin, IndexRecord, UNASSIGNED_ID};
+use super::IndexRecord;
 use crate::keyspace::encode_prefix;
 
 /// `{_id: 1}`.
@@ -18,8 +18,6 @@ const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
 const PRIMARY_NAME: &str = "_id_";
 /// Two indexes of one collection must differ in one of these fields.
 const SIGNATURE_FIELDS: [&str; 5] = ["key", "unique", "sparse", "partialFilterExpression", "collation"];
-/// Replaces `expireAfterSeconds` in the listing of a suspended TTL. It never gives a new index a TTL.
-pub(crate) const SUSPENDED_TTL_FIELD: &str = "suspendedExpireAfterSeconds";
 
 pub(crate) struct Index<'a> {
     pub id: u16,
@@ -32,7 +30,6 @@ pub(crate) struct Index<'a> {
     pub is_from_schema: bool,
     pub partial_filter: Option<Filter<'a>>,
     pub expire_after_ms: Option<i64>,
-    pub is_ttl_suspended: bool,
     pub collation: Option<Arc<Collation>>,
     pub has_collection_collation: bool,
     pub multikey_fields: u32,
@@ -57,7 +54,6 @@ impl<'a> Index<'a> {
             is_from_schema: false,
             partial_filter: None,
             expire_after_ms: None,
-            is_ttl_suspended: false,
             collation,
             has_collection_collation: true,
             multikey_fields: 0,
@@ -101,7 +97,6 @@ impl<'a> Index<'a> {
             is_from_schema: record.is_from_schema,
             partial_filter,
             expire_after_ms: specification.get("expireAfterSeconds").as_integer().map(|seconds| seconds * 1000),
-            is_ttl_suspended: record.is_ttl_suspended,
             has_collection_collation: collation.as_deref() == collection_collation,
             collation,
             multikey_fields: record.multikey_fields,
@@ -140,73 +135,17 @@ impl IndexRecord {
     }
 
     pub fn set_ttl_seconds(&mut self, seconds: Option<i64>) -> Result<()> {
-        self.set_field("expireAfterSeconds", seconds.map_or(Value::Missing, Value::from))
-    }
-
-    pub fn set_field(&mut self, name: &str, value: Value<'_>) -> Result<()> {
         let mut specification = Writer::default();
         let fields = Document::new(&self.specification).iter_elements();
-        fields.filter(|field| field.name != name.as_bytes()).for_each(|field| specification.append_element(field));
-        specification.append(name, value);
+        fields
+            .filter(|field| field.name != b"expireAfterSeconds")
+            .for_each(|field| specification.append_element(field));
+        specification.append("expireAfterSeconds", seconds.map_or(Value::Missing, Value::from));
         let specification = specification.into_value();
         if let Some(normalized) = normalize_index_specification(specification.as_document(), Document::EMPTY, false)? {
             self.specification = normalized;
         }
         Ok(())
-    }
-
-    pub fn get_collation(&self) -> Value<'_> {
-        Document::new(&self.specification).get("collation")
-    }
-
-    pub fn has_unknown_collation_origin(&self) -> bool {
-        self.is_from_schema && self.collation_origin == CollationOrigin::Unknown
-    }
-
-    /// Follows a change of the collation of an empty collection from `previous` to `current`.
-    ///
-    /// Under `previous`, an index that declares it equals one that inherits it, so the adopted version and a pending one
-    /// may disagree only after the change. The TTL is then suspended, unless both collations expire all that it does.
-    pub fn apply_collation_change(
-        &mut self,
-        [previous, current]: [Value<'_>; 2],
-        has_pending_version: bool,
-    ) -> Result<()> {
-        let is_ambiguous = has_pending_version && self.is_from_schema && self.get_collation() == previous;
-        self.inherit_collation(current)?;
-        let scope = self.get_expiry_scope();
-        let is_subset = [previous, current].into_iter().all(|collation| {
-            let mut other = scope;
-            other.collation = collation;
-            scope.is_subset_of(&other)
-        });
-        self.is_ttl_suspended |= is_ambiguous && self.get_ttl_seconds().is_some() && !is_subset;
-        Ok(())
-    }
-
-    /// Sets `collation`, if the index is known to inherit that of its collection.
-    fn inherit_collation(&mut self, collation: Value<'_>) -> Result<()> {
-        let is_inherited =
-            matches!(self.collation_origin, CollationOrigin::Collection | CollationOrigin::DroppedCollection(_));
-        if !is_inherited || self.get_collation() == collation {
-            return Ok(());
-        }
-        self.collation_origin = match self.get_collation().as_document().filter(|_| collation.is_missing()) {
-            Some(dropped) => CollationOrigin::DroppedCollection(Bytes::copy_from_slice(dropped.as_bytes())),
-            None => CollationOrigin::Collection,
-        };
-        (self.id, self.multikey_fields) = (UNASSIGNED_ID, 0);
-        self.set_field("collation", collation)
-    }
-
-    /// Returns whether the index has a TTL whose filter can match other documents under one collation than the other.
-    pub fn has_different_expiry(&self, collations: [Value<'_>; 2]) -> bool {
-        let [left, right] = collations.map(|collation| {
-            let mut scope = self.get_expiry_scope();
-            scope.collation = collation;
-            scope
-        });
-        self.get_ttl_seconds().is_some() && left != right
     }
 
     fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {
@@ -219,11 +158,6 @@ impl IndexRecord {
     /// Returns whether both indexes have the same entries for any documents.
     pub fn has_same_signature(&self, other: &Self) -> bool {
         self.has_equal_fields(other, &SIGNATURE_FIELDS)
-    }
-
-    /// Returns whether the signatures of both indexes differ in their collation, and in nothing else.
-    pub fn differs_only_by_collation(&self, other: &Self) -> bool {
-        SIGNATURE_FIELDS.into_iter().all(|name| self.has_equal_fields(other, &[name]) == (name != "collation"))
     }
 
     /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
@@ -239,27 +173,6 @@ impl IndexRecord {
     pub fn find_scope_ttl<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> Option<i64> {
         let scope = self.get_expiry_scope();
         others.into_iter().filter(|other| other.get_expiry_scope() == scope).filter_map(Self::get_ttl_seconds).min()
-    }
-
-    /// Like `find_scope_ttl`, but includes those `others` that apply to further documents.
-    pub fn find_superset_ttl(&self, others: &[Self]) -> Option<i64> {
-        let scope = self.get_expiry_scope();
-        others
-            .iter()
-            .filter(|other| scope.is_subset_of(&other.get_expiry_scope()))
-            .filter_map(Self::get_ttl_seconds)
-            .min()
-    }
-
-    /// Like `find_scope_ttl`, but falls back to the index of the same name whose scope differs only by its collation. A
-    /// schema's index inherits the collation of its collection, so it can change without a new version.
-    pub fn find_counterpart_ttl<'a>(&self, others: impl IntoIterator<Item = &'a Self> + Clone) -> Option<i64> {
-        self.find_scope_ttl(others.clone()).or_else(|| {
-            let other = others.into_iter().find(|other| other.get_name() == self.get_name())?;
-            other
-                .get_ttl_seconds()
-                .filter(|_| other.get_expiry_scope().has_same_path_and_filter(&self.get_expiry_scope()))
-        })
     }
 
     pub fn has_same_specification(&self, other: &Self) -> bool {
@@ -309,7 +222,7 @@ pub(crate) fn normalize_index_specification(
     parse_key_fields(key)?;
     for (name, value) in specification.iter_named() {
         match name {
-            "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" | SUSPENDED_TTL_FIELD => {}
+            "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" => {}
             "hidden" | "prepareUnique" | "clustered" if !value.is_truthy() => {}
             "hidden" | "prepareUnique" | "clustered" => {
                 fail!(CannotCreateIndex, "index option '{name}' is not supported")

@@ -101,10 +101,6 @@ impl<'a> Access<'a> {
             is_retryable_write: program.is_retryable_write,
             cursor_id: program.cursor_id,
             schema: program.schema,
-            is_from_owner: program.is_from_owner,
-            is_from_mongorestore: program.is_from_mongorestore,
-            pending_schema_version: program.pending_schema_version,
-            schema_definition: program.schema_definition.as_deref(),
             limits: QueryLimits {
                 max_document_bytes: limits.max_document_bytes,
                 max_document_depth: limits.max_document_depth,

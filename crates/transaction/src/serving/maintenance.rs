@@ -96,7 +96,11 @@ impl ServingCopy {
             self.request_erasure(reply_cutoff);
         }
         self.schema.redact_failure(&mut writes);
-        let (MaintenanceReport { time_ms, expiry_forecast, size_bytes }, has_writes) = (*report, !writes.is_empty());
+        let (MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_damage }, has_writes) =
+            (*report, !writes.is_empty());
+        if let Some(reason) = index_damage {
+            super::schema::report_index_damage(shard, self.get_name(), reason);
+        }
         if has_writes && is_planted(PlantedBug::ExpiryOutsideSerialOrder) {
             let keyspace = self.identity.keyspace;
             self.unapplied_step = Some(shard.propose(|batch| {

@@ -9,6 +9,7 @@ mod reports;
 
 pub(crate) use lookup::SchemaCache;
 pub(crate) use reports::SchemaReporter;
+pub(super) use reports::report_index_damage;
 
 use super::ServingCopy;
 use super::capacity::{adds_data_to_full_disk, is_disk_full};
@@ -21,7 +22,7 @@ use crate::task::{Blocked, Progress, Task, TaskKind, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::data::{DataOperation, SchemaHint};
+use hearthdb_protocol::data::SchemaHint;
 use hearthdb_protocol::lifecycle::DatabaseStatus;
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::ProposalId;
@@ -160,19 +161,9 @@ impl Failure {
 }
 
 impl SchemaAdoption {
-    /// Returns 0 also until `load_schema_state` has run.
-    pub fn get_adopted_version(&self) -> u64 {
-        self.state.as_ref().map_or(0, |state| state.version)
-    }
-
-    /// Like `get_adopted_version`, but a database whose adoptions have all failed has a version too.
+    /// Returns the adopted version, or else the first that has failed. Returns 0 also until `load_schema_state` has run.
     pub fn get_ttl_base_version(&self) -> u64 {
         self.state.as_ref().map_or(0, SchemaState::get_ttl_base_version)
-    }
-
-    /// Returns the newest known version, unless it is adopted.
-    pub fn get_pending_version(&self) -> Option<u64> {
-        (self.newest_version > self.get_adopted_version()).then_some(self.newest_version)
     }
 
     /// Returns whether no known version may keep documents longer than the stored definitions do.
@@ -283,24 +274,6 @@ impl ServingCopy {
             }
             _ => Ok(false),
         }
-    }
-
-    /// Returns whether the front must resend a `drop` or `create` with the schema's definition, which shows whether the
-    /// indexes of an earlier release or of a restore inherit their collection's collation.
-    pub(super) fn lacks_schema_definition(&mut self, shard: &mut Shard<'_>, operation: &DataOperation) -> bool {
-        let DataOperation::Write { statement, schema: SchemaHint { version: 1.., collections: None, .. }, .. } =
-            operation
-        else {
-            return false;
-        };
-        if !hearthdb_query::may_change_collation(&statement.command) {
-            return false;
-        }
-        let view = self.get_newest_view(shard);
-        let needs_definition = self.executor.read_inline(shard, &view, |access, cache| {
-            hearthdb_query::needs_schema_definition(access, cache, &statement.command)
-        });
-        needs_definition.unwrap_or(true)
     }
 
     pub fn adopt_schema(

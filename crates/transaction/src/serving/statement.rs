@@ -45,10 +45,6 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         is_retryable_write: false,
         reply_session: None,
         schema: Default::default(),
-        is_from_owner: false,
-        is_from_mongorestore: false,
-        pending_schema_version: None,
-        schema_definition: None,
     }
 }
 

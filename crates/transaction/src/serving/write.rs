@@ -11,7 +11,7 @@ use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::data::{DataResponse, SchemaHint, Statement, TransactionId, TransactionState};
+use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
 use std::time::Duration;
@@ -30,7 +30,6 @@ impl ServingCopy {
         id: TransactionId,
         has_driver_id: bool,
         statement: &Statement,
-        hint: &SchemaHint,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
         // A recorded reply can be too large for the cache, and it never changes.
@@ -86,10 +85,6 @@ impl ServingCopy {
         self.refresh_reply_size(shard, &view)?;
 
         let program = Program {
-            is_from_owner: statement.is_from_owner,
-            is_from_mongorestore: statement.is_from_mongorestore,
-            pending_schema_version: self.schema.get_pending_version(),
-            schema_definition: hint.collections.clone().filter(|_| hint.version >= self.schema.get_adopted_version()),
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
             schema: self.build_expiry_context(),

@@ -314,13 +314,13 @@ impl Listing {
                 (name, description)
             }),
             Reply::SchemaFailures(page) => convert_page(page, |(name, failure)| {
-                let description = rawdoc! {
-                    "database": name.as_str(),
-                    "schema": &*failure.schema,
-                    "adoptedVersion": failure.adopted_version as i64,
-                    "failedVersion": failure.failed_version as i64,
-                    "reason": failure.reason,
-                };
+                let mut description = rawdoc! {"database": name.as_str()};
+                if failure.failed_version != hearthdb_protocol::catalog::SchemaFailure::DAMAGED_INDEX_VERSION {
+                    description.append(cstr!("schema"), &*failure.schema);
+                    description.append(cstr!("adoptedVersion"), failure.adopted_version as i64);
+                    description.append(cstr!("failedVersion"), failure.failed_version as i64);
+                }
+                description.append(cstr!("reason"), failure.reason);
                 (name, description)
             }),
             Reply::Moves(page) => convert_page(page, |item| {

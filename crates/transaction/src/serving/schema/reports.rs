@@ -1,4 +1,5 @@
-//! Tells the catalog which databases cannot adopt a schema version, and which have adopted one after a failure.
+//! Tells the catalog which databases cannot adopt a schema version, and which have adopted one after a failure. A
+//! database with a damaged index is listed in the same way.
 //!
 //! A report is queued in the shard's log before the state that it describes, and deleted once the catalog has stored it.
 //! So it survives leader changes and outages of the catalog, also if its database is never used again.
@@ -7,7 +8,7 @@ use crate::shard::Shard;
 use crate::state::record::{decode_value, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput, ShardId};
-use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, SchemaReport};
+use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, SchemaFailure, SchemaReport};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
@@ -36,6 +37,11 @@ pub(super) fn queue_report(shard: &mut Shard<'_>, name: &str, adopted_version: u
     let report = StoredReport { name: name.to_owned(), database: shard.database.0, adopted_version, failure };
     let key = [shard.context.get_term().to_be_bytes(), shard.allocate_serial().to_be_bytes()].concat();
     shard.propose(|batch| batch.put(REPORT_KEYSPACE, &key, &encode_value(&report)));
+}
+
+/// Every maintenance step of the database repeats the report, because the catalog can lose it.
+pub(in crate::serving) fn report_index_damage(shard: &mut Shard<'_>, name: &str, reason: String) {
+    queue_report(shard, name, 0, Some((SchemaFailure::DAMAGED_INDEX_VERSION, reason)));
 }
 
 fn read_reports(snapshot: &dyn Snapshot, mode: ReadMode) -> Rows {
