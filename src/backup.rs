@@ -69,14 +69,14 @@ impl SchemaDefinition {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct CollectionDefinition {
     name: String,
     /// As `listCollections` reports them.
     options: RawDocumentBuf,
     /// As `listIndexes` reports them, without the index on `_id`.
     indexes: Vec<RawDocumentBuf>,
-    /// Until when `mongorestore` has suspended the schema's TTLs. Only in `own_collections`, from format version 3.
+    /// Only in `own_collections` of format version 3: `mongorestore` had suspended the schema's TTLs.
     #[serde(skip_serializing_if = "Option::is_none")]
     expiry_hold_end: Option<DateTime>,
 }

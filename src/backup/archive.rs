@@ -5,13 +5,14 @@
 //! boundary: "HEARTHBK" | format version: u32 | marker | entry count: u64 | CRC-32C of the above: u32
 //! entry:    header | payload
 //! header:   marker | entry index: u64 | payload length: u64 | CRC-32C of the payload: u32 | kind: u8
-//!           | name length: u16 | name | CRC-32C of the above: u32
+//!           | name length: u16 | name | CRC-32C of the format version and the above: u32
 //! payload:  an LZ4 frame of BSON documents: one database, one schema, or several users
 //! manifest: an entry whose documents are the label of each other entry
 //! ```
 //! After a corrupt header, the reader searches for the next marker, and the manifest names the entries that it skipped.
-//! The marker is 16 random bytes per file, so no stored document can pass as an entry. Version 2 differs only in
-//! its records, as `DatabaseHeader` states, and `version_1` reads older files.
+//! The marker is 16 random bytes per file, so no stored document can pass as an entry. Before version 4, the
+//! checksum of a header did not cover the format version, and readers restored any entry that they found. Version 2
+//! also differs in its records, as `DatabaseHeader` states, and `version_1` reads older files.
 //!
 //! # Invariants
 //! - No record is returned before the checksum of its whole payload has been verified.
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 const MAGIC: [u8; 8] = *b"HEARTHBK";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const BOUNDARY_BYTES: usize = 40;
 const MAX_NAME_BYTES: usize = 1024;
 const MAX_HEADER_BYTES: usize = 43 + MAX_NAME_BYTES;
@@ -105,8 +106,14 @@ struct Header {
 
 impl Header {
     fn encode_bytes(&self) -> Vec<u8> {
+        self.encode_with_salt(&FORMAT_VERSION.to_le_bytes())
+    }
+
+    /// The checksum also covers `salt`.
+    fn encode_with_salt(&self, salt: &[u8]) -> Vec<u8> {
         let Label { kind, name } = &self.label;
         let fields: [&[u8]; _] = [
+            salt,
             &self.marker,
             &self.index.to_le_bytes(),
             &self.payload_length.to_le_bytes(),
@@ -115,7 +122,7 @@ impl Header {
             &(name.len() as u16).to_le_bytes(),
             name.as_bytes(),
         ];
-        append_checksum(fields.concat())
+        append_checksum(fields.concat()).split_off(salt.len())
     }
 
     /// Returns the header at the start of `bytes`, and its length.
@@ -131,6 +138,7 @@ impl Header {
         let name = str::from_utf8(fields.get(..name_length)?).ok()?.to_owned();
         let header = Self { marker, index, payload_length, payload_checksum, label: Label { kind, name } };
         let encoded = header.encode_bytes();
-        bytes.starts_with(&encoded).then_some((header, encoded.len()))
+        (bytes.starts_with(&encoded) || bytes.starts_with(&header.encode_with_salt(&[])))
+            .then_some((header, encoded.len()))
     }
 }

@@ -1,18 +1,21 @@
 //! Decides which definitions of an entry a restore gives to the database, and which it leaves to the schema.
 
-use super::{CollectionDefinition, DatabaseHeader};
-use bson::{DateTime, RawDocument, RawDocumentBuf, rawdoc};
-use hearthdb_document::{Collation, Document, ExpiryScope, Value, Writer, compare_values};
+use super::{CollectionDefinition, DatabaseHeader, SchemaDefinition};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use hearthdb_document::{
+    Collation, Document, ExpiryScope, UNLIMITED_TTL_SECONDS, Value, Writer, compare_values, is_collation_declared,
+    resolve_declared_collation,
+};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The arguments of `restoreCollection`.
 pub struct RestoredCollection<'a> {
     pub name: &'a str,
     pub options: &'a RawDocument,
     pub indexes: Vec<RawDocumentBuf>,
-    /// The backup's version of the schema, if a later one has shortened a TTL of the collection.
+    /// The backup's version of the schema, if a later one has shortened a TTL of the collection or removed its collation.
     pub schema_version: Option<i64>,
-    pub expiry_hold_end: Option<DateTime>,
     /// The copy will adopt a schema, so its own TTLs must delete nothing before that.
     pub awaits_schema: bool,
 }
@@ -42,8 +45,11 @@ fn get_ttl_seconds(index: Document<'_>) -> Option<i64> {
     index.get("expireAfterSeconds").to_truncated_integer()
 }
 
-fn is_ttl_suspended(index: Document<'_>) -> bool {
-    index.get("isTtlSuspended").is_truthy()
+/// Returns the name that an index of a declaration gets.
+fn get_declared_name(declared: Document<'_>) -> String {
+    let key = declared.get("key").as_document().unwrap_or_default();
+    let name_parts = key.iter_named().map(|(path, order)| format!("{path}_{}", order.to_f64().unwrap_or_default()));
+    declared.get("name").as_str().map_or_else(|| name_parts.collect::<Vec<_>>().join("_"), str::to_owned)
 }
 
 fn has_equal_fields(left: Document<'_>, right: Document<'_>, names: &[&str]) -> bool {
@@ -99,46 +105,33 @@ impl CollectionView<'_> {
         })
     }
 
-    /// Compares an index of a declaration, which inherits the collection's collation, with a listed one.
+    /// Returns the collation that an adoption gives to the index `declared`.
+    fn resolve_collation(&self, declared: Document<'_>) -> Option<Arc<Collation>> {
+        let existing = self.iter_indexes().filter(|index| self.is_schema_index(*index));
+        let collation =
+            resolve_declared_collation(self.declaration, declared, to_document(&self.own.options), existing);
+        Collation::parse_stored(collation.as_document()?).ok()?
+    }
+
+    /// Compares an index of the declaration with a listed one.
     fn has_same_expiry_scope(&self, declared: Document<'_>, listed: Document<'_>) -> bool {
-        let collation = declared.get("collation").replace_missing(to_document(&self.own.options).get("collation"));
-        let collation = collation.as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
-        let mut scope = ExpiryScope::from_index(declared);
-        scope.collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
-        scope == ExpiryScope::from_index(listed)
+        let (mut scope, listed_scope) = (ExpiryScope::from_index(declared), ExpiryScope::from_index(listed));
+        scope.has_same_path_and_filter(&listed_scope) && {
+            let collation = self.resolve_collation(declared);
+            scope.collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
+            scope == listed_scope
+        }
     }
 
-    /// Returns whether this declaration has a TTL, on the field and filter of `index`, that inherits the simple collation
-    /// and thereby matches documents that a listed TTL excludes. The adoption needs the listed indexes to suspend it.
-    fn has_widened_ttl_beside(&self, index: Document<'_>) -> bool {
-        let mut scope = ExpiryScope::from_index(index);
-        scope.collation = Value::Missing;
-        let is_related_ttl = |other: &Document<'_>| {
-            get_ttl_seconds(*other).is_some() && ExpiryScope::from_index(*other).has_same_path_and_filter(&scope)
-        };
-        to_document(&self.own.options).get("collation").is_missing()
-            && self.iter_declared_indexes().filter(is_related_ttl).any(|other| other.get("collation").is_missing())
-            && self
-                .iter_indexes()
-                .filter(is_related_ttl)
-                .any(|other| !scope.is_subset_of(&ExpiryScope::from_index(other)))
-    }
-
-    /// Returns whether a TTL of the collection may exceed one of this declaration, on the field and filter
-    /// of `index`. The adoption compares all such indexes with each other, so it needs all of them or none.
-    fn has_longer_ttl_beside(&self, index: Document<'_>) -> bool {
-        let scope = ExpiryScope::from_index(index);
-        let is_related = |other: &Document<'_>| ExpiryScope::from_index(*other).has_same_path_and_filter(&scope);
-        let declared_seconds = self.iter_declared_indexes().filter(is_related).filter_map(get_ttl_seconds).min();
-        let is_longer = |other| get_ttl_seconds(other) > declared_seconds;
-        get_ttl_seconds(index).and(declared_seconds).is_some() && self.iter_indexes().filter(is_related).any(is_longer)
-    }
-
-    /// Returns whether the collection has a suspended TTL on the field and filter of `index`.
-    fn has_suspended_ttl_beside(&self, index: Document<'_>) -> bool {
-        let scope = ExpiryScope::from_index(index);
-        self.iter_indexes()
-            .any(|other| is_ttl_suspended(other) && ExpiryScope::from_index(other).has_same_path_and_filter(&scope))
+    /// Returns whether the declaration has the name of `index`, or an index with the same entries.
+    fn declares_counterpart(&self, index: Document<'_>) -> bool {
+        let collation =
+            index.get("collation").as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
+        self.iter_declared_indexes().any(|declared| {
+            index.get("name").as_str() == Some(&get_declared_name(declared))
+                || (has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression"])
+                    && self.resolve_collation(declared) == collation)
+        })
     }
 
     fn find_declared_ttl(&self, index: Document<'_>) -> Option<i64> {
@@ -148,11 +141,8 @@ impl CollectionView<'_> {
 
     /// Returns whether an adoption of the declaration takes over `index` and sets its TTL, also if it is an own one.
     fn declares_replacement(&self, index: Document<'_>) -> bool {
-        let key = index.get("key").as_document().unwrap_or_default();
-        let name_parts = key.iter_named().map(|(path, order)| format!("{path}_{}", order.to_f64().unwrap_or_default()));
-        let default_name = name_parts.collect::<Vec<_>>().join("_");
         self.iter_declared_indexes().any(|declared| {
-            index.get("name").as_str() == declared.get("name").as_str().or(Some(&default_name))
+            index.get("name").as_str() == Some(&get_declared_name(declared))
                 && has_equal_fields(declared, index, &["key", "unique", "sparse"])
                 && self.has_same_expiry_scope(declared, index)
         })
@@ -162,8 +152,8 @@ impl CollectionView<'_> {
         self.find_own_index(index).is_none_or(|own| self.is_declared_index(own))
     }
 
-    /// Returns whether the declaration has the TTL of `index` only under another collation, for which an adoption suspends it.
-    fn may_suspend_ttl(&self, index: Document<'_>) -> bool {
+    /// Returns whether the declaration has the TTL of `index` only under another collation. An adoption then removes it first.
+    fn replaces_ttl_collation(&self, index: Document<'_>) -> bool {
         let scope = ExpiryScope::from_index(index);
         let mut declared_ttls = self.iter_declared_indexes().filter(|declared| get_ttl_seconds(*declared).is_some());
         self.find_own_index(index).is_none()
@@ -176,8 +166,8 @@ impl CollectionView<'_> {
     fn has_new_expiry_under(&self, target: &Self) -> bool {
         target.iter_declared_indexes().any(|declared| {
             let Some(declared_seconds) = get_ttl_seconds(declared) else { return false };
-            let active_indexes = self.iter_indexes().filter(|index| !self.may_suspend_ttl(*index));
-            !active_indexes.filter(|index| self.has_same_expiry_scope(declared, *index)).any(|index| {
+            let active_indexes = self.iter_indexes().filter(|index| !self.replaces_ttl_collation(*index));
+            !active_indexes.filter(|index| target.has_same_expiry_scope(declared, *index)).any(|index| {
                 get_ttl_seconds(index).is_some_and(|seconds| seconds <= declared_seconds || self.is_schema_index(index))
             })
         })
@@ -227,9 +217,50 @@ fn replace_ttl(index: Document<'_>, seconds: Option<i64>) -> RawDocumentBuf {
     RawDocumentBuf::from_bytes(writer.into_bytes()).expect("the writer produces a document")
 }
 
+/// Gives `UNLIMITED_TTL_SECONDS` to each TTL that a file of format version 3 records as suspended. Returns a description
+/// of each changed index.
+pub fn convert_suspended_ttls(header: &mut DatabaseHeader) -> Vec<String> {
+    let (mut replacements, mut descriptions) = (Vec::new(), Vec::new());
+    let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
+    for (collection_position, view) in views.iter().enumerate() {
+        for (position, index) in view.iter_indexes().enumerate().filter(|(_, index)| get_ttl_seconds(*index).is_some())
+        {
+            if index.get("isTtlSuspended").is_truthy()
+                || (view.own.expiry_hold_end.is_some() && view.is_schema_index(index))
+            {
+                descriptions.push(format!("index {} of {:?}", index.get("name"), view.effective.name));
+                replacements.push((collection_position, position, replace_ttl(index, Some(UNLIMITED_TTL_SECONDS))));
+            }
+        }
+    }
+    for (collection_position, position, index) in replacements {
+        header.collections[collection_position].indexes[position] = index;
+    }
+    descriptions
+}
+
+/// Gives the existing schema `name` to a database without one. The schema takes over each index that it declares, and
+/// each validator that it replaces. Nothing shows that it is newer than the database, so its copy has no version.
+pub fn attach_schema(header: &mut DatabaseHeader, name: &str, collections: &RawDocument) {
+    header.own_collections.clear();
+    let build_own_definition = |view: &CollectionView<'_>| {
+        let mut own = view.effective.clone();
+        own.indexes.retain(|index| !view.declares_counterpart(to_document(index)));
+        if view.declaration.get("validator").as_document().is_some_and(|validator| !validator.is_empty()) {
+            let mut options = Writer::default();
+            options.append("collation", to_document(&own.options).get("collation"));
+            own.options = RawDocumentBuf::from_bytes(options.into_bytes()).expect("the writer produces a document");
+        }
+        own
+    };
+    header.own_collections = list_collections(header, Some(collections)).iter().map(build_own_definition).collect();
+    let (name, collections) = (name.to_owned(), collections.to_owned());
+    header.schema = Some(SchemaDefinition { name, collections, version: None, history: None });
+}
+
 /// Makes the schema's definitions the database's own. A TTL of the schema may be outdated, and no adoption will correct it.
-/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`. A suspended
-/// TTL is removed. Returns a description of each changed index.
+/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`.
+/// Returns a description of each changed index.
 pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) -> Vec<String> {
     let Some(copy) = header.schema.take() else { return Vec::new() };
     let [views, target_views] =
@@ -247,7 +278,6 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
                     false => Some(longest_seconds),
                 }
             });
-            let new_seconds = new_seconds.filter(|_| !is_ttl_suspended(index));
             if new_seconds != Some(seconds) {
                 let new_ttl = new_seconds.map_or("no TTL".into(), |seconds| format!("a TTL of {seconds} s"));
                 let (name, collection_name) = (index.get("name").as_str().unwrap_or_default(), &view.effective.name);
@@ -263,42 +293,40 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
     descriptions
 }
 
-/// Returns the database's own definitions, and of its schema's indexes either all or only those with a longer or narrower TTL
-/// than the definition `target` declares, or a suspended one. The first adoption replaces these indexes. It shortens a TTL only if
-/// `is_target_newer` than the entry's copy, in the same sequence of versions, and has changed that TTL.
+/// Returns the database's own definitions and its schema's indexes. The first adoption replaces these indexes. It shortens a
+/// TTL only if the definition `target` `is_target_newer` than the entry's copy, in the same sequence of versions, and has
+/// changed that TTL.
 pub fn list_restored_collections<'a>(
     header: &'a DatabaseHeader,
     target: Option<&'a RawDocument>,
     is_target_newer: bool,
-    includes_all_indexes: bool,
+    awaits_schema: bool,
 ) -> Vec<RestoredCollection<'a>> {
     let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
     let mut collections = Vec::new();
     for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
-        let is_shortened = |index: Document<'_>| {
+        let has_changed_ttl = |index: Document<'_>| {
             let shorter_ttl = target_view
                 .find_declared_ttl(index)
                 .filter(|seconds| view.is_schema_index(index) && Some(*seconds) < get_ttl_seconds(index));
-            is_target_newer && shorter_ttl.is_some() && shorter_ttl != view.find_declared_ttl(index)
+            let has_lost_collation = get_ttl_seconds(index).is_some()
+                && is_collation_declared(view.declaration, index)
+                && !is_collation_declared(target_view.declaration, index);
+            is_target_newer
+                && (has_lost_collation || (shorter_ttl.is_some() && shorter_ttl != view.find_declared_ttl(index)))
         };
         let build_index = |specification: &RawDocumentBuf| {
             let index = to_document(specification);
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
-            let keeps_documents = target_view.has_longer_ttl_beside(index)
-                || target_view.has_widened_ttl_beside(index)
-                || view.has_suspended_ttl_beside(index);
-            (is_own || includes_all_indexes || keeps_documents).then(
-                || rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own},
-            )
+            rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own}
         };
-        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(is_shortened));
+        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(has_changed_ttl));
         collections.push(RestoredCollection {
             name: &view.own.name,
             options: &view.own.options,
-            indexes: view.effective.indexes.iter().filter_map(build_index).collect(),
+            indexes: view.effective.indexes.iter().map(build_index).collect(),
             schema_version: schema.and_then(|schema| schema.version),
-            expiry_hold_end: view.own.expiry_hold_end,
-            awaits_schema: target.is_some() && includes_all_indexes,
+            awaits_schema: target.is_some() && awaits_schema,
         });
     }
     collections
@@ -309,7 +337,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn report_a_schema_that_reactivates_a_suspended_ttl() {
+    fn report_a_schema_that_restores_a_ttl_that_the_copy_replaces() {
         let index = rawdoc! {
             "key": {"at": 1}, "name": "ttl", "expireAfterSeconds": 60, "partialFilterExpression": {"state": "draft"},
         };

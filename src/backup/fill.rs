@@ -45,9 +45,6 @@ async fn restore_collection(
     if let Some(version) = collection.schema_version {
         command.append(cstr!("schemaVersion"), version);
     }
-    if let Some(end_time) = collection.expiry_hold_end {
-        command.append(cstr!("expiryHoldEnd"), end_time);
-    }
     if collection.awaits_schema {
         command.append(cstr!("awaitsSchema"), true);
     }

@@ -4,27 +4,31 @@
 //! - A database appears, or replaces the live one, in one step and complete. A failure leaves the live one unchanged.
 //! - An existing database is replaced only with `--drop`. An existing schema or user is never changed.
 //! - No database loses a document, an index or a validator to a schema version that may be older than its snapshot.
+//! - Only an option removes a database's schema, chooses among regions for a name that does not exist, or creates users.
 //! - A failed entry is reported and does not stop the others, unless the connection or the login has failed.
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
-use super::definitions::{SchemaMismatch, detach_schema, find_schema_mismatch, list_restored_collections};
+use super::definitions::{
+    SchemaMismatch, attach_schema, convert_suspended_ttls, detach_schema, find_schema_mismatch,
+    list_restored_collections,
+};
 use super::disk_space::{CopyScheduler, is_full_disk_error};
 use super::fill::{
     DocumentCounts, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
 };
 use super::insert_window::InsertWindow;
 use super::schemas::read_newest_schemas;
-use super::staging::{NameExistsError, StagedDatabase, StagingOptions};
+use super::staging::{MissingRegionError, NameExistsError, StagedDatabase, StagingOptions};
 use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition, list_histories};
 use crate::input::DatabaseNames;
 use crate::output::{create_progress_bar, print_failure, print_reply};
 use crate::remote::{Connection, has_cause, ignore_error};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bson::{Document, RawDocumentBuf, doc};
 use futures_util::{StreamExt, stream};
 use hearthdb_client::Error;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{ErrorCode, UNLIMITED_TTL_SECONDS};
 use indicatif::ProgressBar;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +56,7 @@ const DOCUMENT_SIZE_ERRORS: [ErrorCode; 2] = [ErrorCode::ExceededMemoryLimit, Er
 /// The order in which a copy is filled. A restore tries each one that applies, from the first.
 #[derive(Clone, Copy, PartialEq)]
 enum FillOrder {
-    /// The database's own definitions, then the schema, then the documents.
+    /// The definitions of the backup, then the schema, then the documents.
     SchemaFirst,
     /// All indexes of the backup, then the documents. The schema follows last.
     IndexesFirst,
@@ -66,10 +70,30 @@ enum FillOrder {
 enum FillError {
     #[error("{0}")]
     AdoptionFailed(String),
-    #[error("the schema's definition may be older than the database's")]
-    OutdatedSchema,
     #[error("the schema adds or shortens a TTL, which could delete the documents that prevent its adoption")]
     NewExpiry,
+}
+
+/// Why a database is not restored until the operator has chosen an option.
+#[derive(Debug, thiserror::Error)]
+enum MissingChoice {
+    #[error(
+        "it does not exist, and may have moved since its backup in {0:?}; choose its home with --region, or use the \
+         homes in the backup with --backup-regions"
+    )]
+    Region(String),
+    #[error("the cluster has no region {0:?}; choose one with --region")]
+    UnknownRegion(String),
+    #[error(
+        "schema {0:?} has a TTL index that the backup lacks, which can delete restored documents; allow that with \
+         --accept-ttl, or restore without the schema with --without-schemas"
+    )]
+    Ttl(String),
+    #[error(
+        "schema {0:?} may be older than the database, and lacks one of its indexes or validators; apply the schema's \
+         newest definition first, or restore without the schema with --without-schemas"
+    )]
+    Definitions(String),
 }
 
 /// A schema of the cluster.
@@ -83,6 +107,11 @@ struct TargetSchema {
 }
 
 impl TargetSchema {
+    fn from_listing(listing: &Document) -> anyhow::Result<Self> {
+        let SchemaDefinition { collections, version, .. } = SchemaDefinition::from_listing(listing)?;
+        Ok(Self { collections, version, is_created: false, histories: list_histories(listing) })
+    }
+
     /// Returns whether this definition is known to be at least as new as the one that a database had, given the copy in
     /// its entry. A copy without a version may be older than its database, and does not identify its cluster.
     fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
@@ -91,18 +120,23 @@ impl TargetSchema {
             && (self.collections == copy.collections || (is_comparable && self.version > copy.version))
     }
 
-    /// Returns whether the database must get a TTL that it lacks, if it can adopt this definition.
+    /// Returns whether this definition has a TTL that the database lacks.
     fn adds_ttl(&self, header: &DatabaseHeader) -> bool {
-        header.schema.as_ref().is_some_and(|copy| self.is_current_for(copy))
-            && find_schema_mismatch(header, &self.collections, |_| false) == Some(SchemaMismatch::Documents)
+        find_schema_mismatch(header, &self.collections, |_| false) == Some(SchemaMismatch::Documents)
     }
 
     /// Returns what the database must not lose to this definition. A database follows the indexes and validators of an
     /// existing schema that differs from the backup, and its empty collections follow any existing schema's TTLs.
-    fn find_mismatch(&self, header: &DatabaseHeader, document_counts: &DocumentCounts<'_>) -> Option<SchemaMismatch> {
+    fn find_mismatch(
+        &self,
+        header: &DatabaseHeader,
+        document_counts: &DocumentCounts<'_>,
+        args: &RestoreArgs,
+    ) -> Option<SchemaMismatch> {
         let copy = header.schema.as_ref().filter(|copy| !self.is_current_for(copy))?;
-        let is_from_backup = self.is_created || self.collections == copy.collections;
-        find_schema_mismatch(header, &self.collections, |name| !self.is_created && !document_counts.contains_key(name))
+        let is_from_backup = args.schema.is_none() && (self.is_created || self.collections == copy.collections);
+        let may_gain_ttl = |name: &str| args.accept_ttl || (!self.is_created && !document_counts.contains_key(name));
+        find_schema_mismatch(header, &self.collections, may_gain_ttl)
             .filter(|mismatch| is_from_backup || *mismatch == SchemaMismatch::Documents)
     }
 }
@@ -112,24 +146,33 @@ impl TargetSchema {
 pub struct RestoreArgs {
     #[command(flatten)]
     names: DatabaseNames,
-    /// The backup file. Without names, all of it is restored, including users and schemas
+    /// The backup file. Without names, all its databases and schemas are restored
     #[arg(long, short, value_name = "FILE")]
     input: PathBuf,
     /// Restore one database under this name, beside the live one
     #[arg(long = "as", value_name = "NAME")]
     new_name: Option<String>,
-    /// Create the databases in this region [default: the current home, or else the one at the time of the backup]
+    /// Create the databases in this region [default: the current home]
     #[arg(long)]
     region: Option<String>,
+    /// Create each database that does not exist in the region that it had at the time of the backup
+    #[arg(long, conflicts_with = "region")]
+    backup_regions: bool,
     /// Replace databases that already exist
     #[arg(long)]
     drop: bool,
     /// Create no schema, and give each database its validators and indexes directly
     #[arg(long)]
     without_schemas: bool,
-    /// Create no user
+    /// Give the databases this existing schema, instead of the one that they had
+    #[arg(long, conflicts_with = "without_schemas")]
+    schema: Option<String>,
+    /// Let a TTL index that only the schema has delete restored documents
+    #[arg(long, conflicts_with = "without_schemas")]
+    accept_ttl: bool,
+    /// Also create the missing users, even those that were dropped on purpose after the backup
     #[arg(long)]
-    without_users: bool,
+    with_users: bool,
     /// The number of databases to restore at a time
     #[arg(long, default_value_t = DEFAULT_CONCURRENCY)]
     concurrency: NonZeroUsize,
@@ -171,12 +214,19 @@ struct Restorer<'a> {
     summary: RefCell<Summary>,
     /// A database has failed, and its name may be free.
     has_missing_database: Cell<bool>,
+    /// A database has failed with a `MissingChoice`, so the operator will repeat the restore.
+    has_missing_choice: Cell<bool>,
+    has_omitted_users: Cell<bool>,
     /// An error with which every later entry would fail too.
     fatal_error: OnceCell<anyhow::Error>,
 }
 
 pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyhow::Result<()> {
     let selected_names = select_names(&args)?;
+    ensure!(
+        !args.with_users || selected_names.is_none(),
+        "--with-users restores a whole backup; omit the names and --as"
+    );
     let archive = open_archive(&args)?;
     let region_names = connection.list_region_names().await?;
     if let Some(region) = &args.region {
@@ -197,8 +247,14 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
         progress: create_progress_bar(selected_names.as_ref().map(|names| names.len() as u64).or(archive.entry_count)),
         summary: RefCell::default(),
         has_missing_database: Cell::new(false),
+        has_missing_choice: Cell::new(false),
+        has_omitted_users: Cell::new(false),
         fatal_error: OnceCell::new(),
     };
+    if let Some(name) = &args.schema {
+        let schema = restorer.find_schema(name).await?;
+        schema.with_context(|| format!("there is no schema {name:?}; create it with apply-schema"))?;
+    }
     let entries = match selected_names {
         Some(names) => Box::new(select_entries(archive, names)),
         None => archive.entries,
@@ -216,6 +272,10 @@ pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyho
     restorer.restore_entries(other_entries).await;
     restorer.restore_entries(deferred_entries.into_iter()).await;
     restorer.progress.finish_and_clear();
+    if restorer.has_omitted_users.get() {
+        let reason = if args.with_users { "until the failures above are resolved" } else { "without --with-users" };
+        restorer.print_warning(format_args!("the users of the backup are not restored {reason}"));
+    }
 
     let summary = restorer.summary.into_inner();
     print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
@@ -295,6 +355,7 @@ impl Restorer<'_> {
         if label.as_ref().is_none_or(|label| label.kind == EntryKind::Database) && !error.is::<NameExistsError>() {
             self.has_missing_database.set(true);
         }
+        self.has_missing_choice.update(|has_missing_choice| has_missing_choice || error.is::<MissingChoice>());
         let target = self.args.new_name.as_ref().map(|name| format!(" as {name:?}")).unwrap_or_default();
         let subject = label.as_ref().map(|label| format!("cannot restore {label}{target}: ")).unwrap_or_default();
         self.report_failure(label.map(|label| label.name), format!("{subject}{error:#}"));
@@ -331,7 +392,12 @@ impl Restorer<'_> {
             EntryKind::Schema if !self.args.without_schemas => {
                 self.create_missing_schema(&open_entry(entry).await?.read_value()?).await.map(drop)
             }
-            EntryKind::Users if !self.args.without_users => {
+            // A user that is created now lacks its `autoCreateRegion`, and the repeated restore would not add that.
+            EntryKind::Users if !self.args.with_users || self.has_missing_choice.get() => {
+                self.has_omitted_users.set(true);
+                Ok(())
+            }
+            EntryKind::Users => {
                 let map_region = |region: &str| {
                     let is_missing = !self.region_names.iter().any(|name| name == region);
                     self.args.region.as_deref().filter(|_| is_missing).unwrap_or(region).to_owned()
@@ -344,7 +410,7 @@ impl Restorer<'_> {
                 }
                 Ok(())
             }
-            EntryKind::Schema | EntryKind::Users | EntryKind::Manifest => Ok(()),
+            EntryKind::Schema | EntryKind::Manifest => Ok(()),
         }
     }
 
@@ -356,30 +422,22 @@ impl Restorer<'_> {
 
     async fn restore_database(&self, entry: &Entry, attempt: CopyAttempt<'_>) -> anyhow::Result<()> {
         let (mut order, mut conflict_count, mut schema_error) = (FillOrder::SchemaFirst, 0, None);
-        let (mut is_schema_outdated, mut ttl_changes) = (false, Vec::new());
-        let document_count = loop {
+        let (document_count, warnings) = loop {
             let mut reader = open_entry(entry).await?;
             let mut header: DatabaseHeader = reader.read_value()?;
-            if let Some(copy) = header.schema.as_ref().filter(|_| self.args.without_schemas || is_schema_outdated) {
-                let target = self.schemas.lock().await.get(&copy.name).cloned();
-                ttl_changes = detach_schema(&mut header, target.as_ref().map(|target| &*target.collections));
-            }
+            let warnings = self.choose_schema(&mut header).await?;
             if header.schema.is_none() && order == FillOrder::SchemaFirst {
                 order = FillOrder::IndexesFirst;
             }
             let error = match self.copy_and_switch(&header, reader, order, attempt).await {
                 Ok((document_count, adoption_error)) => {
                     schema_error = schema_error.or(adoption_error);
-                    break document_count;
+                    break (document_count, warnings);
                 }
                 Err(error) if is_full_disk_error(&error) => return Err(error),
                 Err(error) => error,
             };
             order = match order {
-                _ if matches!(error.downcast_ref(), Some(FillError::OutdatedSchema)) => {
-                    (is_schema_outdated, schema_error) = (true, None);
-                    continue;
-                }
                 _ if matches!(error.downcast_ref(), Some(FillError::NewExpiry)) => {
                     order = FillOrder::IndexesFirst;
                     continue;
@@ -404,24 +462,38 @@ impl Restorer<'_> {
                 entry.label
             ));
         }
-        if is_schema_outdated {
-            self.print_warning(format_args!(
-                "{} has no schema, and the validators and indexes of the backup as its own, because the schema \
-                 may be older than they are; to keep the schema, apply its newest version, without a TTL index \
-                 that the database lacks, and restore again",
-                entry.label
-            ));
-        }
-        for change in ttl_changes {
-            self.print_warning(format_args!(
-                "{}: {change}, because a version of its schema keeps documents longer; to shorten it, use collMod",
-                entry.label
-            ));
+        for warning in warnings {
+            self.print_warning(format_args!("{}: {warning}", entry.label));
         }
         let mut summary = self.summary.borrow_mut();
         summary.databases += 1;
         summary.documents += document_count;
         Ok(())
+    }
+
+    /// Applies `--schema` and `--without-schemas` to `header`. Returns a warning for each TTL that changes.
+    async fn choose_schema(&self, header: &mut DatabaseHeader) -> anyhow::Result<Vec<String>> {
+        let describe_suspension = |index| {
+            format!(
+                "{index} was suspended, so it has a TTL of {UNLIMITED_TTL_SECONDS} s and deletes nothing until its TTL is changed"
+            )
+        };
+        let mut warnings: Vec<_> = convert_suspended_ttls(header).into_iter().map(describe_suspension).collect();
+        let is_removed =
+            |name: &String| self.args.without_schemas || self.args.schema.as_ref().is_some_and(|chosen| chosen != name);
+        if let Some(copy) = header.schema.as_ref().filter(|copy| is_removed(&copy.name)) {
+            let current = self.find_schema(&copy.name).await?;
+            for change in detach_schema(header, current.as_ref().map(|current| &*current.collections)) {
+                warnings.push(format!(
+                    "{change}, because a version of its schema keeps documents longer; to shorten it, use collMod"
+                ));
+            }
+        }
+        if let Some(name) = self.args.schema.as_ref().filter(|_| header.schema.is_none()) {
+            let target = self.find_schema(name).await?.with_context(|| format!("there is no schema {name:?}"))?;
+            attach_schema(header, name, &target.collections);
+        }
+        Ok(warnings)
     }
 
     /// Returns the number of documents, and the error of an adoption that followed them.
@@ -441,17 +513,23 @@ impl Restorer<'_> {
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
         let definition = target.map(|target| &*target.collections);
         let collections = list_restored_collections(header, definition, is_target_newer, !adopts_schema);
-        let expires_more = target.is_some_and(|target| target.adds_ttl(header))
-            || collections.iter().any(|collection| collection.schema_version.is_some());
+        let expires_more = target.zip(header.schema.as_ref()).is_some_and(|(target, copy)| {
+            (self.args.accept_ttl || target.is_current_for(copy)) && target.adds_ttl(header)
+        }) || collections.iter().any(|collection| collection.schema_version.is_some());
         ensure!(!(adopts_schema && expires_more), FillError::NewExpiry);
+        let default_region = self.choose_default_region(header).await?;
         let options = StagingOptions {
             name: self.args.new_name.as_ref().unwrap_or(&header.name),
             region: self.args.region.as_deref(),
-            default_region: &self.choose_default_region(header).await?,
+            default_region: default_region.as_deref(),
             schema: header.schema.as_ref().map(|schema| schema.name.as_str()),
             should_replace: self.args.drop,
         };
-        let (client, staged) = (&self.connection.client, StagedDatabase::create(self.connection, &options).await?);
+        let client = &self.connection.client;
+        let staged = match StagedDatabase::create(self.connection, &options).await {
+            Err(error) if error.is::<MissingRegionError>() => return Err(self.build_region_error(header)),
+            result => result?,
+        };
         let database = if adopts_schema { &staged.name } else { &staged.name_without_schema };
         let limits = self.get_region_limits(&staged.region);
         let mut _admission = None;
@@ -479,12 +557,13 @@ impl Restorer<'_> {
                 &limits.copy_scheduler,
             )
             .await?;
-            let is_outdated = match target.and_then(|target| target.find_mismatch(header, &document_counts)) {
+            let schema_name = || options.schema.unwrap_or_default().to_owned();
+            match target.and_then(|target| target.find_mismatch(header, &document_counts, self.args)) {
+                Some(SchemaMismatch::Documents) => bail!(MissingChoice::Ttl(schema_name())),
                 // A database that cannot adopt the definition is expected to have other indexes.
-                Some(SchemaMismatch::Definitions) => adopts_schema,
-                mismatch => mismatch.is_some(),
-            };
-            ensure!(!is_outdated, FillError::OutdatedSchema);
+                Some(SchemaMismatch::Definitions) if adopts_schema => bail!(MissingChoice::Definitions(schema_name())),
+                _ => {}
+            }
             if order == FillOrder::IndexesLast {
                 build_indexes(client, database, &collections).await?;
             }
@@ -509,21 +588,34 @@ impl Restorer<'_> {
     }
 
     /// Returns the home for a name that does not exist. A copy beside a live database stays in that one's region.
-    async fn choose_default_region(&self, header: &DatabaseHeader) -> anyhow::Result<String> {
-        let is_copy = self.args.new_name.is_some();
-        if (is_copy || !self.region_names.contains(&header.region)) && self.args.region.is_none() {
-            for name in self.args.new_name.iter().chain([&header.name]) {
-                if let Some(description) = self.connection.find_database(name).await? {
-                    return Ok(description.get_str("region")?.to_owned());
-                }
-            }
-            let region = &header.region;
-            ensure!(
-                self.region_names.contains(region),
-                "the cluster has no region {region:?}; choose one with --region"
-            );
+    async fn choose_default_region(&self, header: &DatabaseHeader) -> anyhow::Result<Option<String>> {
+        if self.args.new_name.is_some()
+            && self.args.region.is_none()
+            && let Some(description) = self.connection.find_database(&header.name).await?
+        {
+            return Ok(Some(description.get_str("region")?.to_owned()));
         }
-        Ok(header.region.clone())
+        let is_chosen = self.args.backup_regions || self.region_names.len() == 1;
+        Ok((is_chosen && self.region_names.contains(&header.region)).then(|| header.region.clone()))
+    }
+
+    fn build_region_error(&self, header: &DatabaseHeader) -> anyhow::Error {
+        let region = &header.region;
+        match self.region_names.contains(region) {
+            true => MissingChoice::Region(region.clone()).into(),
+            false => MissingChoice::UnknownRegion(region.clone()).into(),
+        }
+    }
+
+    /// Returns `None` unless the schema exists.
+    async fn find_schema(&self, name: &str) -> anyhow::Result<Option<Rc<TargetSchema>>> {
+        let mut schemas = self.schemas.lock().await;
+        if !schemas.contains_key(name)
+            && let Some(listing) = self.connection.find_schema(name).await?
+        {
+            schemas.insert(name.to_owned(), Rc::new(TargetSchema::from_listing(&listing)?));
+        }
+        Ok(schemas.get(name).cloned())
     }
 
     async fn create_missing_schema(&self, definition: &SchemaDefinition) -> anyhow::Result<Rc<TargetSchema>> {
@@ -533,13 +625,13 @@ impl Restorer<'_> {
         }
         let schema = loop {
             if let Some(listing) = self.connection.find_schema(name).await? {
-                let SchemaDefinition { collections, version, .. } = SchemaDefinition::from_listing(&listing)?;
-                if collections != definition.collections {
+                let schema = TargetSchema::from_listing(&listing)?;
+                if schema.collections != definition.collections {
                     self.print_warning(format_args!(
                         "schema {name:?} differs from the backup, and keeps its current definition"
                     ));
                 }
-                break TargetSchema { collections, version, is_created: false, histories: list_histories(&listing) };
+                break schema;
             }
             let read_schemas = || read_newest_schemas(self.args.input.clone());
             let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);

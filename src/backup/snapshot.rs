@@ -147,8 +147,7 @@ async fn read_collection_definitions(
             rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema, "markSchema": excludes_schema};
         let mut indexes = read_cursor(session, database, command).await?;
         indexes.retain(|index| index.get_str("name").ok() != Some("_id_"));
-        let expiry_hold_end = collection.get_datetime("expiryHoldEnd").ok();
-        collections.push(CollectionDefinition { name, options, indexes, expiry_hold_end });
+        collections.push(CollectionDefinition { name, options, indexes, expiry_hold_end: None });
     }
     Ok(collections)
 }

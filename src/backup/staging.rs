@@ -15,7 +15,7 @@ pub struct StagingOptions<'a> {
     pub name: &'a str,
     /// Takes precedence over the current home of `name`, which takes precedence over `default_region`.
     pub region: Option<&'a str>,
-    pub default_region: &'a str,
+    pub default_region: Option<&'a str>,
     pub schema: Option<&'a str>,
     pub should_replace: bool,
 }
@@ -43,6 +43,13 @@ impl<'a> StagedDatabase<'a> {
         let reply = match connection.run_idempotent_command(remove_null_fields(command)).await {
             Err(error) if has_error_code(&error, &[ErrorCode::NamespaceExists]) => {
                 return Err(NameExistsError.into());
+            }
+            Err(error)
+                if options.region.or(options.default_region).is_none()
+                    && has_error_code(&error, &[ErrorCode::BadValue])
+                    && error.to_string().contains("defaultRegion") =>
+            {
+                return Err(MissingRegionError.into());
             }
             result => result?,
         };
@@ -129,3 +136,7 @@ fn has_unknown_outcome(error: &Error) -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error("it already exists; --drop replaces it, and --as restores it under another name")]
 pub struct NameExistsError;
+
+#[derive(Debug, thiserror::Error)]
+#[error("it does not exist, and no region was given")]
+pub struct MissingRegionError;
