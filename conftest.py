@@ -6,9 +6,7 @@ import pytest
 
 from harness import Cluster, Database, run_cluster
 
-
-def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--all-fault-cases", action="store_true", help="run all of tests/faults; see docs/testing.md")
+pytest_plugins = ["markers", "faults.plugin"]
 
 
 @pytest.fixture(scope="module")

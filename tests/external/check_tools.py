@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Database, generate_name
-from test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 
 DOCUMENTS = [{"_id": index, "day": -index, "text": "text " * 200, "tags": ["a", index]} for index in range(20_000)]
 

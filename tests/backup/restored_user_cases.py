@@ -1,0 +1,58 @@
+"""Checks a restore into a new cluster beside an application that keeps trying to log in."""
+
+import signal
+
+import pytest
+
+from cli.administration_cases import create_deployment
+from faults.harness import (
+    PASSWORD,
+    Cluster,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    wait_until,
+)
+
+DATABASE_COUNT = 40
+
+
+def restore_beside_application(cluster: Cluster, **user_options: str) -> Verdict:
+    """Read and write the backup's last database as the application, as soon as the restore has created its user."""
+    names = [f"user_{index:03}" for index in range(DATABASE_COUNT)]
+    for name in names:
+        cluster.create_database(name).entries.insert_one({"_id": "before_backup"})
+    roles = [{"role": "readWrite", "db": "user_*"}]
+    cluster.client.admin.command("createUser", "app", pwd=PASSWORD, roles=roles, **user_options)
+    path = cluster.temporary_directory / "cluster.backup"
+    cluster.run_cli("backup", "--all", "--output", path, "--concurrency", 1)
+    deployment = create_deployment(cluster)
+    root_client = deployment.create_client()
+    root_client.admin.command("ping")
+    restore = deployment.start_cli("restore", "--input", path, "--concurrency", 1)
+    wait_until(lambda: root_client.admin.command("usersInfo", "app")["users"], 60, 0.001)
+    # The pause stands for the duration of a large restore.
+    restore.send_signal(signal.SIGSTOP)
+    entries = deployment.create_client(username="app", password=PASSWORD)[names[-1]].entries
+    read_outcome = capture_outcome(entries.find_one, {"_id": "before_backup"})
+    write_status = capture_status(entries.insert_one, {"_id": "during_restore"})
+    restore.send_signal(signal.SIGCONT)
+    _, errors = restore.communicate(timeout=120)
+    final_ids = root_client[names[-1]].entries.distinct("_id")
+    return read_outcome is not None and restore.returncode == 0 and "before_backup" in final_ids, (
+        f"{read_outcome=}, {write_status=}, {final_ids=}, exit_code={restore.returncode} {errors[:100]}"
+    )
+
+
+@define_case()
+def check_restore_beside_automatic_creation(cluster: Cluster) -> Verdict:
+    """A restored user with `autoCreateRegion` neither reads a database of the backup as empty nor takes its name."""
+    return restore_beside_application(cluster, autoCreateRegion="us-east")
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_beside_automatic_creation_control(cluster: Cluster) -> Verdict:
+    """The same holds for a user without `autoCreateRegion`."""
+    return restore_beside_application(cluster)

@@ -1,0 +1,1 @@
+"""Control commands, their order, and the directories of regions."""

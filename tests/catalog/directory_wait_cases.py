@@ -1,0 +1,156 @@
+"""Runs commands that wait for the directory of a second region that loads, is full, is paused or is not added."""
+
+import signal
+import time
+
+import pytest
+
+from cli.administration_cases import create_deployment
+from faults.harness import (
+    PASSWORD,
+    Cluster,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    require_condition,
+    wait_until,
+)
+from recovery.empty_directory_cases import signal_stores, wait_for_catalog
+from recovery.lost_first_region_cases import (
+    ADDED_REGION,
+    FIRST_REGION,
+    add_region,
+    has_loaded_directory,
+    restart_first_region,
+)
+
+
+def recover_implicit_database(cluster: Cluster, awaits_load: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    admin = deployment.create_client().admin
+    # About 60 MB of users prolong the load of the added region's directory.
+    roles = [{"role": "read", "db": f"{index:060}"} for index in range(1000)]
+    for batch in range(20):
+        users = [{"user": f"{batch}_{index}", "pwd": PASSWORD, "roles": roles} for index in range(50)]
+        admin.command("createUsers", users)
+    add_region(deployment)
+    owner_roles = [{"role": "dbOwner", "db": "user_a"}]
+    signal_stores(deployment, ADDED_REGION, signal.SIGSTOP)
+    admin.command("createUser", "app", pwd=PASSWORD, roles=owner_roles, autoCreateRegion=ADDED_REGION)
+    signal_stores(deployment, ADDED_REGION, signal.SIGCONT)
+    if awaits_load:
+        require_condition(deployment.wait_until_healthy(), "the added region is healthy")
+        is_loaded = wait_until(lambda: has_loaded_directory(deployment, ADDED_REGION), 30)
+        require_condition(is_loaded, "the added region's directory has loaded both feeds")
+    entries = deployment.create_client(username="app", password=PASSWORD, timeoutMS=300).user_a.entries
+    is_written = wait_until(lambda: capture_status(entries.replace_one, {"_id": 1}, {}, upsert=True) == "ok", 30, 0.02)
+    require_condition(is_written, "the write is acknowledged")
+    restart_first_region(deployment, loses_stores=True, awaits_fronts=False)
+    entries = deployment.create_client(ADDED_REGION, timeoutMS=1500).user_a.entries
+    wait_until(lambda: capture_outcome(entries.distinct, "_id") == [1], 12)
+    ids = capture_outcome(entries.distinct, "_id")
+    return ids == [1], f"{ids=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_write_during_pending_create(cluster: Cluster) -> Verdict:
+    """A write to a database that autoCreateRegion created in a loading region survives the first region's loss."""
+    return recover_implicit_database(cluster, awaits_load=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_write_during_pending_create_control(cluster: Cluster) -> Verdict:
+    """The same holds if the write follows the load."""
+    return recover_implicit_database(cluster, awaits_load=True)
+
+
+def repeat_create(cluster: Cluster, pauses_region: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    admin = deployment.create_client(timeoutMS=10_000).admin
+    admin.command("createDatabase", "user_a", region=ADDED_REGION)
+    if pauses_region:
+        signal_stores(deployment, ADDED_REGION, signal.SIGSTOP)
+    admin.command("createDatabase", "user_b", region=FIRST_REGION)
+    start_time = time.monotonic()
+    status = capture_status(admin.command, "createDatabase", "user_a", region=ADDED_REGION)
+    duration_s = time.monotonic() - start_time
+    return isinstance(status, str) or (pauses_region and status.code == 133), f"{status=}, {duration_s=:.2f}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_repeated_create_in_paused_region(cluster: Cluster) -> Verdict:
+    """Repeating createDatabase just after its region has paused succeeds, or fails with 133, within 10 s."""
+    return repeat_create(cluster, pauses_region=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_repeated_create_in_paused_region_control(cluster: Cluster) -> Verdict:
+    """It succeeds without the pause."""
+    return repeat_create(cluster, pauses_region=False)
+
+
+def recreate_only_region(cluster: Cluster, lists_second_region: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    names, stores = list(deployment.arguments), deployment.founding_stores[FIRST_REGION]
+    if lists_second_region:
+        deployment.define_region(ADDED_REGION)
+        deployment.write_configuration()
+    deployment.stop_nodes(names)
+    deployment.erase_disks(stores)
+    for name in names:
+        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if name in stores else []))
+    is_serving = wait_for_catalog(deployment, 20)
+    return is_serving, f"{is_serving=}"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(
+    "After the only region is created again, the catalog waits for a configured region that was never added"
+)
+@define_case()
+def check_recreation_before_add_region(cluster: Cluster) -> Verdict:
+    """An intact catalog serves its recreated only region if the configuration lists a region that was never added."""
+    return recreate_only_region(cluster, lists_second_region=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_recreation_before_add_region_control(cluster: Cluster) -> Verdict:
+    """The same holds if the configuration lists one region."""
+    return recreate_only_region(cluster, lists_second_region=False)
+
+
+def move_to_full_region(cluster: Cluster, is_created_later: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2)
+    admin, stores = deployment.create_client(socketTimeoutMS=30_000).admin, deployment.founding_stores[ADDED_REGION]
+    admin.command("createDatabase", "earlier", region=FIRST_REGION)
+    require_condition(wait_until(lambda: has_loaded_directory(deployment, ADDED_REGION), 30), "the feeds are loaded")
+    deployment.stop_nodes(stores, signal.SIGTERM)
+    for store in stores:
+        deployment.start_node(store, "--set", f"storage.min_free_disk_bytes={1 << 50}")
+    time.sleep(6)
+    admin.command("createDatabase", "later", region=FIRST_REGION)
+    name = "later" if is_created_later else "earlier"
+    admin.client[name].entries.insert_one({"_id": 1})
+    status = capture_status(admin.command, "moveDatabase", name, toRegion=ADDED_REGION)
+    moves = admin.command("listMoves")["moves"]
+    return not isinstance(status, str) and status.code == 133 and not moves, f"{status=}, {moves=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_move_to_full_second_region(cluster: Cluster) -> Verdict:
+    """A waiting move to a full region fails with 133 within 30 s, also for a database created since it became full."""
+    return move_to_full_region(cluster, is_created_later=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_move_to_full_second_region_control(cluster: Cluster) -> Verdict:
+    """The same holds for a database that was created earlier."""
+    return move_to_full_region(cluster, is_created_later=False)

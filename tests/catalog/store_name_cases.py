@@ -1,0 +1,150 @@
+"""Checks stores whose name another region lists, and the first start of a region that was added before an upgrade.
+
+Needs a build of 6d89d5c in HEARTHDB_6D89D5C.
+"""
+
+import os
+import signal
+import time
+
+import pytest
+
+from cli.admin_tool_cases import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
+from cli.administration_cases import create_databases, create_deployment, insert_document, require_success
+from faults.deployment import Deployment
+from faults.harness import (
+    REGIONS,
+    Cluster,
+    Verdict,
+    capture_status,
+    define_case,
+    require_condition,
+    wait_until,
+)
+
+
+def restart_region_during_decommissioning(cluster: Cluster, first_name: str, is_automatic: bool) -> Verdict:
+    """The second region's fourth store keeps its replicas, because one of the other three stores is down."""
+    deployment, names = create_two_regions(cluster)
+    stores, client = deployment.founding_stores[REGIONS[1]], deployment.create_client(REGIONS[1])
+    catalog_nodes = deployment.list_nodes("catalog") if is_automatic else []
+    for name in catalog_nodes:
+        deployment.processes[name].send_signal(signal.SIGSTOP)
+    start_second_store(deployment, FIRST_STORE)
+    time.sleep(10)
+    deployment.stop_nodes(stores[:1])
+    if not is_automatic:
+        time.sleep(3)
+        require_success(deployment, "decommission-store", FIRST_STORE, "--region", REGIONS[1])
+        time.sleep(5)
+    deployment.start_node(deployment.define_joining_store(REGIONS[0], first_name))
+    time.sleep(3)
+    for name in catalog_nodes:
+        deployment.processes[name].send_signal(signal.SIGCONT)
+    time.sleep(10)
+    state = deployment.get_store_states(REGIONS[1]).get(FIRST_STORE)
+    deployment.stop_nodes([*stores[1:], SECOND_STORE])
+    deployment.start_nodes([*stores, SECOND_STORE])
+    time.sleep(30)
+    failures = [name for name in names if name.startswith(REGIONS[1]) and insert_document(client, name) != "ok"]
+    exit_code, last_line = deployment.processes[SECOND_STORE].poll(), deployment.read_log(SECOND_STORE)[-1]
+    return not failures, f"{len(failures)} of 8 inserts failed; {state=} {exit_code=} {last_line[:200]}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_restart_during_automatic_decommissioning(cluster: Cluster) -> Verdict:
+    """A region serves after all its stores have restarted while it was decommissioning one with a duplicate name."""
+    return restart_region_during_decommissioning(cluster, FIRST_STORE, is_automatic=True)
+
+
+@define_case()
+def check_restart_during_decommissioning_with_reused_name(cluster: Cluster) -> Verdict:
+    """The same holds if the operator has decommissioned the store, and another region has then reused its name."""
+    return restart_region_during_decommissioning(cluster, FIRST_STORE, is_automatic=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_restart_during_decommissioning_with_reused_name_control(cluster: Cluster) -> Verdict:
+    """The same holds if the other region uses a new name."""
+    return restart_region_during_decommissioning(cluster, "store-4", is_automatic=False)
+
+
+def add_region_before_upgrade(cluster: Cluster) -> tuple[Deployment, list[str]]:
+    deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"], region_count=2)
+    nodes = deployment.define_region(REGIONS[2])
+    deployment.write_configuration()
+    require_success(deployment, "add-region", REGIONS[2], "--config", deployment.configuration_path)
+    return deployment, nodes
+
+
+def upgrade_without_volumes(cluster: Cluster, has_database: bool) -> Verdict:
+    deployment, nodes = add_region_before_upgrade(cluster)
+    deployment.start_nodes(nodes)
+    require_condition(deployment.wait_until_healthy(), "the added region is healthy")
+    if has_database:
+        create_databases(deployment.create_client(), 1, region=REGIONS[2])
+    time.sleep(3)
+    deployment.stop_nodes(signal_number=signal.SIGTERM)
+    deployment.binary, stores = cluster.options.binary, deployment.founding_stores[REGIONS[2]]
+    for name in stores:
+        (deployment.directory / name).rename(deployment.directory / f"{name}-volume")
+    deployment.start_nodes()
+    if not deployment.wait_until_ready(stores[0], 20):
+        readiness = deployment.get_readiness(stores[0])
+        return "has held data" in readiness[1], f"/ready of an empty store: {readiness}"
+    require_condition(deployment.wait_until_healthy(), "the second copy is healthy")
+    client = deployment.create_client()
+    client.admin.command("createDatabase", "user_a", region=REGIONS[2])
+    client.user_a.entries.insert_one({})
+    deployment.stop_nodes(stores, signal.SIGTERM)
+    for name in stores:
+        (deployment.directory / name).rename(deployment.directory / f"{name}-second-copy")
+        (deployment.directory / f"{name}-volume").rename(deployment.directory / name)
+    deployment.start_nodes(stores)
+    is_healthy, status = deployment.wait_until_healthy(), capture_status(client.user_a.entries.find_one)
+    return False, f"the region was founded again; with its volumes, {is_healthy=} and a new database gives {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_of_unused_region_without_volumes(cluster: Cluster) -> Verdict:
+    """A region that ran without a database before an upgrade is not founded again by stores that lack their volumes."""
+    return upgrade_without_volumes(cluster, has_database=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_of_unused_region_without_volumes_control(cluster: Cluster) -> Verdict:
+    """The same holds for a region with a database."""
+    return upgrade_without_volumes(cluster, has_database=True)
+
+
+def start_region_after_upgrade(cluster: Cluster, has_queued_move: bool) -> Verdict:
+    deployment, nodes = add_region_before_upgrade(cluster)
+    client = deployment.create_client()
+    [name] = create_databases(client, 1)
+    if has_queued_move:
+        client.admin.command("moveDatabase", name, toRegion=REGIONS[2], wait=False)
+    deployment.stop_nodes(signal_number=signal.SIGTERM)
+    deployment.binary = cluster.options.binary
+    deployment.start_nodes()
+    is_ready = wait_until(lambda: deployment.get_readiness(nodes[0])[0] == 200, 40)
+    return is_ready, f"/ready of a new store: {deployment.get_readiness(nodes[0])}"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A region that was added before an upgrade refuses its first start after it")
+@define_case()
+def check_first_start_after_upgrade_with_queued_move(cluster: Cluster) -> Verdict:
+    """A region that was added before an upgrade starts after it, although a move into it is queued."""
+    return start_region_after_upgrade(cluster, has_queued_move=True)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A region that was added before an upgrade refuses its first start after it")
+@define_case()
+def check_first_start_after_upgrade_with_queued_move_control(cluster: Cluster) -> Verdict:
+    """The same holds without the move."""
+    return start_region_after_upgrade(cluster, has_queued_move=False)

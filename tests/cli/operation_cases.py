@@ -1,0 +1,841 @@
+"""Checks the outcomes of the operator's tools and procedures.
+
+The upgrade cases need the executable of release 0.1.0 in the environment variable HEARTHDB_0_1_0, and the systemd cases
+need the path of packaging/hearthdb@.service in HEARTHDB_UNIT_FILE.
+"""
+
+import os
+import signal
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import pymongo
+import pytest
+from pymongo import MongoClient
+from pymongo.collection import Collection
+
+from faults.deployment import Deployment, start_deployment
+from faults.harness import (
+    PASSWORD,
+    REGIONS,
+    Cluster,
+    Failure,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    get_time,
+    is_refusal,
+    require_condition,
+    wait_until,
+)
+
+FRONT = "us-east-front-0"
+UNIQUE_INDEX = {"key": {"email": 1}, "name": "by_email", "unique": True}
+DAY_S = 86_400
+TTL_INDEX = {"key": {"created_at": 1}, "name": "retention", "expireAfterSeconds": 30 * DAY_S}
+
+
+def create_deployment(cluster: Cluster, port_offset: int = 600, binary: str = "", **options: Any) -> Deployment:
+    """Start nodes from a configuration file, in place of the case's local cluster."""
+    cluster.kill_nodes()
+    context = start_deployment(binary or cluster.options.binary, cluster.options.base_port + port_offset, **options)
+    return cluster.cleanup.enter_context(context)
+
+
+def require_success(deployment: Deployment, *arguments: object) -> None:
+    result = deployment.run_cli(*arguments)
+    require_condition(result.returncode == 0, f"{arguments[0]} succeeds, but it printed {result.stderr!r}")
+
+
+def create_databases(client: MongoClient, names: Sequence[str], region: str = REGIONS[0]) -> None:
+    """Create each database with one document, whose _id is the database's name."""
+    for name in names:
+        client.admin.command("createDatabase", name, region=region)
+        client[name].entries.insert_one({"_id": name})
+
+
+def read_ids(collection: Collection, timeout_s: float = 3) -> list[Any] | str:
+    with pymongo.timeout(timeout_s):
+        outcome = capture_outcome(collection.distinct, "_id")
+    return f"error {outcome.code}" if isinstance(outcome, Failure) else outcome
+
+
+def restart_in_turn(deployment: Deployment, names: Sequence[str]) -> None:
+    for name in names:
+        deployment.stop_nodes([name], signal.SIGTERM)
+        deployment.start_node(name)
+        deployment.wait_until_ready(name, 15)
+
+
+def replace_founding_stores(deployment: Deployment) -> list[str]:
+    """Add three stores, decommission and stop the three that `regions` lists, and return the names of the latter."""
+    for index in range(3, 6):
+        name = deployment.define_joining_store(REGIONS[0], f"us-east-store-{index}")
+        deployment.start_node(name)
+        require_condition(deployment.wait_until_ready(name), f"{name} has joined")
+    founders = deployment.founding_stores[REGIONS[0]]
+    for name in founders:
+        require_success(deployment, "decommission-store", name, "--region", REGIONS[0])
+    is_complete = wait_until(lambda: list(deployment.get_store_states().values()).count("decommissioned") == 3, 90, 0.3)
+    require_condition(is_complete, "the founding stores are decommissioned")
+    deployment.stop_nodes(founders, signal.SIGTERM)
+    require_condition(deployment.wait_until_healthy(), "the region is healthy on the new stores")
+    # The catalog asks for a region's stores every 2 s.
+    time.sleep(4)
+    return founders
+
+
+def reinstall_founding_stores(cluster: Cluster, erases_disks: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(4)]
+    create_databases(client, names)
+    founders = replace_founding_stores(deployment)
+    if erases_disks:
+        deployment.erase_disks(founders)
+    deployment.start_nodes(founders)
+    time.sleep(5)
+    restart_in_turn(deployment, deployment.list_nodes("catalog"))
+    second_front = deployment.define_front(REGIONS[0], 1)
+    deployment.start_node(second_front)
+    deployment.wait_until_ready(second_front, 15)
+    del deployment.arguments[FRONT]
+    second_client = deployment.create_client()
+    old_reads = [read_ids(second_client[name].entries) for name in names]
+    status_code = deployment.run_cli("status", "--check").returncode
+    with pymongo.timeout(20):
+        statuses = [
+            capture_status(second_client.drop_database, names[0]),
+            capture_status(second_client.admin.command, "createDatabase", names[0], region=REGIONS[0]),
+            capture_status(second_client[names[0]].entries.insert_one, {"_id": "second front"}),
+            capture_status(client[names[0]].entries.insert_one, {"_id": "first front"}),
+        ]
+    new_reads = [read_ids(reader[names[0]].entries) for reader in (client, second_client)]
+    is_correct = old_reads == [[name] for name in names] and new_reads == [["first front", "second front"]] * 2
+    return is_correct, (
+        f"a new front reads {old_reads}, and status --check exits {status_code} there; drop, create and two inserts "
+        f"return {statuses}; then the two fronts read {new_reads}"
+    )
+
+
+@pytest.mark.slow
+@define_case()
+def check_reinstalled_founding_stores(cluster: Cluster) -> Verdict:
+    """Decommissioned founding stores that start on empty disks do not found the region again: all fronts agree."""
+    return reinstall_founding_stores(cluster, erases_disks=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_reinstalled_founding_stores_control(cluster: Cluster) -> Verdict:
+    """The same holds if those stores start on their old disks."""
+    return reinstall_founding_stores(cluster, erases_disks=False)
+
+
+def restore_into_new_cluster(cluster: Cluster, restarts_front: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client, names = deployment.create_client(), [f"user_{index:02}" for index in range(24)]
+    # A restore creates the databases in about the order of their names, which differs from this order.
+    create_databases(client, names[6:] + names[:6])
+    backup_path = deployment.directory / "cluster.backup"
+    require_success(deployment, "backup", "--all", "--concurrency", 1, "--output", backup_path)
+    client.admin.command("createUser", "app", pwd=PASSWORD, roles=[{"role": "readWrite", "db": names[0]}])
+    application = deployment.create_client(username="app", password=PASSWORD)
+    require_condition(read_ids(application[names[0]].entries) == names[:1], "the user reads its database")
+    nodes = deployment.list_nodes("store") + deployment.list_nodes("catalog")
+    deployment.stop_nodes(nodes)
+    deployment.erase_disks(nodes)
+    time.sleep(12)
+    deployment.cluster_id = "pulsewell-2"
+    deployment.write_configuration()
+    if restarts_front:
+        deployment.stop_nodes([FRONT])
+        deployment.start_node(FRONT)
+    del deployment.arguments[FRONT]
+    deployment.start_nodes([*nodes, deployment.define_front(REGIONS[0], 1)])
+    require_condition(deployment.wait_until_healthy(), "the new cluster is healthy")
+    require_success(deployment, "restore", "--concurrency", 1, "--input", backup_path)
+    deployment.wait_until_ready(FRONT, 10)
+    reads = {name: read_ids(client[name].entries, 1) for name in names}
+    misrouted = {name: ids for name, ids in reads.items() if isinstance(ids, list) and ids != [name]}
+    user_read = read_ids(application[names[0]].entries)
+    return not misrouted and isinstance(user_read, str), (
+        f"{len(misrouted)} of {len(names)} databases return another one's documents, such as "
+        f"{list(misrouted.items())[:2]}; a user that the new cluster lacks reads {user_read} from {names[0]}"
+    )
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_of_previous_cluster(cluster: Cluster) -> Verdict:
+    """A front that keeps running while a cluster with another cluster_id replaces its own refuses
+    or routes correctly."""
+    return restore_into_new_cluster(cluster, restarts_front=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_of_previous_cluster_control(cluster: Cluster) -> Verdict:
+    """A front that is restarted with the new cluster routes correctly, and refuses a user of the previous one."""
+    return restore_into_new_cluster(cluster, restarts_front=True)
+
+
+def describe_collection(collection: Collection) -> dict[str, Any]:
+    indexes = {index["name"]: index.get("expireAfterSeconds") for index in collection.list_indexes()}
+    has_validator = "validator" in collection.options()
+    return {"document_count": collection.count_documents({}), "has_validator": has_validator, "indexes": indexes}
+
+
+def insert_old_entries(collection: Collection) -> None:
+    collection.insert_many([{"email": index, "created_at": get_time(-90 * DAY_S)} for index in range(100)])
+
+
+def change_schema_around_backup(cluster: Cluster, is_during_backup: bool) -> Verdict:
+    admin, path = cluster.client.admin, cluster.temporary_directory / "cluster.backup"
+    admin.command("applySchema", "journal", collections={"entries": {"indexes": [TTL_INDEX]}})
+    names = [f"user_{index:05}" for index in range(10_000)]
+    admin.command("createDatabases", names, region=REGIONS[0], schema="journal")
+    arguments = ("backup", "--all", "--concurrency", 1, "--output", path, "--dir", cluster.directory)
+    backup = cluster.start_process(*arguments) if is_during_backup else None
+    time.sleep(0.5)
+    declaration = {"validator": {"email": {"$exists": True}}, "indexes": [UNIQUE_INDEX]}
+    admin.command("applySchema", "journal", collections={"entries": declaration})
+    insert_old_entries(cluster.client[names[-1]].entries)
+    backup = backup or cluster.start_process(*arguments)
+    require_condition(backup.wait(120) == 0, "the backup succeeds")
+    require_condition("documents: 100\n" in cluster.read_output(1), "the backup holds the documents")
+    expected = describe_collection(cluster.client[names[-1]].entries)
+    deployment = create_deployment(cluster)
+    result = deployment.run_cli("restore", "--input", path)
+    actual = capture_outcome(describe_collection, deployment.create_client()[names[-1]].entries)
+    return actual == expected, f"exit code {result.returncode}, stderr={result.stderr!r}; {expected} became {actual}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_schema_change_during_backup(cluster: Cluster) -> Verdict:
+    """After applySchema during a backup, a new cluster gets a database's documents, validator and
+    indexes of one snapshot."""
+    return change_schema_around_backup(cluster, is_during_backup=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_schema_change_during_backup_control(cluster: Cluster) -> Verdict:
+    """The same holds if applySchema precedes the backup."""
+    return change_schema_around_backup(cluster, is_during_backup=False)
+
+
+def compare_after_restore(cluster: Cluster, collection: Collection, *options: str) -> Verdict:
+    path, expected = cluster.temporary_directory / "cluster.backup", describe_collection(collection)
+    cluster.run_cli("backup", "--all", "--output", path)
+    status = cluster.run_cli("restore", "--drop", "--input", path, *options, check=False)
+    actual = describe_collection(collection)
+    return status == "ok" and actual == expected, f"restore: {status}; {expected} became {actual}"
+
+
+def restore_extended_retention(cluster: Cluster, has_schema: bool) -> Verdict:
+    indexes = [TTL_INDEX] if has_schema else []
+    cluster.client.admin.command("applySchema", "journal", collections={"entries": {"indexes": indexes}})
+    database = cluster.create_database(schema="journal")
+    if not has_schema:
+        database.command("createIndexes", "entries", indexes=[TTL_INDEX])
+    change = {"name": TTL_INDEX["name"], "expireAfterSeconds": 365 * DAY_S}
+    if (status := capture_status(database.command, "collMod", "entries", index=change)) != "ok":
+        return has_schema and is_refusal(status), f"collMod: {status}"
+    insert_old_entries(database.entries)
+    return compare_after_restore(cluster, database.entries)
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_extended_retention(cluster: Cluster) -> Verdict:
+    """collMod of the expireAfterSeconds of a schema's index is refused, or a restore keeps it and the documents."""
+    return restore_extended_retention(cluster, has_schema=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_extended_retention_control(cluster: Cluster) -> Verdict:
+    """A restore keeps the expireAfterSeconds that collMod gave an index from createIndexes."""
+    return restore_extended_retention(cluster, has_schema=False)
+
+
+def add_own_index_to_schema(cluster: Cluster, index: dict[str, Any]) -> Collection:
+    """Return a collection with its own index day_1, whose schema then gets a version that adds `index`."""
+    admin = cluster.client.admin
+    admin.command("applySchema", "journal", collections={"entries": {"indexes": [UNIQUE_INDEX]}})
+    entries = cluster.create_database(schema="journal").entries
+    entries.insert_one({"email": "ada@example.com", "day": 1})
+    entries.create_index("day")
+    admin.command("applySchema", "journal", collections={"entries": {"indexes": [UNIQUE_INDEX, index]}})
+    return entries
+
+
+def restore_with_index(cluster: Cluster, index: dict[str, Any]) -> Verdict:
+    entries = add_own_index_to_schema(cluster, index)
+    require_condition(capture_status(entries.insert_one, {"email": "ada@example.com"}) != "ok", "by_email is unique")
+    is_equal, description = compare_after_restore(cluster, entries)
+    status = capture_status(entries.insert_one, {"email": "ada@example.com"})
+    return is_equal and status != "ok", f"{description}; insert of a duplicate: {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_with_conflicting_index_name(cluster: Cluster) -> Verdict:
+    """A database whose own index has the name of a newer schema version's index keeps its unique index in a restore."""
+    return restore_with_index(cluster, {"key": {"day": 1}, "name": "day_1", "sparse": True})
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_with_conflicting_index_name_control(cluster: Cluster) -> Verdict:
+    """The same holds if the two indexes are equal."""
+    return restore_with_index(cluster, {"key": {"day": 1}, "name": "day_1"})
+
+
+def restore_after_unique_index(cluster: Cluster, index_name: str) -> Verdict:
+    index, path = {"key": {"day": 1}, "name": index_name}, cluster.temporary_directory / "cluster.backup"
+    entries = add_own_index_to_schema(cluster, index)
+    entries.insert_one({"email": "bob@example.com"})
+    cluster.run_cli("backup", "--all", "--output", path)
+    copy_status = cluster.run_cli(
+        "restore", "user_a", "--as", "copy", "--without-schemas", "--input", path, check=False
+    )
+    cluster.client.drop_database("user_a")
+    indexes = [UNIQUE_INDEX, index, {"key": {"phone": 1}, "name": "by_phone", "unique": True}]
+    cluster.client.admin.command("applySchema", "journal", collections={"entries": {"indexes": indexes}})
+    status = cluster.run_cli("restore", "user_a", "--input", path, check=False)
+    counts = [
+        len(ids) if isinstance(ids, list) else ids for ids in map(read_ids, [cluster.client["copy"].entries, entries])
+    ]
+    return counts == [2, 2], f"--without-schemas: {copy_status}; under a violated index: {status}; documents: {counts}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_equivalent_indexes(cluster: Cluster) -> Verdict:
+    """A database that has an index of its own and an equivalent one of its schema can be restored."""
+    return restore_after_unique_index(cluster, "by_day")
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_equivalent_indexes_control(cluster: Cluster) -> Verdict:
+    """The same holds if both have one name."""
+    return restore_after_unique_index(cluster, "day_1")
+
+
+def restore_after_upgrade(cluster: Cluster, pattern: str, locale: str) -> Verdict:
+    deployment = create_deployment(cluster, binary=os.path.abspath(os.environ["HEARTHDB_0_1_0"]))
+    client, validator = deployment.create_client(), {"$jsonSchema": {"properties": {"email": {"pattern": pattern}}}}
+    index = {**UNIQUE_INDEX, "collation": {"locale": locale, "strength": 2}}
+    for name, declaration in [
+        ("schema_validator", {"validator": validator}),
+        ("schema_collation", {"indexes": [index]}),
+    ]:
+        client.admin.command("applySchema", name, collections={"entries": declaration})
+        client.admin.command("createDatabase", name, region=REGIONS[0], schema=name)
+    client.admin.command("createDatabase", "own_validator", region=REGIONS[0])
+    client.own_validator.create_collection("entries", validator=validator)
+    names = ["own_validator", "schema_validator", "schema_collation"]
+    for name in names:
+        client[name].entries.insert_one({"_id": 1, "email": "ada@example.com"})
+    paths: list[Path] = [deployment.directory / name for name in ("before_upgrade", "after_upgrade")]
+    require_success(deployment, "backup", "--all", "--output", paths[0])
+    deployment.stop_nodes((), signal.SIGTERM)
+    deployment.binary = cluster.options.binary
+    deployment.start_nodes()
+    require_condition(deployment.wait_until_healthy(), "the upgraded cluster is healthy")
+    require_success(deployment, "backup", "--all", "--output", paths[1])
+    outcomes = {}
+    for port_offset, path in zip((700, 800), paths, strict=True):
+        target = create_deployment(cluster, port_offset)
+        result, target_client = target.run_cli("restore", "--input", path), target.create_client()
+        outcomes[path.name] = [name for name in names if read_ids(target_client[name].entries) != [1]]
+    return not any(outcomes.values()), f"not restored: {outcomes}; stderr={result.stderr[:200]!r}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_upgraded_definitions(cluster: Cluster) -> Verdict:
+    r"""Backups from before and after the upgrade restore databases with a [\w-.] validator or an en_GB schema index."""
+    return restore_after_upgrade(cluster, r"^[\w-.]+@", "en_GB")
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_of_upgraded_definitions_control(cluster: Cluster) -> Verdict:
+    r"""The same holds with [\w.-] and en."""
+    return restore_after_upgrade(cluster, r"^[\w.-]+@", "en")
+
+
+def restart_front_during_catalog_outage(cluster: Cluster, replaces_stores: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    create_databases(deployment.create_client(), ["user_a"])
+    if replaces_stores:
+        replace_founding_stores(deployment)
+    deployment.stop_nodes(deployment.list_nodes("catalog"))
+    restart_in_turn(deployment, [FRONT])
+    deployment.wait_until_ready(FRONT, 45)
+    ids = read_ids(deployment.create_client().user_a.entries, 10)
+    return ids == ["user_a"], f"read: {ids}; /ready: {deployment.get_readiness(FRONT)}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_restart_after_store_replacement(cluster: Cluster) -> Verdict:
+    """After the founding stores are replaced, a front that restarts while the catalog is down serves."""
+    return restart_front_during_catalog_outage(cluster, replaces_stores=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_restart_after_store_replacement_control(cluster: Cluster) -> Verdict:
+    """The same holds on the founding stores."""
+    return restart_front_during_catalog_outage(cluster, replaces_stores=False)
+
+
+def add_region_during_outage(cluster: Cluster, adds_region: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=3)
+    client = deployment.create_client(REGIONS[1])
+    create_databases(client, ["user_a"], REGIONS[1])
+    deployment.stop_nodes([*deployment.list_nodes(REGIONS[0]), "catalog-0"])
+    time.sleep(12)
+    require_condition(read_ids(client.user_a.entries) == ["user_a"], "two of three regions serve")
+    exit_code = None
+    if adds_region:
+        deployment.define_region("us-west")
+        deployment.write_configuration()
+        arguments = ("--config", deployment.configuration_path, "--uri", deployment.get_uri(REGIONS[1]))
+        exit_code = deployment.run_cli("add-region", "us-west", *arguments).returncode
+    time.sleep(15)
+    ids = read_ids(client.user_a.entries)
+    return ids == ["user_a"], f"add-region exits {exit_code}; 15 s later a read in {REGIONS[1]} returns {ids}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_add_region_during_outage(cluster: Cluster) -> Verdict:
+    """add-region while one of three regions is down is refused or succeeds, and the other two keep serving."""
+    return add_region_during_outage(cluster, adds_region=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_add_region_during_outage_control(cluster: Cluster) -> Verdict:
+    """Without add-region the other two keep serving."""
+    return add_region_during_outage(cluster, adds_region=False)
+
+
+def get_status_after_kill(cluster: Cluster, role: str) -> Verdict:
+    is_healthy = wait_until(lambda: cluster.run_cli("status", "--check", check=False) == "ok", 30, 0.5)
+    require_condition(is_healthy, "the cluster is healthy")
+    name = next(node["name"] for node in cluster.list_nodes() if role in node["name"])
+    cluster.kill_nodes(name)
+    time.sleep(20)
+    status = cluster.run_cli("status", "--check", check=False)
+    return status != "ok", f"20 s after the kill of {name}: {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_dead_catalog_node(cluster: Cluster) -> Verdict:
+    """status --check fails while a catalog node is dead."""
+    return get_status_after_kill(cluster, "catalog")
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_dead_catalog_node_control(cluster: Cluster) -> Verdict:
+    """status --check fails while a store is dead."""
+    return get_status_after_kill(cluster, "store")
+
+
+def commit_on_stopping_front(cluster: Cluster, duration_s: float) -> Verdict:
+    cluster.create_database()
+    client = cluster.create_client(serverSelectionTimeoutMS=1000)
+    with client.start_session() as session:
+        session.start_transaction()
+        status = capture_status(client.user_a.entries.insert_one, {}, session=session)
+        os.kill(cluster.get_node(FRONT)["pid"], signal.SIGTERM)
+        start_time = time.monotonic()
+        while status == "ok" and time.monotonic() - start_time < duration_s:
+            time.sleep(0.1)
+            status = capture_status(client.user_a.entries.insert_one, {}, session=session)
+        elapsed_s = time.monotonic() - start_time
+        status = capture_status(session.commit_transaction) if status == "ok" else status
+    return status == "ok", f"{elapsed_s:.1f} s after SIGTERM: {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_stopping_front_finishes_transaction(cluster: Cluster) -> Verdict:
+    """A front that gets SIGTERM finishes an open transaction that runs for 4 s more."""
+    return commit_on_stopping_front(cluster, 4)
+
+
+@pytest.mark.slow
+@define_case()
+def check_stopping_front_finishes_transaction_control(cluster: Cluster) -> Verdict:
+    """The same holds for 0.5 s."""
+    return commit_on_stopping_front(cluster, 0.5)
+
+
+def interrupt_front_during_backup(cluster: Cluster, signal_number: int) -> Verdict:
+    deployment = create_deployment(cluster, front_count=2)
+    names = [f"user_{index}" for index in range(10_000)]
+    deployment.create_client().admin.command("createDatabases", names, region=REGIONS[0])
+    backup = deployment.start_cli("backup", "--all", "--concurrency", 2, "--output", deployment.directory / "backup")
+    time.sleep(0.3)
+    require_condition(backup.poll() is None, "the backup is running")
+    deployment.processes["us-east-front-1"].send_signal(signal_number)
+    has_exited = wait_until(lambda: backup.poll() is not None, 200)
+    return has_exited, f"exit code {backup.poll()}" if has_exited else "still running after 200 s"
+
+
+@pytest.mark.manual
+@define_case()
+def check_backup_with_silent_front(cluster: Cluster) -> Verdict:
+    """A backup finishes or fails if one of its two fronts stops answering without closing its connections."""
+    return interrupt_front_during_backup(cluster, signal.SIGSTOP)
+
+
+@pytest.mark.slow
+@define_case()
+def check_backup_with_silent_front_control(cluster: Cluster) -> Verdict:
+    """The same holds if that front is killed."""
+    return interrupt_front_during_backup(cluster, signal.SIGKILL)
+
+
+def resume_superseded_store(cluster: Cluster, follows_unit: bool) -> Verdict:
+    lines = Path(os.environ["HEARTHDB_UNIT_FILE"]).read_text().splitlines()
+    final_codes = [
+        "0",
+        *(
+            code
+            for line in lines
+            if line.startswith("RestartPreventExitStatus=")
+            for code in line.partition("=")[2].split()
+        ),
+    ]
+    deployment = create_deployment(cluster)
+    name = deployment.define_joining_store(REGIONS[0], "us-east-store-3")
+    deployment.start_node(name)
+    time.sleep(5)
+    require_condition(deployment.wait_until_healthy(), f"{name} has joined")
+    deployment.processes[name].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    replacement = deployment.define_joining_store(REGIONS[0], "replacement")
+    deployment.arguments[replacement] = [
+        name if item == replacement else item for item in deployment.arguments[replacement]
+    ]
+    deployment.start_node(replacement)
+    require_condition(
+        deployment.wait_until_ready(replacement) and deployment.wait_until_healthy(), "the replacement serves"
+    )
+    deployment.processes[name].send_signal(signal.SIGCONT)
+    restarts = []
+    for _ in range(30):
+        time.sleep(1)
+        for node in (name, replacement):
+            exit_code = deployment.processes[node].poll()
+            if follows_unit and exit_code is not None and str(exit_code) not in final_codes:
+                restarts.append(f"{node} after exit code {exit_code}")
+                deployment.start_node(node)
+    readiness, status_code = deployment.get_readiness(replacement), deployment.run_cli("status", "--check").returncode
+    is_correct = readiness[0] == 200 and status_code == 0 and not any(item.startswith(replacement) for item in restarts)
+    return (
+        is_correct,
+        f"restarts: {restarts[:4]}; the replacement's /ready: {readiness}; status --check exits {status_code}",
+    )
+
+
+@pytest.mark.slow
+@define_case()
+def check_superseded_store_under_systemd(cluster: Cluster) -> Verdict:
+    """Under the packaged unit's restart policy, a replaced store that resumes leaves its replacement serving."""
+    return resume_superseded_store(cluster, follows_unit=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_superseded_store_under_systemd_control(cluster: Cluster) -> Verdict:
+    """The same holds without restarts."""
+    return resume_superseded_store(cluster, follows_unit=False)
+
+
+def get_readiness_without_leaders(cluster: Cluster, is_decommissioning: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    name = deployment.define_joining_store(REGIONS[0], "us-east-store-3")
+    deployment.start_node(name)
+    time.sleep(5)
+    require_condition(deployment.wait_until_healthy(), f"{name} has joined")
+    # The pause stands in for replica copies that take minutes.
+    deployment.processes[name].send_signal(signal.SIGSTOP)
+    if is_decommissioning:
+        require_success(deployment, "decommission-store", "us-east-store-0", "--region", REGIONS[0])
+    time.sleep(8)
+    deployment.stop_nodes(["us-east-store-1", "us-east-store-2"])
+    time.sleep(8)
+    readiness = deployment.get_readiness("us-east-store-0")
+    return readiness[0] == 503, f"/ready of the only running store: {readiness}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_readiness_of_decommissioning_store(cluster: Cluster) -> Verdict:
+    """A store that is being decommissioned answers 503 while its voting replicas have no leader."""
+    return get_readiness_without_leaders(cluster, is_decommissioning=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_readiness_of_decommissioning_store_control(cluster: Cluster) -> Verdict:
+    """The same holds for any other store."""
+    return get_readiness_without_leaders(cluster, is_decommissioning=False)
+
+
+def restore_under_relaxed_schema(cluster: Cluster, has_duplicate: bool) -> Verdict:
+    admin, path = cluster.client.admin, cluster.temporary_directory / "cluster.backup"
+    admin.command("applySchema", "journal", collections={"entries": {"validator": {"mood": {"$exists": True}}}})
+    entries = cluster.create_database(schema="journal").entries
+    entries.insert_many(
+        [{"_id": 1, "email": "a", "mood": 1}, {"_id": 2, "email": "a" if has_duplicate else "b", "mood": 1}]
+    )
+    cluster.run_cli("backup", "user_a", "--output", path)
+    admin.command("applySchema", "journal", collections={"entries": {"indexes": [UNIQUE_INDEX]}})
+    cluster.run_cli("restore", "--drop", "--input", path)
+    entries.delete_one({"_id": 2})
+    require_condition(wait_until(lambda: "by_email" in entries.index_information(), 20), "version 2 is adopted")
+    status = capture_status(entries.insert_one, {"email": "c"})
+    return status == "ok", f"insert without mood on version 2: {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_under_removed_validator(cluster: Cluster) -> Verdict:
+    """A restored database that violated its schema's index loses the validator that the current version has removed."""
+    return restore_under_relaxed_schema(cluster, has_duplicate=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_restore_under_removed_validator_control(cluster: Cluster) -> Verdict:
+    """The same holds for one that violated no index."""
+    return restore_under_relaxed_schema(cluster, has_duplicate=False)
+
+
+def get_status_with_full_disks(cluster: Cluster, store_count: int) -> Verdict:
+    deployment = create_deployment(cluster)
+    for name in deployment.list_nodes("store")[:store_count]:
+        deployment.stop_nodes([name], signal.SIGTERM)
+        deployment.start_node(name, "--set", f"storage.min_free_disk_bytes={10**15}")
+        deployment.wait_until_ready(name)
+        time.sleep(5)
+    is_healthy = deployment.wait_until_healthy(15)
+    full_count = deployment.run_cli("status").stdout.count("free disk space")
+    return is_healthy == (store_count == 0), f"{full_count} stores wait for free disk space; is_healthy={is_healthy}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_full_disks(cluster: Cluster) -> Verdict:
+    """status --check fails while two of three stores are below storage.min_free_disk_bytes."""
+    return get_status_with_full_disks(cluster, 2)
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_full_disks_control(cluster: Cluster) -> Verdict:
+    """status --check succeeds while no store is."""
+    return get_status_with_full_disks(cluster, 0)
+
+
+def upgrade_around_catalog_override(cluster: Cluster, is_override_first: bool) -> Verdict:
+    deployment = create_deployment(cluster, binary=os.path.abspath(os.environ["HEARTHDB_0_1_0"]))
+    lost_nodes = ["catalog-0", "catalog-1"]
+
+    def upgrade_nodes() -> None:
+        deployment.stop_nodes()
+        deployment.binary = cluster.options.binary
+        deployment.start_nodes()
+
+    def override_quorum() -> None:
+        deployment.stop_nodes(deployment.list_nodes("catalog"))
+        deployment.erase_disks(lost_nodes)
+        deployment.start_node("catalog-2", "--lost-nodes", ",".join(lost_nodes))
+        require_condition(deployment.wait_until_ready("catalog-2"), "the override elects a leader")
+        deployment.start_nodes(lost_nodes)
+
+    for run_step in (override_quorum, upgrade_nodes) if is_override_first else (upgrade_nodes, override_quorum):
+        run_step()
+        deployment.wait_until_healthy(20)
+    is_ready = wait_until(lambda: all(deployment.get_readiness(name)[0] == 200 for name in lost_nodes), 45)
+    status_code = deployment.run_cli("status", "--check").returncode
+    return is_ready, f"/ready of catalog-0: {deployment.get_readiness('catalog-0')}; status --check exits {status_code}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_after_catalog_override(cluster: Cluster) -> Verdict:
+    """Catalog nodes that --lost-nodes dropped on 0.1.0 vote again after the upgrade."""
+    return upgrade_around_catalog_override(cluster, is_override_first=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_after_catalog_override_control(cluster: Cluster) -> Verdict:
+    """The same holds if the override follows the upgrade."""
+    return upgrade_around_catalog_override(cluster, is_override_first=False)
+
+
+def start_store_with_invalid_values(cluster: Cluster, settings: Sequence[str]) -> Verdict:
+    deployment, name, exit_codes = create_deployment(cluster), "us-east-store-0", {}
+    for setting in settings:
+        deployment.stop_nodes([name])
+        process = deployment.start_node(name, "--set", setting)
+        wait_until(lambda process=process: process.poll() is not None, 5)
+        exit_codes[setting] = process.poll()
+    return all(code in (2, None) for code in exit_codes.values()), f"exit codes: {exit_codes}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_exit_code_of_invalid_values(cluster: Cluster) -> Verdict:
+    """A store that cannot run with a value of [storage] or [raft_log] exits with 2, which systemd does not restart."""
+    settings = ["storage.memory_budget_bytes=2048", "storage.purge_period_seconds=0", "raft_log.max_segment_bytes=0"]
+    return start_store_with_invalid_values(cluster, settings)
+
+
+@pytest.mark.slow
+@define_case()
+def check_exit_code_of_invalid_values_control(cluster: Cluster) -> Verdict:
+    """The same holds for [placement] and [runtime]."""
+    return start_store_with_invalid_values(cluster, ["placement.max_shard_bytes=0", "runtime.read_threads=0"])
+
+
+def create_from_appended_list(cluster: Cluster, encoding: str) -> Verdict:
+    path = cluster.temporary_directory / "names.txt"
+    path.write_bytes("user_41\r\n".encode("utf-16") + "user_42\n".encode(encoding))
+    status = cluster.run_cli("create-database", "--file", path, "--region", REGIONS[0], check=False)
+    names = cluster.client.list_database_names()
+    is_correct = names == ["user_41", "user_42"] or (status != "ok" and set(names) <= {"user_41"})
+    return is_correct, f"{status}; databases: {names!a}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_name_list_with_mixed_encodings(cluster: Cluster) -> Verdict:
+    """A UTF-16 name list with a line appended in UTF-8 is rejected, or gives the intended names."""
+    return create_from_appended_list(cluster, "utf-8")
+
+
+@pytest.mark.slow
+@define_case()
+def check_name_list_with_mixed_encodings_control(cluster: Cluster) -> Verdict:
+    """The same holds for a line appended in UTF-16."""
+    return create_from_appended_list(cluster, "utf-16-le")
+
+
+def apply_unrelated_version(cluster: Cluster, changes_schema: bool) -> Verdict:
+    collections = {"entries": {"indexes": [TTL_INDEX]}}
+    cluster.client.admin.command("applySchema", "journal", collections=collections)
+    database = cluster.create_database(schema="journal")
+    change = {"name": TTL_INDEX["name"], "expireAfterSeconds": 365 * DAY_S}
+    if (status := capture_status(database.command, "collMod", "entries", index=change)) != "ok":
+        return is_refusal(status), f"collMod: {status}"
+    insert_old_entries(database.entries)
+    expected = describe_collection(database.entries)
+    additions = {"habits": {}} if changes_schema else {}
+    cluster.client.admin.command("applySchema", "journal", collections={**collections, **additions})
+    actual = describe_collection(database.entries)
+    return actual == expected, f"{expected} became {actual}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_extended_retention_after_schema_change(cluster: Cluster) -> Verdict:
+    """collMod of a schema's TTL index is refused, or a version that only adds a collection keeps the documents."""
+    return apply_unrelated_version(cluster, changes_schema=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_extended_retention_after_schema_change_control(cluster: Cluster) -> Verdict:
+    """The same holds if applySchema repeats the definition."""
+    return apply_unrelated_version(cluster, changes_schema=False)
+
+
+def restart_after_finished_override(cluster: Cluster, keeps_flag: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client = deployment.create_client()
+    create_databases(client, ["user_a"])
+    time.sleep(1)
+    *lost_nodes, survivor = deployment.list_nodes("store")
+    flag = ("--lost-nodes", ",".join(lost_nodes))
+    deployment.stop_nodes([*lost_nodes, survivor])
+    deployment.erase_disks(lost_nodes)
+    deployment.start_node(survivor, *flag)
+    require_condition(deployment.wait_until_ready(survivor), "the override elects leaders")
+    deployment.start_nodes(lost_nodes)
+    require_condition(deployment.wait_until_healthy(), "the lost nodes are rebuilt")
+    deployment.stop_nodes([survivor])
+    client.user_a.entries.insert_one({"_id": "later"})
+    deployment.stop_nodes(lost_nodes)
+    process = deployment.start_node(survivor, *(flag if keeps_flag else ()))
+    time.sleep(8)
+    deployment.start_nodes(lost_nodes if process.poll() is None else [*lost_nodes, survivor])
+    require_condition(deployment.wait_until_healthy(), "the region is healthy after the power loss")
+    ids = read_ids(client.user_a.entries)
+    return ids == ["later", "user_a"], f"documents: {ids}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_lost_nodes_left_in_node_flags(cluster: Cluster) -> Verdict:
+    """--lost-nodes that stays in NODE_FLAGS after a finished recovery loses no commit at a later power loss."""
+    return restart_after_finished_override(cluster, keeps_flag=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_lost_nodes_left_in_node_flags_control(cluster: Cluster) -> Verdict:
+    """The same holds if the flag was removed."""
+    return restart_after_finished_override(cluster, keeps_flag=False)
+
+
+def move_stores_to_new_addresses(cluster: Cluster, pauses_front: bool) -> Verdict:
+    deployment = create_deployment(cluster)
+    client = deployment.create_client()
+    create_databases(client, ["user_a"])
+    time.sleep(3)
+    if pauses_front:
+        deployment.processes[FRONT].send_signal(signal.SIGSTOP)
+    for name in deployment.list_nodes("store"):
+        deployment.stop_nodes([name], signal.SIGTERM)
+        deployment.erase_disks([name])
+        deployment.ports[name] += 50
+        deployment.write_configuration()
+        deployment.start_node(name)
+        require_condition(deployment.wait_until_ready(name), f"{name} is rebuilt at its new address")
+        time.sleep(8)
+    deployment.processes[FRONT].send_signal(signal.SIGCONT)
+    is_serving = wait_until(lambda: read_ids(client.user_a.entries) == ["user_a"], 60, 1)
+    return is_serving, f"read: {read_ids(client.user_a.entries)}; /ready: {deployment.get_readiness(FRONT)}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_after_missed_address_changes(cluster: Cluster) -> Verdict:
+    """A front that was paused while each store was replaced at a new address serves again within 60 s."""
+    return move_stores_to_new_addresses(cluster, pauses_front=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_front_after_missed_address_changes_control(cluster: Cluster) -> Verdict:
+    """The same holds for a front that kept running."""
+    return move_stores_to_new_addresses(cluster, pauses_front=False)

@@ -1,0 +1,1 @@
+"""Corrupt, slow and full disks, and power loss."""

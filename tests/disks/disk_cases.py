@@ -1,0 +1,304 @@
+"""Checks log corruption, slow and full disks, and the first start of a region.
+
+Needs `cc` on PATH, and a build of f3f6b10 in HEARTHDB_0_1_0.
+"""
+
+import os
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pymongo
+import pytest
+from pymongo.collection import Collection
+
+from cli.operation_cases import create_databases, create_deployment, read_ids, replace_founding_stores, require_success
+from disks.durability_cases import create_journals, list_log_frames, start_with_fault_shim
+from faults.disk_faults import Node, list_stores, wait_until_ready
+from faults.harness import (
+    REGIONS,
+    Cluster,
+    Failure,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    is_refusal,
+    require_condition,
+    wait_until,
+)
+
+SMALL_MEMORY_BUDGET = ("--set", f"storage.memory_budget_bytes={64 << 20}")
+
+
+def judge_corrupt_log_with_three_voters(cluster: Cluster, was_sole_voter: bool) -> Verdict:
+    """Flip a bit in the log of one of three healthy stores. Remove its log only if its error message says so."""
+    *other_stores, store = stores = list_stores(cluster)
+    journals = create_journals(cluster, 4)
+    time.sleep(1)
+    cluster.kill_nodes(*(node.name for node in stores))
+    if was_sole_voter:
+        store.start("--lost-nodes", ",".join(node.name for node in other_stores))
+        require_condition(wait_until_ready([store]), "the survivor is ready")
+        for journal in journals:
+            journal.update_one({"_id": "first"}, {"$set": {"version": 2}})
+        time.sleep(1)
+        is_written = wait_until(lambda: not store.read_metric("hearthdb_storage_unwritten_bytes"), 60)
+        require_condition(is_written, "the survivor has written its checkpoints")
+        for node in other_stores:
+            shutil.rmtree(node.data_directory)
+    else:
+        store.start()
+    for node in other_stores:
+        node.start()
+    is_healthy = wait_until(lambda: cluster.run_cli("status", "--check", check=False) == "ok", 60, 0.3)
+    require_condition(is_healthy and wait_until_ready(stores), "all three stores are healthy")
+    for journal in journals * 20:
+        journal.insert_one({})
+    store.kill()
+    path, offset = list_log_frames(store)[-3]
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset + 36)[0] ^ 1]), offset + 36)
+    store.start()
+    wait_until(lambda: cluster.processes[-1].poll() is not None or store.is_ready(), 30)
+    is_ready, refusals = store.is_ready(), store.find_log_lines("remove worker-0/log")
+    if refusals:
+        shutil.rmtree(path.parent)
+        store.start()
+        time.sleep(5)
+    document_counts = [capture_outcome(journal.count_documents, {}, maxTimeMS=5000) for journal in journals]
+    peer_exit_codes = [node.process and node.process.poll() for node in other_stores]
+    return is_ready and document_counts == [21] * 4, (
+        f"{is_ready=}, {refusals=}, 21 acknowledged inserts each, {document_counts=}, {peer_exit_codes=}"
+    )
+
+
+@pytest.mark.slow
+@define_case()
+def check_corrupt_log_of_former_sole_voter(cluster: Cluster) -> Verdict:
+    """Two healthy peers repair the corrupt log of a store whose last checkpoint dates from its time as sole voter."""
+    return judge_corrupt_log_with_three_voters(cluster, was_sole_voter=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_corrupt_log_of_former_sole_voter_control(cluster: Cluster) -> Verdict:
+    """Two healthy peers repair the corrupt log of a store that has never been a sole voter."""
+    return judge_corrupt_log_with_three_voters(cluster, was_sole_voter=False)
+
+
+def judge_moves_beside_slow_disk(cluster: Cluster, sync_delay_ms: int) -> Verdict:
+    """Delay the log syncs of one store, write up to 5 MB/s to each of six databases, and move six others there."""
+    store = Node(cluster, f"{REGIONS[0]}-store-0", has_fault_shim=True)
+    store.kill()
+    store.start()
+    require_condition(wait_until_ready([store]), "the store is ready")
+    journals, names = create_journals(cluster, 6), [f"moved_{index}" for index in range(6)]
+    for name in names:
+        cluster.create_database(name, REGIONS[1]).journal.insert_many({"body": os.urandom(10_000)} for _ in range(400))
+    if sync_delay_ms:
+        store.set_fault("sync", -sync_delay_ms, ".log")
+    stop_event = threading.Event()
+
+    def replace_documents(journal: Collection) -> None:
+        while not stop_event.wait(0.04):
+            capture_status(journal.replace_one, {"_id": "first"}, {"body": os.urandom(200_000)})
+
+    def move_database(name: str) -> str | Failure:
+        with pymongo.timeout(40):
+            return capture_status(cluster.client.admin.command, "moveDatabase", name, toRegion=REGIONS[0])
+
+    with ThreadPoolExecutor(12) as executor:
+        try:
+            executor.map(replace_documents, journals)
+            time.sleep(3)
+            statuses = list(executor.map(move_database, names))
+        finally:
+            stop_event.set()
+    failures = [status for status in statuses if status != "ok"]
+    return not failures, f"{len(failures)} of 6 moves failed: {failures[:1]}"
+
+
+@pytest.mark.slow
+@define_case(region_count=2)
+def check_moves_beside_slow_disk(cluster: Cluster) -> Verdict:
+    """Moves of 4 MB into a busy region succeed although one of its three stores needs 500 ms for each log sync."""
+    return judge_moves_beside_slow_disk(cluster, 500)
+
+
+@pytest.mark.slow
+@define_case(region_count=2)
+def check_moves_beside_slow_disk_control(cluster: Cluster) -> Verdict:
+    """Moves of 4 MB into a busy region without a slow disk succeed."""
+    return judge_moves_beside_slow_disk(cluster, 0)
+
+
+def judge_first_start_of_added_region(cluster: Cluster, port_error: int) -> Verdict:
+    """Run add-region with one store's port off by `port_error`, then with the correct one, and start the stores."""
+    deployment = create_deployment(cluster)
+    names = deployment.define_region(REGIONS[1])
+    correct_port = deployment.ports[names[2]]
+    for port in (correct_port + port_error, correct_port):
+        deployment.ports[names[2]] = port
+        deployment.write_configuration()
+        require_success(deployment, "add-region", REGIONS[1], "--config", deployment.configuration_path)
+    deployment.start_nodes(names)
+    deployment.wait_until_ready(names[0], 20)
+    with pymongo.timeout(15):
+        status = capture_status(create_databases, deployment.create_client(), ["user_a"], REGIONS[1])
+    return status == "ok", f"{status=}, /ready={deployment.get_readiness(names[0])}"
+
+
+@define_case()
+def check_added_region_with_corrected_address(cluster: Cluster) -> Verdict:
+    """A new region serves after add-region has succeeded with a wrong address, and again with the corrected one."""
+    return judge_first_start_of_added_region(cluster, 40)
+
+
+@pytest.mark.slow
+@define_case()
+def check_added_region_with_corrected_address_control(cluster: Cluster) -> Verdict:
+    """A new region serves after add-region has succeeded twice with the correct addresses."""
+    return judge_first_start_of_added_region(cluster, 0)
+
+
+def judge_start_with_empty_catalog(cluster: Cluster, starts_founders: bool) -> Verdict:
+    """Replace the founding stores, and erase their disks and the catalog's while the new stores keep running."""
+    deployment, names = create_deployment(cluster), [f"user_{index}" for index in range(4)]
+    create_databases(deployment.create_client(), names)
+    founders = replace_founding_stores(deployment)
+    catalog_nodes, fronts = deployment.list_nodes("catalog"), deployment.list_nodes("front")
+    deployment.stop_nodes(catalog_nodes + fronts)
+    deployment.erase_disks(founders + catalog_nodes)
+    deployment.start_nodes((founders if starts_founders else []) + catalog_nodes + fronts)
+    deployment.wait_until_healthy(20)
+    time.sleep(5)
+    client = deployment.create_client()
+    ids = [read_ids(client[name].entries) for name in names]
+    errors = [line[:160] for name in deployment.processes for line in deployment.read_log(name) if "error: " in line]
+    return ids == [[name] for name in names], f"{ids=}, stores={deployment.get_store_states()}, {errors=}"
+
+
+@define_case()
+def check_empty_founders_and_empty_catalog(cluster: Cluster) -> Verdict:
+    """Empty founders that start together with an empty catalog do not create their running region again."""
+    return judge_start_with_empty_catalog(cluster, starts_founders=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_empty_founders_and_empty_catalog_control(cluster: Cluster) -> Verdict:
+    """An empty catalog recovers the databases of a region whose founders have been replaced."""
+    return judge_start_with_empty_catalog(cluster, starts_founders=False)
+
+
+def judge_status_with_full_disks(cluster: Cluster, role: str) -> Verdict:
+    journal = create_journals(cluster, 1)[0]
+    for node in [Node(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] == role]:
+        node.kill()
+        node.start("--set", f"storage.min_free_disk_bytes={1 << 50}")
+    time.sleep(6)
+    with pymongo.timeout(20):
+        if role == "catalog":
+            write_status = capture_status(cluster.create_database, "user_new")
+        else:
+            write_status = capture_status(journal.insert_one, {})
+    require_condition(is_refusal(write_status, "disk"), f"the write is refused for a full disk, but {write_status=}")
+    check_status = cluster.run_cli("status", "--check", check=False)
+    return check_status != "ok", f"{write_status=}, {check_status=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_full_catalog_disks(cluster: Cluster) -> Verdict:
+    """`status --check` fails while full disks of the catalog nodes make createDatabase fail."""
+    return judge_status_with_full_disks(cluster, "catalog")
+
+
+@pytest.mark.slow
+@define_case()
+def check_status_with_full_catalog_disks_control(cluster: Cluster) -> Verdict:
+    """`status --check` fails while full disks of the stores make inserts fail."""
+    return judge_status_with_full_disks(cluster, "store")
+
+
+def judge_upgrade_after_override(cluster: Cluster, keeps_flag: bool) -> Verdict:
+    """On 0.1.0, override and rebuild two stores. For the upgrade, the survivor stops first and starts first."""
+    require_condition("HEARTHDB_0_1_0" in os.environ, "HEARTHDB_0_1_0 names a build of f3f6b10")
+    deployment = create_deployment(cluster, binary=os.path.abspath(os.environ["HEARTHDB_0_1_0"]))
+    *lost_stores, survivor = stores = deployment.founding_stores[REGIONS[0]]
+    flag = ["--lost-nodes", ",".join(lost_stores)]
+    time.sleep(2)
+    deployment.stop_nodes(stores)
+    deployment.erase_disks(lost_stores)
+    deployment.start_node(survivor, *flag)
+    require_condition(deployment.wait_until_ready(survivor), "the survivor is ready")
+    deployment.start_nodes(lost_stores)
+    time.sleep(5)
+    require_condition(all(map(deployment.wait_until_ready, stores)), "the lost stores are rebuilt")
+    client, names = deployment.create_client(), [f"user_{index}" for index in range(12)]
+    create_databases(client, names)
+    deployment.stop_nodes([survivor], signal.SIGTERM)
+    for name in names:
+        client[name].entries.insert_one({"_id": "last"})
+    deployment.stop_nodes(signal_number=signal.SIGTERM)
+    deployment.binary = cluster.options.binary
+    deployment.start_nodes([name for name in deployment.arguments if name not in stores])
+    deployment.start_node(survivor, *(flag if keeps_flag else []))
+    time.sleep(10)
+    deployment.start_nodes(lost_stores)
+    require_condition(deployment.wait_until_healthy(), "the upgraded cluster is healthy")
+    client = deployment.create_client()
+    missing_count = sum(client[name].entries.find_one({"_id": "last"}) is None for name in names)
+    return missing_count == 0, f"{missing_count} of 12 acknowledged inserts are missing"
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_with_stale_lost_nodes(cluster: Cluster) -> Verdict:
+    """A --lost-nodes that 0.1.0 has carried out loses no commit at the first start after the upgrade."""
+    return judge_upgrade_after_override(cluster, keeps_flag=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_upgrade_with_stale_lost_nodes_control(cluster: Cluster) -> Verdict:
+    """The same upgrade without --lost-nodes loses no commit."""
+    return judge_upgrade_after_override(cluster, keeps_flag=False)
+
+
+def judge_writes_beside_blocked_syncs(cluster: Cluster, path_substring: str) -> Verdict:
+    """Block one store's syncs of `path_substring`. Count the databases that accept a write 12 to 20 s later."""
+    store = start_with_fault_shim(cluster)[0]
+    journals = create_journals(cluster, 12)
+    store.set_fault("sync", 0, path_substring)
+    start_time = time.monotonic()
+
+    def is_writable(journal: Collection) -> bool:
+        success_time = start_time
+        while time.monotonic() < start_time + 20:
+            with pymongo.timeout(3):
+                if capture_status(journal.replace_one, {"_id": "first"}, {"body": os.urandom(100_000)}) == "ok":
+                    success_time = time.monotonic()
+            time.sleep(0.05)
+        return success_time > start_time + 12
+
+    with ThreadPoolExecutor(len(journals)) as executor:
+        writable_count = sum(executor.map(is_writable, journals))
+    check_status = cluster.run_cli("status", "--check", check=False)
+    return writable_count == len(journals), f"{writable_count=} of 12, is_ready={store.is_ready()}, {check_status=}"
+
+
+@define_case(cluster_arguments=SMALL_MEMORY_BUDGET)
+def check_stalled_checkpoints(cluster: Cluster) -> Verdict:
+    """All databases stay writable while the syncs of one store's checkpoints block and those of its log complete."""
+    return judge_writes_beside_blocked_syncs(cluster, "/engine")
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=SMALL_MEMORY_BUDGET)
+def check_stalled_checkpoints_control(cluster: Cluster) -> Verdict:
+    """All databases stay writable while all syncs of one store block."""
+    return judge_writes_beside_blocked_syncs(cluster, "worker-")

@@ -1,0 +1,87 @@
+"""Checks the disk space that the cursors of a small database retain. Needs `unshare` on PATH."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from faults.disk_faults import Node, list_stores, mount_small_disk, wait_until_ready
+from faults.harness import Cluster, Verdict, capture_status, define_case, require_condition, wait_until
+
+DISK_MIB = 600
+ROUND_COUNT = 100
+DOCUMENT_COUNT = 48
+DOCUMENT_BYTES = 500_000
+ARGUMENTS = (
+    *("--stores", "1"),
+    *("--set", "storage.memory_budget_bytes=134217728"),
+    *("--set", "storage.min_free_disk_bytes=67108864"),
+)
+
+
+def measure_segment_mib(store: Node) -> int:
+    """Return the size of the segments of `store`, including those that it has deleted and keeps open."""
+    assert store.process, "the store is a child of this process"
+    sizes = {}
+    for path in [*Path(f"/proc/{store.process.pid}/fd").iterdir(), *store.data_directory.rglob("*.segment")]:
+        with contextlib.suppress(FileNotFoundError):
+            if path.suffix == ".segment" or path.readlink().name.endswith(".segment (deleted)"):
+                sizes[path.stat().st_ino] = path.stat().st_blocks * 512
+    return sum(sizes.values()) >> 20
+
+
+def create_neighbor(cluster: Cluster, name: str) -> str:
+    """Create a database on the shard of the database `name`, and return its name."""
+    shard = cluster.client.admin.command("describeDatabase", name)["shard"]
+    names = (cluster.create_database(f"neighbor_{index}").name for index in range(200))
+    return next(other for other in names if cluster.client.admin.command("describeDatabase", other)["shard"] == shard)
+
+
+def overwrite_beside_cursors(cluster: Cluster, are_cursors_kept: bool) -> Verdict:
+    """In each round one database overwrites its 24 MB, and another changes one number and opens a cursor."""
+    (store,) = list_stores(cluster)
+    store.kill()
+    store.move_to_disk(mount_small_disk(cluster, store.name, DISK_MIB))
+    store.start()
+    require_condition(wait_until_ready([store]), "the store restarts")
+    cluster.create_database().notes.insert_many([{"_id": index} for index in range(10)])
+    notes = cluster.create_user("tenant", "readWrite", "user_a").user_a.notes
+    files, cursors = cluster.client[create_neighbor(cluster, "user_a")].files, []
+
+    def overwrite_files() -> object:
+        for index in range(DOCUMENT_COUNT):
+            status = capture_status(files.replace_one, {"_id": index}, {"body": os.urandom(DOCUMENT_BYTES)}, True)
+            if status != "ok":
+                break
+        return status
+
+    for round_index in range(ROUND_COUNT):
+        capture_status(notes.update_one, {"_id": 0}, {"$inc": {"total": 1}})
+        cursors.append(notes.find(batch_size=2))
+        next(cursors[-1])
+        if not are_cursors_kept:
+            cursors.pop().close()
+        if not wait_until(lambda: overwrite_files() == "ok", 10):
+            details = f"{round_index=}, segment_mib={measure_segment_mib(store)}, status={overwrite_files()}"
+            for cursor in cursors:
+                cursor.close()
+            time.sleep(3)
+            return False, f"{details}; without the cursors, status={overwrite_files()}"
+    return True, f"all writes succeed, segment_mib={measure_segment_mib(store)}"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Idle cursors retain other databases' old versions on disk", is_deterministic=False)
+@define_case(cluster_arguments=ARGUMENTS)
+def check_cursors_beside_overwritten_database(cluster: Cluster) -> Verdict:
+    """The cursors of a database with 10 documents do not fill the disk with another database's old versions."""
+    return overwrite_beside_cursors(cluster, are_cursors_kept=True)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=ARGUMENTS)
+def check_cursors_beside_overwritten_database_control(cluster: Cluster) -> Verdict:
+    """The same if each cursor is closed at once."""
+    return overwrite_beside_cursors(cluster, are_cursors_kept=False)

@@ -1,0 +1,192 @@
+"""A store whose disk names it as the only voter serves no data that lacks acknowledged commits."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pymongo
+import pytest
+from pymongo.errors import PyMongoError
+
+from harness import BrokenPromiseError, Cluster, Database, Node, run_hearthdb, wait_until
+from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
+from recovery.test_second_founding import restart_nodes
+from region_helpers import REGION, add_store, run_region, wait_for_members, wait_until_ready
+
+FIRST_SEGMENT_BYTES = 256 << 10
+# A sole voter reports its position within 100 ms, and again after 1 s.
+REPORT_DELAY_S = 2
+
+
+def check_unavailable(database: Database) -> None:
+    with pytest.raises(PyMongoError) as failure, pymongo.timeout(2):
+        database.entries.find_one()
+    assert failure.value.timeout or getattr(failure.value, "code", None) == UNAVAILABLE
+
+
+def check_refusal(cluster: Cluster, store: Node, database: Database, reason: str) -> None:
+    def is_decided() -> bool:
+        unreadiness = get_unreadiness(cluster, store.name)
+        assert unreadiness is not None, f"{store.name} serves a disk without the latest commits"
+        return reason in unreadiness
+
+    wait_until(is_decided, f"{store.name} reports {reason!r}")
+    check_unavailable(database)
+
+
+def copy_disk(cluster: Cluster, store: Node, copy_directory: Path) -> None:
+    cluster.kill_nodes(store.name)
+    shutil.copytree(store.data_dir, copy_directory)
+    cluster.restart_node(store.name)
+    wait_until_ready(cluster, store.name)
+    wait_until_serving(cluster)
+
+
+def restore_disk(store: Node, copy_directory: Path) -> None:
+    shutil.rmtree(store.data_dir)
+    shutil.move(copy_directory, store.data_dir)
+
+
+def accept_disk(cluster: Cluster, store: Node) -> None:
+    run_hearthdb("cluster", "restart", store.name, "--dir", cluster.directory, "--lost-nodes", store.name)
+    wait_until_ready(cluster, store.name)
+    wait_until_serving(cluster)
+
+
+def test_sole_voter_without_its_newest_log_segment_serves_no_old_data() -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database, document_id = cluster.list_nodes("store"), cluster.create_database(), os.urandom(16)
+        for _ in range(10):
+            database.entries.insert_one({"padding": os.urandom(FIRST_SEGMENT_BYTES // 8)})
+        database.entries.insert_one({"_id": document_id})
+        cluster.kill_nodes(store.name)
+        [segment] = [path for path in Path(store.data_dir).glob("*/log/*.log") if document_id in path.read_bytes()]
+        assert segment != min(segment.parent.glob("*.log"))
+        segment.unlink()
+        run_hearthdb("cluster", "restart", store.name, "--dir", cluster.directory, check=False)
+        wait_until(lambda: "its newest segment is missing" in read_log(cluster, store.name), "the store refuses")
+        check_unavailable(database)
+
+
+def test_unaligned_segment_size_is_rounded_and_an_unaligned_segment_opens() -> None:
+    with run_region("raft_log.max_segment_bytes=100000", store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        for _ in range(20):
+            database.entries.insert_one({"padding": os.urandom(10_000)})
+        cluster.kill_nodes(store.name)
+        markers = list(Path(store.data_dir).glob("*/log/newest-*"))
+        assert markers
+        for marker in markers:
+            number, marked_bytes = (int(field, 16) for field in marker.name.split("-")[1:])
+            assert marked_bytes % 4096 == 0
+            for segment in marker.parent.glob(f"{number:016x}-*.log"):
+                unaligned_bytes = segment.stat().st_size + 1000
+                os.truncate(segment, unaligned_bytes)
+                marker.rename(marker.with_name(f"newest-{number:x}-{unaligned_bytes:x}"))
+        cluster.restart_node(store.name)
+        wait_until_serving(cluster)
+        assert database.entries.count_documents({}) == 20
+        assert "the log is corrupt" not in read_log(cluster, store.name)
+
+
+def test_former_sole_voter_on_an_old_disk_serves_no_old_data(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        database.entries.insert_one({"_id": "before_copy"})
+        copy_disk(cluster, store, tmp_path / store.name)
+        peers = [add_store(cluster), add_store(cluster)]
+        wait_for_members(cluster, [store.name, *peers])
+        cluster.wait_for_replicas(REGION)
+        database.entries.insert_one({"_id": "after_copy"})
+        cluster.kill_nodes(store.name, *peers)
+        restore_disk(store, tmp_path / store.name)
+        cluster.restart_node(store.name)
+        check_refusal(cluster, store, database, "its log lacks commits")
+
+        restart_nodes(cluster, *peers)
+        wait_until_ready(cluster, store.name)
+        wait_until_serving(cluster)
+        assert sorted(database.entries.distinct("_id")) == ["after_copy", "before_copy"]
+
+
+def test_sole_voter_serves_an_old_disk_only_after_naming_itself_as_lost(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        database.entries.insert_one({"_id": "before_copy"})
+        copy_disk(cluster, store, tmp_path / store.name)
+        database.entries.insert_one({"_id": "after_copy"})
+        time.sleep(REPORT_DELAY_S)
+        cluster.kill_nodes(store.name, *catalog_nodes)
+        restore_disk(store, tmp_path / store.name)
+        cluster.restart_node(store.name)
+        check_refusal(cluster, store, database, "waits until a majority of the catalog nodes")
+        restart_nodes(cluster, *catalog_nodes)
+        check_refusal(cluster, store, database, "its log lacks commits")
+
+        accept_disk(cluster, store)
+        database.entries.insert_one({"_id": "after_override"})
+        cluster.restart_node(store.name)
+        wait_until_ready(cluster, store.name)
+        wait_until_serving(cluster)
+        assert sorted(database.entries.distinct("_id")) == ["after_override", "before_copy"]
+
+
+@pytest.mark.xfail(reason="no catalog node has a report from after the copy", raises=BrokenPromiseError, strict=True)
+def test_sole_voter_refuses_a_disk_copy_that_is_newer_than_its_last_report(tmp_path: Path) -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+        database.entries.insert_one({"_id": "before_copy"})
+        cluster.kill_nodes(*catalog_nodes)
+        cluster.pause_node(store.name)
+        shutil.copytree(store.data_dir, tmp_path / store.name)
+        cluster.resume_node(store.name)
+        database.entries.insert_one({"_id": "after_copy"})
+        cluster.kill_nodes(store.name)
+        restore_disk(store, tmp_path / store.name)
+        restart_nodes(cluster, store.name, *catalog_nodes)
+
+        def get_decision() -> str | None:
+            reason = get_unreadiness(cluster, store.name)
+            return "accepted" if reason is None else "refused" if "its log lacks commits" in reason else None
+
+        if wait_until(get_decision, "the store has checked its disk") == "refused":
+            return check_unavailable(database)
+        wait_until_serving(cluster)
+        if "after_copy" not in (document_ids := database.entries.distinct("_id")):
+            raise BrokenPromiseError(f"{store.name} serves {document_ids=} without an acknowledged insert")
+
+
+def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_itself_as_lost(tmp_path: Path) -> None:
+    with run_region("storage.erasure_deadline_seconds=3", store_count=1) as cluster:
+        [store], database, document_id = cluster.list_nodes("store"), cluster.create_database(), os.urandom(16)
+        database.entries.insert_one({"_id": document_id})
+        [segment] = [path for path in Path(store.data_dir).glob("*/log/*.log") if document_id in path.read_bytes()]
+        wait_until(lambda: not segment.exists(), "a checkpoint covers the first insert")
+        copy_disk(cluster, store, tmp_path / store.name)
+        database.entries.insert_one({"_id": "after_checkpoint"})
+        time.sleep(REPORT_DELAY_S)
+        cluster.kill_nodes(store.name)
+        restore_disk(store, tmp_path / store.name)
+        shutil.rmtree(segment.parent)
+        cluster.restart_node(store.name)
+        check_refusal(cluster, store, database, "its log lacks commits")
+        accept_disk(cluster, store)
+        assert database.entries.find_one({"_id": document_id})
+
+
+def test_commits_survive_the_removal_of_a_running_log() -> None:
+    with run_region(store_count=1) as cluster:
+        [store], database = cluster.list_nodes("store"), cluster.create_database()
+        for index in range(40):
+            if index == 10:
+                for path in Path(store.data_dir).glob("*/log/*"):
+                    path.unlink(missing_ok=True)
+            database.entries.insert_one({"padding": os.urandom(FIRST_SEGMENT_BYTES // 8)})
+        cluster.kill_nodes(store.name)
+        cluster.restart_node(store.name)
+        wait_until_ready(cluster, store.name)
+        wait_until_serving(cluster)
+        assert database.entries.count_documents({}) == 40

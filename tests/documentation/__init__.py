@@ -1,0 +1,1 @@
+"""The examples, references and known limits of the manual."""

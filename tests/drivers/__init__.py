@@ -1,0 +1,1 @@
+"""Stock drivers, libraries around them, and MongoDB's tools."""

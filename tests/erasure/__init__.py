@@ -1,0 +1,1 @@
+"""The removal of deleted data from the files of the nodes."""

@@ -1,0 +1,153 @@
+"""Checks that deleted values leave the target region of an unfinished move. Needs `unshare` on PATH."""
+
+import os
+import secrets
+import time
+from collections.abc import Sequence
+
+import pytest
+from pymongo.database import Database
+
+from cli.operation_cases import create_deployment, require_success
+from cli.procedure_cases import SMALL_DISK_CONFIGURATION, limit_region_bandwidth, move_to_small_disks
+from faults.deployment import Deployment
+from faults.disk_faults import RateLimitedLink
+from faults.harness import (
+    REGIONS,
+    Cluster,
+    Verdict,
+    count_files_with_marker,
+    define_case,
+    require_condition,
+    wait_until,
+)
+
+ERASURE_DEADLINE_S = 15
+ERASURE_TIMEOUT_S = ERASURE_DEADLINE_S + 7
+CONFIGURATION = SMALL_DISK_CONFIGURATION.replace("seconds = 30", f"seconds = {ERASURE_DEADLINE_S}")
+SOURCE_REGION, TARGET_REGION = REGIONS[:2]
+
+
+def create_marked_database(deployment: Deployment, size_mb: int) -> tuple[Database, str]:
+    """Return an incompressible database, and a random value that only its first document contains."""
+    client, marker = deployment.create_client(), secrets.token_urlsafe(16)
+    client.admin.command("createDatabase", "user_a", region=SOURCE_REGION)
+    client.user_a.entries.insert_one({"_id": -1, "text": marker})
+    for start in range(0, size_mb * 100, 100):
+        client.user_a.entries.insert_many({"_id": start + index, "body": os.urandom(10_000)} for index in range(100))
+    return client.user_a, marker
+
+
+def count_marked_files(deployment: Deployment, marker: str, regions: Sequence[str] = REGIONS[:2]) -> dict[str, int]:
+    return {
+        region: sum(
+            count_files_with_marker(deployment.directory / store, marker.encode())
+            for store in deployment.founding_stores[region]
+        )
+        for region in regions
+    }
+
+
+def start_move(deployment: Deployment, database: Database, marker: str) -> None:
+    require_success(deployment, "move-database", database.name, "--to-region", TARGET_REGION, "--no-wait")
+    has_arrived = wait_until(lambda: count_marked_files(deployment, marker, [TARGET_REGION])[TARGET_REGION], 20, 0.02)
+    require_condition(has_arrived, "the target has the first part of the copy")
+
+
+def count_moves(database: Database) -> int:
+    return len(database.client.admin.command("listMoves")["moves"])
+
+
+def erase_marked_document(deployment: Deployment, database: Database, marker: str) -> Verdict:
+    require_condition(database.entries.delete_one({"_id": -1}).deleted_count == 1, "the document is deleted")
+    database.command("compact", "entries")
+    is_erased = wait_until(lambda: not any(count_marked_files(deployment, marker).values()), ERASURE_TIMEOUT_S, 1)
+    return is_erased, (
+        f"files with the value at most {ERASURE_TIMEOUT_S} s after compact: {count_marked_files(deployment, marker)}; "
+        f"unfinished moves: {count_moves(database)}"
+    )
+
+
+def compact_beside_move(cluster: Cluster, awaits_move: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2, extra_configuration=CONFIGURATION)
+    limit_region_bandwidth(cluster, deployment, 2_500_000)
+    database, marker = create_marked_database(deployment, size_mb=8)
+    start_move(deployment, database, marker)
+    wait_until(lambda: not awaits_move or count_moves(database) == 0, 30)
+    require_condition((count_moves(database) == 0) == awaits_move, f"the move has ended only if {awaits_move=}")
+    return erase_marked_document(deployment, database, marker)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_move(cluster: Cluster) -> Verdict:
+    """A document that is deleted and compacted while its database moves leaves the files of both regions."""
+    return compact_beside_move(cluster, awaits_move=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_move_control(cluster: Cluster) -> Verdict:
+    """The same holds after the move."""
+    return compact_beside_move(cluster, awaits_move=True)
+
+
+def compact_beside_blocked_move(cluster: Cluster, cancels_move: bool) -> Verdict:
+    deployment = create_deployment(cluster, region_count=2, extra_configuration=CONFIGURATION)
+    move_to_small_disks(cluster, deployment, deployment.founding_stores[TARGET_REGION], 100)
+    database, marker = create_marked_database(deployment, size_mb=60)
+    start_move(deployment, database, marker)
+    time.sleep(5)
+    require_condition(count_moves(database) == 1, "the move waits for disk space")
+    if cancels_move:
+        require_success(deployment, "cancel-move", database.name)
+    return erase_marked_document(deployment, database, marker)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_blocked_move(cluster: Cluster) -> Verdict:
+    """A deleted and compacted document leaves the target of a move that waits for disk space."""
+    return compact_beside_blocked_move(cluster, cancels_move=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_blocked_move_control(cluster: Cluster) -> Verdict:
+    """The same holds if the move is cancelled first."""
+    return compact_beside_blocked_move(cluster, cancels_move=True)
+
+
+def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict:
+    """Stall the link from the source's stores to the target's. The catalog and the third region still reach both."""
+    deployment = create_deployment(cluster, region_count=3, extra_configuration=CONFIGURATION)
+    link, overrides = RateLimitedLink(2_500_000), []
+    for name in deployment.founding_stores[TARGET_REGION]:
+        port = deployment.ports[name]
+        link.forward_port(cluster, port + 100, port)
+        overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
+    deployment.stop_nodes(deployment.founding_stores[SOURCE_REGION])
+    for name in deployment.founding_stores[SOURCE_REGION]:
+        deployment.start_node(name, *overrides)
+    require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
+    database, marker = create_marked_database(deployment, size_mb=8)
+    start_move(deployment, database, marker)
+    with link.lock:
+        require_condition(count_moves(database) == 1, "the move is unfinished")
+        if cancels_move:
+            require_success(deployment, "cancel-move", database.name)
+        return erase_marked_document(deployment, database, marker)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_stalled_move(cluster: Cluster) -> Verdict:
+    """A deleted and compacted document leaves the target of a move whose source can no longer reach that target."""
+    return compact_beside_stalled_link(cluster, cancels_move=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_during_stalled_move_control(cluster: Cluster) -> Verdict:
+    """The same holds if the move is cancelled first."""
+    return compact_beside_stalled_link(cluster, cancels_move=True)

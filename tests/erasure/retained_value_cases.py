@@ -1,0 +1,84 @@
+"""Checks that `compact` erases the values of deleted documents that a database's metadata has copied."""
+
+import secrets
+
+import pytest
+from pymongo.database import Database
+
+from faults.harness import (
+    Cluster,
+    Failure,
+    Verdict,
+    capture_status,
+    count_files_with_marker,
+    define_case,
+    require_condition,
+    wait_until,
+)
+
+ERASURE_DEADLINE_S = 15
+SHORT_DEADLINE = ("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}")
+MAX_TIME_EXPIRED = 50
+
+
+def erase_entries(cluster: Cluster, database: Database, marker: str) -> Verdict:
+    """Delete all documents of `database.entries`, run `compact`, and search the cluster's files for `marker`."""
+
+    def count_files() -> int:
+        return count_files_with_marker(cluster.directory, marker.encode())
+
+    require_condition(count_files() > 0, "the files contain the marker before the deletion")
+    database.entries.delete_many({})
+    database.command("compact", "entries")
+    timeout_s = ERASURE_DEADLINE_S + 7
+    is_erased = wait_until(lambda: count_files() == 0, timeout_s, 1)
+    return is_erased, f"{count_files()} files have the value at most {timeout_s} s after compact"
+
+
+def erase_duplicate_values(cluster: Cluster, is_unique: bool) -> Verdict:
+    admin, marker = cluster.client.admin, secrets.token_urlsafe(16)
+    admin.command("applySchema", "journal", collections={"entries": {}})
+    database = cluster.create_database(schema="journal")
+    database.entries.insert_many([{"email": marker}, {"email": marker}])
+    index = {"key": {"email": 1}, "name": "by_email", "unique": is_unique}
+    admin.command("applySchema", "journal", collections={"entries": {"indexes": [index]}})
+    is_erased, actual = erase_entries(cluster, database, marker)
+    is_reported = marker in admin.command("describeDatabase", database.name).get("schemaError", "")
+    return is_erased and not is_reported, f"{actual}; describeDatabase returns it: {is_reported}"
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=SHORT_DEADLINE)
+def check_erasure_after_failed_adoption(cluster: Cluster) -> Verdict:
+    """Deleted documents that had violated a schema's unique index leave the files after `compact`."""
+    return erase_duplicate_values(cluster, is_unique=True)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=SHORT_DEADLINE)
+def check_erasure_after_failed_adoption_control(cluster: Cluster) -> Verdict:
+    """The same holds if the index is not unique."""
+    return erase_duplicate_values(cluster, is_unique=False)
+
+
+def erase_after_index_build(cluster: Cluster, is_interrupted: bool) -> Verdict:
+    database, marker = cluster.create_database(), secrets.token_urlsafe(16)
+    database.entries.insert_many({"_id": f"{marker}{index:06}", "tags": list(range(20))} for index in range(30_000))
+    status = capture_status(database.entries.create_index, "tags", maxTimeMS=100 if is_interrupted else 0)
+    has_timed_out = isinstance(status, Failure) and status.code == MAX_TIME_EXPIRED
+    require_condition(has_timed_out if is_interrupted else status == "ok", f"{is_interrupted=}, but {status=}")
+    return erase_entries(cluster, database, marker)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=SHORT_DEADLINE)
+def check_erasure_after_interrupted_index_build(cluster: Cluster) -> Verdict:
+    """The `_id` at which an index build was interrupted leaves the files after its deletion and `compact`."""
+    return erase_after_index_build(cluster, is_interrupted=True)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=SHORT_DEADLINE)
+def check_erasure_after_interrupted_index_build_control(cluster: Cluster) -> Verdict:
+    """The same holds if the build finishes."""
+    return erase_after_index_build(cluster, is_interrupted=False)

@@ -1,0 +1,1 @@
+"""Recorded histories of mixed loads under random faults."""

@@ -1,0 +1,1 @@
+"""Memory, latency and tenant isolation under load."""

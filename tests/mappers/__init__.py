@@ -1,0 +1,1 @@
+"""Object mappers and application frameworks, and their reruns of transactions."""

@@ -1,0 +1,1 @@
+"""Results of queries and updates, index builds, and expiry."""

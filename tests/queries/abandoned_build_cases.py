@@ -1,0 +1,78 @@
+"""Checks that the build of a unique index refuses nothing after its command has ended."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from pymongo.collection import Collection
+
+from faults.harness import Cluster, Failure, Verdict, capture_status, define_case, require_condition, wait_until
+
+# Exceeds the minute for which docs/compatibility.md lets such a build refuse duplicates.
+RETRY_DURATION_S = 66
+
+
+def create_large_collection(cluster: Cluster) -> Collection:
+    entries = cluster.create_database().entries
+    entries.insert_many({"_id": index, "tags": list(range(40 * index, 40 * index + 40))} for index in range(60_000))
+    return entries
+
+
+def run_abandoned_build(cluster: Cluster, has_earlier_read: bool) -> Verdict:
+    entries = create_large_collection(cluster)
+    status = capture_status(entries.create_index, "tags", unique=True, maxTimeMS=400)
+    require_condition(isinstance(status, Failure) and status.code == 50, f"createIndexes times out, but {status=}")
+    require_condition(list(entries.index_information()) == ["_id_"], "the index is not listed")
+
+    def write_duplicate() -> str | Failure:
+        return capture_status(entries.find_one_and_update, {"_id": 1}, {"$set": {"tags": [0]}})
+
+    require_condition(write_duplicate() != "ok", "the build has passed the first documents")
+    wait_until(lambda: write_duplicate() == "ok", RETRY_DURATION_S, 1)
+    if has_earlier_read:
+        entries.find_one()
+        time.sleep(1)
+    status = write_duplicate()
+    return status == "ok", f"after retries for {RETRY_DURATION_S} s, findAndModify gives {status}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_write_after_abandoned_unique_build(cluster: Cluster) -> Verdict:
+    """Over a minute after createIndexes has timed out, its index refuses no duplicate."""
+    return run_abandoned_build(cluster, has_earlier_read=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_write_after_abandoned_unique_build_control(cluster: Cluster) -> Verdict:
+    """The same after a read, which requests the removal of the build."""
+    return run_abandoned_build(cluster, has_earlier_read=True)
+
+
+def run_rename(cluster: Cluster, is_concurrent: bool) -> Verdict:
+    entries = create_large_collection(cluster)
+    with ThreadPoolExecutor(1) as executor:
+        build = executor.submit(capture_status, entries.create_index, "tags", unique=True)
+        time.sleep(0.4) if is_concurrent else build.result()
+        require_condition(build.done() != is_concurrent, "the build takes over 0.4 s")
+        is_renamed = capture_status(entries.rename, "renamed") == "ok"
+    collection = entries.database.renamed if is_renamed else entries
+    has_index, names = "tags_1" in collection.index_information(), entries.database.list_collection_names()
+    status = capture_status(collection.insert_one, {"_id": -1, "tags": 0})
+    actual = f"createIndexes gives {build.result()}, {names=}, {has_index=}, and a duplicate gives {status}"
+    return has_index == (status != "ok") == (build.result() == "ok"), actual
+
+
+@pytest.mark.slow
+@define_case()
+def check_rename_during_unique_build(cluster: Cluster) -> Verdict:
+    """A collection that is renamed during createIndexes lists and enforces the index only after success."""
+    return run_rename(cluster, is_concurrent=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_rename_during_unique_build_control(cluster: Cluster) -> Verdict:
+    """The same if the rename follows the build."""
+    return run_rename(cluster, is_concurrent=False)

@@ -1,0 +1,1 @@
+"""Recovery from lost quorums, shards, regions and catalog commits."""

@@ -1,0 +1,315 @@
+"""Elects a catalog leader while the first region's directory is empty."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+from cli.administration_cases import create_deployment
+from faults.deployment import Deployment
+from faults.harness import (
+    PASSWORD,
+    REGIONS,
+    Cluster,
+    Verdict,
+    capture_outcome,
+    capture_status,
+    define_case,
+    is_refusal,
+    require_condition,
+    wait_until,
+)
+from recovery.lost_first_region_cases import (
+    ADDED_REGION,
+    FIRST_REGION,
+    NEW_ROOT_PASSWORD,
+    add_region,
+    create_grown_deployment,
+    has_loaded_directory,
+    restart_first_region,
+)
+
+# Longer than all timeouts for a directory's report together.
+PAUSE_DURATION_S = 12
+REVOCATION_DELAY_S = 10
+
+
+def recover_after_pause(cluster: Cluster, loses_stores: bool) -> Verdict:
+    deployment = create_grown_deployment(cluster)
+    client = deployment.create_client()
+    client.admin.command("createDatabase", "user_a", region=FIRST_REGION)
+    client.admin.command("moveDatabase", "user_a", toRegion=ADDED_REGION)
+    client.user_a.entries.insert_one({"_id": 1})
+    client.admin.command("createUser", "app", pwd=PASSWORD, roles=[{"role": "readWrite", "db": "user_a"}])
+    client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
+
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
+    fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
+    deployment.stop_nodes(catalog_nodes + stores + fronts)
+    deployment.erase_disks(catalog_nodes + (stores if loses_stores else []))
+    paused_processes = [deployment.processes[name] for name in deployment.founding_stores[ADDED_REGION]]
+    for process in paused_processes:
+        process.send_signal(signal.SIGSTOP)
+    deployment.start_nodes(catalog_nodes + fronts)
+    for name in stores:
+        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if loses_stores else []))
+    for name in catalog_nodes + stores:
+        require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    time.sleep(PAUSE_DURATION_S)
+    revoked_login = capture_status(deployment.create_client(FIRST_REGION, timeoutMS=1500).list_database_names)
+    for process in paused_processes:
+        process.send_signal(signal.SIGCONT)
+
+    collections = [
+        deployment.create_client(region, timeoutMS=1500, username=username, password=password).user_a.entries
+        for region in (FIRST_REGION, ADDED_REGION)
+        for username, password in (("app", PASSWORD), ("root", NEW_ROOT_PASSWORD))
+    ]
+
+    def read_ids() -> list[object]:
+        return [capture_outcome(collection.distinct, "_id") for collection in collections]
+
+    is_recovered = wait_until(lambda: read_ids() == [[1]] * len(collections), 30)
+    later_login = capture_status(deployment.create_client(FIRST_REGION).list_database_names)
+    is_revoked = revoked_login != "ok" and is_refusal(later_login)
+    return is_recovered and is_revoked, f"{revoked_login=}, {later_login=}, ids={read_ids()}"
+
+
+@define_case()
+def check_recreated_region_beside_paused_directory(cluster: Cluster) -> Verdict:
+    """The revoked root password fails during the pause. Afterwards both users read the database in both regions."""
+    return recover_after_pause(cluster, loses_stores=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_recreated_region_beside_paused_directory_control(cluster: Cluster) -> Verdict:
+    """The same holds if only the catalog's disks are lost."""
+    return recover_after_pause(cluster, loses_stores=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_all_regions_recreated_in_turn(cluster: Cluster) -> Verdict:
+    """An intact catalog serves its users again once both lost regions have been created again."""
+    deployment = create_grown_deployment(cluster)
+    deployment.create_client().admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
+    regions, catalog_nodes = (FIRST_REGION, ADDED_REGION), deployment.list_nodes("catalog")
+    stores, fronts = deployment.list_nodes("store"), deployment.list_nodes("front")
+    deployment.stop_nodes(catalog_nodes + stores + fronts)
+    deployment.erase_disks(stores)
+    deployment.start_nodes(catalog_nodes + fronts)
+    for founders in (deployment.founding_stores[region] for region in regions):
+        for name in founders:
+            deployment.start_node(name, "--lost-nodes", ",".join(founders))
+        for name in founders:
+            require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    clients = [deployment.create_client(region, timeoutMS=1500, password=NEW_ROOT_PASSWORD) for region in regions]
+
+    def list_statuses() -> list[object]:
+        return [capture_status(client.list_database_names) for client in clients]
+
+    return wait_until(lambda: list_statuses() == ["ok", "ok"], 30), f"statuses={list_statuses()}"
+
+
+def signal_stores(deployment: Deployment, region: str, signal_number: int) -> None:
+    for name in deployment.founding_stores[region]:
+        deployment.processes[name].send_signal(signal_number)
+
+
+def recreate_first_region(deployment: Deployment, declares_loss: bool, restores_catalog: bool = False) -> Verdict:
+    """Lose the first region and the catalog while the added region is paused."""
+    client = deployment.create_client()
+    client.admin.command("createDatabase", "user_a", region=ADDED_REGION)
+    client.user_a.entries.insert_one({"_id": 1})
+    client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
+    fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
+    deployment.stop_nodes(catalog_nodes + stores + fronts)
+    deployment.erase_disks(catalog_nodes + stores)
+    for name in catalog_nodes if restores_catalog else []:
+        (deployment.directory / f"{name}.copy").rename(deployment.directory / name)
+    signal_stores(deployment, ADDED_REGION, signal.SIGSTOP)
+    deployment.start_nodes(catalog_nodes + fronts)
+    for name in stores:
+        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if declares_loss else []))
+    for name in catalog_nodes + stores:
+        require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    revoked_client = deployment.create_client(timeoutMS=1500)
+    is_revived = wait_until(lambda: capture_status(revoked_client.list_database_names) == "ok", PAUSE_DURATION_S)
+    signal_stores(deployment, ADDED_REGION, signal.SIGCONT)
+    collection = deployment.create_client(timeoutMS=1500, password=NEW_ROOT_PASSWORD).user_a.entries
+    wait_until(lambda: capture_outcome(collection.distinct, "_id") == [1], 10)
+    ids, later_login = capture_outcome(collection.distinct, "_id"), capture_status(revoked_client.list_database_names)
+    return ids == [1] and not is_revived and later_login != "ok", f"{is_revived=}, {later_login=}, {ids=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_undeclared_loss_beside_paused_directory(cluster: Cluster) -> Verdict:
+    """Empty nodes without --lost-nodes revive no revoked password, and use the paused region once it resumes."""
+    return recreate_first_region(create_grown_deployment(cluster), declares_loss=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_undeclared_loss_beside_paused_directory_control(cluster: Cluster) -> Verdict:
+    """The same holds with --lost-nodes."""
+    return recreate_first_region(create_grown_deployment(cluster), declares_loss=True)
+
+
+def recover_from_catalog_copy(cluster: Cluster, copy_has_added_region: bool) -> Verdict:
+    deployment = create_grown_deployment(cluster) if copy_has_added_region else create_deployment(cluster)
+    catalog_nodes = deployment.list_nodes("catalog")
+    deployment.stop_nodes(catalog_nodes)
+    for name in catalog_nodes:
+        shutil.copytree(deployment.directory / name, deployment.directory / f"{name}.copy")
+    deployment.start_nodes(catalog_nodes)
+    require_condition(deployment.wait_until_healthy(), "the deployment is healthy after the catalog's restart")
+    if not copy_has_added_region:
+        add_region(deployment)
+        require_condition(deployment.wait_until_healthy(), "the added region is healthy")
+    require_condition(wait_until(lambda: has_loaded_directory(deployment, ADDED_REGION), 30), "the feeds are loaded")
+    return recreate_first_region(deployment, declares_loss=True, restores_catalog=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_catalog_copy_without_added_region(cluster: Cluster) -> Verdict:
+    """A catalog on disks from before add-region revives no revoked password, and recovers that region's database."""
+    return recover_from_catalog_copy(cluster, copy_has_added_region=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_catalog_copy_without_added_region_control(cluster: Cluster) -> Verdict:
+    """The same holds for disks from after add-region."""
+    return recover_from_catalog_copy(cluster, copy_has_added_region=True)
+
+
+def create_three_regions(cluster: Cluster) -> Deployment:
+    deployment = create_deployment(cluster, region_count=3)
+    is_loaded = wait_until(lambda: all(has_loaded_directory(deployment, region) for region in REGIONS[:3]), 30)
+    require_condition(is_loaded, "all directories have loaded both feeds")
+    return deployment
+
+
+def change_users_before_outage(cluster: Cluster, is_lagging: bool) -> Deployment:
+    """Stop the catalog and the first region, and pause the second. With `is_lagging`, the third lacks the changes."""
+    deployment = create_three_regions(cluster)
+    admin, roles = deployment.create_client().admin, [{"role": "read", "db": "user_a"}]
+    admin.command("createDatabase", "user_a", region=REGIONS[2])
+    admin.client.user_a.entries.insert_one({"_id": 1})
+    admin.command("createUser", "dropped", pwd=PASSWORD, roles=roles)
+    # Unlike createUser, this waits for every responsive directory.
+    admin.command("updateUser", "dropped", pwd=PASSWORD)
+    third_stores = deployment.founding_stores[REGIONS[2]]
+    if is_lagging:
+        deployment.stop_nodes(third_stores)
+    admin.command("createUser", "created", pwd=PASSWORD, roles=roles)
+    admin.command("dropUser", "dropped")
+    deployment.stop_nodes(deployment.list_nodes("catalog") + deployment.list_nodes(FIRST_REGION) + third_stores)
+    signal_stores(deployment, REGIONS[1], signal.SIGSTOP)
+    deployment.start_nodes(third_stores)
+    return deployment
+
+
+def wait_for_read(deployment: Deployment, username: str, timeout_s: float) -> bool:
+    collection = deployment.create_client(timeoutMS=1500, username=username, password=PASSWORD).user_a.entries
+    return wait_until(lambda: capture_outcome(collection.distinct, "_id") == [1], timeout_s)
+
+
+def wait_for_catalog(deployment: Deployment, timeout_s: float) -> bool:
+    admin = deployment.create_client(timeoutMS=1500).admin
+    return wait_until(
+        lambda: capture_status(admin.command, "createDatabase", "user_b", region=FIRST_REGION) == "ok", timeout_s
+    )
+
+
+def start_empty_first_region(deployment: Deployment) -> None:
+    stores = deployment.founding_stores[FIRST_REGION]
+    deployment.erase_disks(stores)
+    for name in stores:
+        deployment.start_node(name, "--lost-nodes", ",".join(stores))
+    deployment.start_nodes(deployment.list_nodes(f"{FIRST_REGION}-front"))
+
+
+def recover_from_third_region(cluster: Cluster, is_lagging: bool) -> Verdict:
+    deployment = change_users_before_outage(cluster, is_lagging)
+    revocation_deadline = time.monotonic() + REVOCATION_DELAY_S
+    restart_first_region(deployment, loses_stores=True, awaits_fronts=False)
+    is_serving = wait_for_catalog(deployment, 20)
+    time.sleep(max(0, revocation_deadline - time.monotonic()))
+    is_revived = wait_for_read(deployment, "dropped", 3)
+    signal_stores(deployment, REGIONS[1], signal.SIGCONT)
+    has_created_user = wait_for_read(deployment, "created", 10)
+    is_correct = has_created_user and not is_revived and (is_serving or is_lagging)
+    return is_correct, f"{has_created_user=}, {is_revived=}, {is_serving=}"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A recovery from a lagging directory loses a new user and revives a dropped one")
+@define_case()
+def check_users_after_copy_of_lagging_directory(cluster: Cluster) -> Verdict:
+    """An acknowledged createUser and dropUser stay in effect if only a paused region of three still holds them."""
+    return recover_from_third_region(cluster, is_lagging=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_users_after_copy_of_lagging_directory_control(cluster: Cluster) -> Verdict:
+    """The same holds if the third region has them too, and the catalog then serves during the pause."""
+    return recover_from_third_region(cluster, is_lagging=False)
+
+
+def read_before_catalog_serves(cluster: Cluster, is_lagging: bool) -> Verdict:
+    deployment = change_users_before_outage(cluster, is_lagging)
+    time.sleep(REVOCATION_DELAY_S)
+    deployment.start_nodes(deployment.list_nodes("catalog"))
+    start_empty_first_region(deployment)
+    is_revived = wait_for_read(deployment, "dropped", PAUSE_DURATION_S)
+    require_condition(wait_for_read(deployment, "created", 30), "the catalog has filled the directories")
+    return not is_revived, f"{is_revived=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_dropped_user_beside_intact_catalog(cluster: Cluster) -> Verdict:
+    """A dropped user cannot read while a recreated directory has copied only a lagging one."""
+    return read_before_catalog_serves(cluster, is_lagging=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_dropped_user_beside_intact_catalog_control(cluster: Cluster) -> Verdict:
+    """The same holds if that directory does not lag."""
+    return read_before_catalog_serves(cluster, is_lagging=False)
+
+
+def elect_beside_third_region(cluster: Cluster, overrides_quorum: bool) -> Verdict:
+    deployment = create_three_regions(cluster)
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[REGIONS[2]]
+    deployment.stop_nodes(catalog_nodes + deployment.list_nodes("store") + deployment.list_nodes(FIRST_REGION))
+    if overrides_quorum:
+        deployment.start_node(stores[2], "--lost-nodes", ",".join(stores[:2]))
+    else:
+        deployment.start_nodes(stores)
+    deployment.start_nodes(catalog_nodes)
+    start_empty_first_region(deployment)
+    is_serving = wait_for_catalog(deployment, 25)
+    return is_serving, f"{is_serving=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_recreated_region_beside_overridden_directory(cluster: Cluster) -> Verdict:
+    """An intact catalog serves with one recreated region and one after a quorum override, while a third is down."""
+    return elect_beside_third_region(cluster, overrides_quorum=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_recreated_region_beside_overridden_directory_control(cluster: Cluster) -> Verdict:
+    """The same holds without the quorum override."""
+    return elect_beside_third_region(cluster, overrides_quorum=False)

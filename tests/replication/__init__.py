@@ -1,0 +1,1 @@
+"""Outages, replacements and copies of replicas."""

@@ -1,0 +1,53 @@
+"""A store that can open connections, but accepts none at its address, is not ready and leads no shard."""
+
+import contextlib
+import resource
+import socket
+import subprocess
+import time
+
+from harness import BINARY_PATH, wait_until
+from journal_writers import check_entries, write_entry
+from node_status import get_unreadiness
+from region_helpers import REGION, create_databases, run_region
+from replication.test_node_identity import find_free_address, get_config_path
+
+# Exceeds the time after which a recovered store gets its leaders back.
+LEADER_RETURN_DELAY_S = 6
+
+
+def test_store_without_inbound_connections_gets_no_leader() -> None:
+    with run_region() as cluster, contextlib.ExitStack() as cleanup:
+        store, databases = cluster.list_nodes("store")[0], create_databases(cluster)
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(store.name)
+        arguments = ["--config", str(get_config_path(cluster, store)), "--listen", find_free_address()]
+        process = cleanup.enter_context(subprocess.Popen([str(BINARY_PATH), "store", *arguments]))
+        cleanup.callback(process.kill)
+
+        def is_reported_unreachable() -> bool:
+            reason = get_unreadiness(cluster, store.name)
+            assert reason is not None, f"{store.name} is ready"
+            return f"no other node has been able to connect to {store.address}" in reason
+
+        wait_until(is_reported_unreachable, "the store reports that it is unreachable")
+        time.sleep(LEADER_RETURN_DELAY_S)
+        shards = databases[0].client.admin.command("describeRegion", REGION)["shards"]
+        assert store.name not in [shard["leader"] for shard in shards]
+        for database in databases:
+            check_entries(database, [write_entry(database)])
+
+
+def test_store_without_descriptors_hands_over_its_leaders() -> None:
+    with run_region() as cluster:
+        store, admin = cluster.list_nodes("store")[0], cluster.connect_client().admin
+
+        def is_leader() -> bool:
+            return store.name in [shard.get("leader") for shard in admin.command("describeRegion", REGION)["shards"]]
+
+        cluster.wait_for_replicas(REGION)
+        wait_until(is_leader, "the store leads a shard")
+        resource.prlimit(store.pid, resource.RLIMIT_NOFILE, (3, 3))
+        host, port = store.address.rsplit(":", 1)
+        with socket.create_connection((host, int(port))):
+            wait_until(lambda: not is_leader(), "the store has handed over its leaders", timeout_s=30)

@@ -1,0 +1,1 @@
+"""Shared schemas: validators, indexes, collations and TTLs."""

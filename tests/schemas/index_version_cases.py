@@ -1,0 +1,163 @@
+"""Checks transactions on staged databases, and indexes across schema versions."""
+
+import time
+from typing import Any
+
+import pytest
+
+from faults.harness import (
+    Cluster,
+    Failure,
+    Verdict,
+    capture_status,
+    define_case,
+    get_time,
+    is_refusal,
+    require_condition,
+)
+
+HOUR_S = 3600
+YEAR_S = 365 * 86_400
+EVENT_COUNT = 100
+# The events reach the age of HOUR_S this long after their insertion.
+EXPIRY_DELAY_S = 2
+# With these, the index build must outlast EXPIRY_DELAY_S by 1 s.
+READING_COUNT = 200_000
+READING_INDEX_COUNT = 30
+
+
+def apply_indexes(cluster: Cluster, **indexes_by_collection: list[dict[str, Any]]) -> int:
+    """Apply the schema `app` with these indexes, and return its version."""
+    collections = {name: {"indexes": indexes} for name, indexes in indexes_by_collection.items()}
+    return cluster.client.admin.command("applySchema", "app", collections=collections)["version"]
+
+
+def run_staged_transaction(cluster: Cluster, is_open_at_switch: bool) -> Verdict:
+    restorer, entries = cluster.create_user("restorer", "restore", "admin"), cluster.client.user_a.entries
+    staged_name = restorer.admin.command("stageDatabase", "user_a", region="us-east")["stagedName"]
+    staged_entries = restorer[staged_name].entries
+    staged_entries.insert_one({"_id": "restored"})
+    with restorer.start_session() as insert_session, restorer.start_session() as delete_session:
+        insert_session.start_transaction()
+        staged_entries.insert_one({"_id": "inserted"}, session=insert_session)
+        delete_session.start_transaction()
+        staged_entries.find_one({"_id": "restored"}, session=delete_session)
+
+        def delete_and_commit() -> None:
+            staged_entries.delete_one({"_id": "restored"}, session=delete_session)
+            delete_session.commit_transaction()
+
+        def finish_transactions() -> list[str | Failure]:
+            return [capture_status(insert_session.commit_transaction), capture_status(delete_and_commit)]
+
+        statuses = [] if is_open_at_switch else finish_transactions()
+        switch_status = capture_status(restorer.admin.command, "commitStagedDatabase", staged_name)
+        if is_open_at_switch and is_refusal(switch_status):
+            return True, f"commitStagedDatabase: {switch_status}"
+        require_condition(switch_status == "ok", f"the switch succeeds, but switch_status={switch_status}")
+        entries.insert_one({"_id": "live"})
+        # Exceeds the 10 s within which a change of access reaches every front.
+        time.sleep(11)
+        require_condition(is_refusal(capture_status(restorer.user_a.entries.find_one)), "restorer cannot read user_a")
+        statuses = statuses or finish_transactions()
+    ids = sorted(entries.distinct("_id"))
+    expected = (0, ["live", "restored"]) if is_open_at_switch else (2, ["inserted", "live"])
+    actual = f"commit of an earlier insert: {statuses[0]}; delete and commit: {statuses[1]}; user_a has {ids}"
+    return (statuses.count("ok"), ids) == expected, actual
+
+
+@pytest.mark.slow
+@define_case()
+def check_staged_transaction_after_switch(cluster: Cluster) -> Verdict:
+    """11 s after commitStagedDatabase, a transaction of the role restore on the staged name cannot change live data."""
+    return run_staged_transaction(cluster, is_open_at_switch=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_staged_transaction_after_switch_control(cluster: Cluster) -> Verdict:
+    """The same transactions are part of the restored database if they commit before commitStagedDatabase."""
+    return run_staged_transaction(cluster, is_open_at_switch=False)
+
+
+def build_ttl_index(ttl_s: int) -> dict[str, Any]:
+    return {"key": {"at": 1}, "name": "expiry", "expireAfterSeconds": ttl_s}
+
+
+def run_ttl_increase(cluster: Cluster, new_index_count: int) -> Verdict:
+    apply_indexes(cluster, events=[build_ttl_index(HOUR_S)], readings=[])
+    database = cluster.create_database(schema="app")
+    for start in range(0, READING_COUNT, 20_000):
+        numbers = range(start, start + 20_000)
+        database.readings.insert_many({"_id": number, "value": number * 7919 % READING_COUNT} for number in numbers)
+    new_indexes = [
+        {"key": {"value": 1, f"field_{index}": 1}, "name": f"by_{index}"} for index in range(new_index_count)
+    ]
+    expiry_time = time.monotonic() + EXPIRY_DELAY_S
+    database.events.insert_many([{"at": get_time(EXPIRY_DELAY_S - HOUR_S)} for _ in range(EVENT_COUNT)])
+    version = apply_indexes(cluster, events=[build_ttl_index(YEAR_S)], readings=new_indexes)
+    margin_s = expiry_time - time.monotonic()
+    require_condition(margin_s > 1, f"applySchema returns 1 s before the old expiry, but margin_s={margin_s:.1f}")
+    adoption_delay_s = None
+    while adoption_delay_s is None or time.monotonic() < expiry_time + 3:
+        database.events.find_one()
+        description = cluster.client.admin.command("describeDatabase", database.name)
+        if adoption_delay_s is None and description["schemaVersion"] == version:
+            adoption_delay_s = time.monotonic() - expiry_time
+        require_condition(time.monotonic() < expiry_time + 180, f"the adoption ends, but description={description}")
+        time.sleep(0.1)
+    event_count = database.events.count_documents({})
+    if new_indexes and event_count == EVENT_COUNT:
+        require_condition(adoption_delay_s > 1, "the index build outlasts the old expiry by 1 s; raise READING_COUNT")
+    actual = f"relative to the old expiry, applySchema returned at -{margin_s:.1f} s and the adoption ended at"
+    return (
+        event_count == EVENT_COUNT,
+        f"{actual} {adoption_delay_s:+.1f} s; {event_count} of {EVENT_COUNT} events remain",
+    )
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=("--stores", "1"))
+def check_longer_ttl_during_index_build(cluster: Cluster) -> Verdict:
+    """A database in use deletes nothing by the old TTL while the version that raises it builds other indexes."""
+    return run_ttl_increase(cluster, READING_INDEX_COUNT)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=("--stores", "1"))
+def check_longer_ttl_during_index_build_control(cluster: Cluster) -> Verdict:
+    """A database in use deletes nothing by the old TTL if the version that raises it adds no index."""
+    return run_ttl_increase(cluster, 0)
+
+
+def run_index_removal(cluster: Cluster, is_schema_first: bool) -> Verdict:
+    index = {"key": {"email": 1}, "name": "email_1", "unique": True}
+    apply_indexes(cluster, contacts=[index] if is_schema_first else [])
+    contacts = cluster.create_database(schema="app").contacts
+    status = capture_status(contacts.create_index, "email", unique=True)
+    if is_schema_first and is_refusal(status):
+        return True, f"createIndexes: {status}"
+    require_condition(status == "ok", f"createIndexes succeeds, but status={status}")
+    apply_indexes(cluster, contacts=[index])
+    contacts.insert_one({"email": "ada@example.com"})
+    apply_indexes(cluster, contacts=[])
+    status = capture_status(contacts.insert_one, {"email": "ada@example.com"})
+    document_count = contacts.count_documents({})
+    actual = (
+        f"duplicate insert: {status}; document_count={document_count}; indexes={list(contacts.index_information())}"
+    )
+    return is_refusal(status) and document_count == 1, actual
+
+
+@pytest.mark.slow
+@define_case()
+def check_created_index_after_schema_removal(cluster: Cluster) -> Verdict:
+    """A unique index that createIndexes acknowledged after the schema declared it survives a version without it."""
+    return run_index_removal(cluster, is_schema_first=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_created_index_after_schema_removal_control(cluster: Cluster) -> Verdict:
+    """A unique index that createIndexes acknowledged before the schema declared it survives a version without it."""
+    return run_index_removal(cluster, is_schema_first=False)

@@ -1,0 +1,123 @@
+"""Checks collections and databases that are dropped and created again. Needs `mongodump` and `mongorestore` on PATH."""
+
+import os
+import signal
+import statistics
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from pymongo.collection import Collection
+
+from faults.harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition
+
+CASE_INSENSITIVE = {"locale": "en", "strength": 2}
+HOUR_S = 3600
+
+
+def create_entries(cluster: Cluster, collation: dict[str, Any] | None, /, **index_options: Any) -> Collection:
+    """Create a collection with `collation`, then declare a TTL of an hour for its documents with state="draft"."""
+    cluster.client.admin.command("applySchema", "app", collections={})
+    database = cluster.create_database(schema="app")
+    database.command("create", "entries", **({"collation": collation} if collation else {}))
+    index = {"key": {"at": 1}, "name": "drafts", "expireAfterSeconds": HOUR_S, **index_options}
+    index["partialFilterExpression"] = {"state": "draft"}
+    cluster.client.admin.command("applySchema", "app", collections={"entries": {"indexes": [index]}})
+    require_condition("drafts" in database.entries.index_information(), "the database adopts the index")
+    return database.entries
+
+
+def run_insert_after_drop(cluster: Cluster, collation: dict[str, Any] | None) -> Verdict:
+    entries = create_entries(cluster, collation)
+    entries.drop()
+    entries.insert_one({"state": "Draft", "at": get_time(-2 * HOUR_S)})
+    options, document_count = entries.options(), entries.count_documents({})
+    # A collection that kept its collation would rightly expire the document.
+    return document_count == ("collation" not in options), f"{options=}, {document_count=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_ttl_after_drop_of_collated_collection(cluster: Cluster) -> Verdict:
+    """A collection that has lost its collation in a drop keeps a document that the declared filter does not match."""
+    return run_insert_after_drop(cluster, CASE_INSENSITIVE)
+
+
+@pytest.mark.slow
+@define_case()
+def check_ttl_after_drop_of_collated_collection_control(cluster: Cluster) -> Verdict:
+    """The same if the dropped collection had no collation."""
+    return run_insert_after_drop(cluster, None)
+
+
+def run_dump_and_restore(cluster: Cluster, restores_in_place: bool, **index_options: Any) -> Verdict:
+    entries = create_entries(cluster, CASE_INSENSITIVE, **index_options)
+    entries.insert_many({"state": "published", "at": get_time()} for _ in range(100))
+    arguments = ["--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}"]
+    subprocess.run(["mongodump", *arguments, "--quiet", "--db", "user_a"], check=True, timeout=60)
+    if not restores_in_place:
+        cluster.client.drop_database("user_a")
+        cluster.create_database(schema="app")
+    result = subprocess.run(
+        ["mongorestore", *arguments, "--drop"], capture_output=True, text=True, timeout=60, check=False
+    )
+    document_count = entries.count_documents({})
+    errors = [line for line in result.stderr.splitlines() if "Failed" in line]
+    return (result.returncode, document_count) == (0, 100), f"{result.returncode=}, {document_count=}, {errors=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_mongorestore_with_simple_ttl_collation(cluster: Cluster) -> Verdict:
+    """mongorestore --drop restores the 100 documents of a collated collection whose TTL has the simple collation."""
+    return run_dump_and_restore(cluster, restores_in_place=True, collation={"locale": "simple"})
+
+
+@pytest.mark.slow
+@define_case()
+def check_mongorestore_of_collated_collection_into_new_database(cluster: Cluster) -> Verdict:
+    """The same into a new database of the unchanged schema, if the index inherits the collation."""
+    return run_dump_and_restore(cluster, restores_in_place=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_mongorestore_with_simple_ttl_collation_control(cluster: Cluster) -> Verdict:
+    """The same into the dumped database, if the index inherits the collation."""
+    return run_dump_and_restore(cluster, restores_in_place=True)
+
+
+def run_inserts_at_paused_store(cluster: Cluster, has_stale_route: bool) -> Verdict:
+    names, remote_client = [f"user_{index}" for index in range(24)], cluster.create_client("eu-west")
+    for name in names:
+        cluster.create_database(name)
+        remote_client[name].entries.insert_one({})
+    for name in names:
+        cluster.client.drop_database(name)
+        cluster.create_database(name)
+        if not has_stale_route:
+            remote_client[name].entries.find_one()
+    shards = cluster.client.admin.command("describeRegion", "us-east")["shards"]
+    leader_name = statistics.mode(shard["leader"] for shard in shards)
+    os.kill(cluster.get_node(leader_name)["pid"], signal.SIGSTOP)
+    with ThreadPoolExecutor(len(names)) as executor:
+        statuses = list(executor.map(lambda name: capture_status(remote_client[name].entries.insert_one, {}), names))
+    failures = [status for status in statuses if status != "ok"]
+    return not failures, f"{len(failures)} of {len(names)} inserts fail: {failures[:1]}"
+
+
+@pytest.mark.known_issue(
+    "A write through a route from before a recreation has an unknown outcome if the former leader is silent"
+)
+@define_case(2)
+def check_insert_with_stale_route_at_paused_store(cluster: Cluster) -> Verdict:
+    """A store's pause fails no insert into a database that was dropped and created again before the insert began."""
+    return run_inserts_at_paused_store(cluster, has_stale_route=True)
+
+
+@pytest.mark.slow
+@define_case(2)
+def check_insert_with_stale_route_at_paused_store_control(cluster: Cluster) -> Verdict:
+    """The same if the front has read the new database before the pause."""
+    return run_inserts_at_paused_store(cluster, has_stale_route=False)

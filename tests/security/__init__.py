@@ -1,0 +1,1 @@
+"""Authentication, roles, TLS, the audit log, and invalid input."""

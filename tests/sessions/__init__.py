@@ -1,0 +1,1 @@
+"""Retries of writes and commits, and the session registry."""

@@ -1,0 +1,219 @@
+"""Checks writes of asynchronous PyMongo in new sessions and on stale routes, and late or repeated commands."""
+
+import asyncio
+import itertools
+import shutil
+import signal
+import threading
+import time
+
+import pytest
+from pymongo import AsyncMongoClient
+from pymongo.asynchronous.client_session import AsyncClientSession
+from pymongo.asynchronous.collection import AsyncCollection
+from pymongo.errors import NotPrimaryError
+
+from faults.disk_faults import Node, wait_until_ready
+from faults.harness import Cluster, Verdict, capture_outcome, capture_status, define_case, require_condition
+from transactions.history_cases import Proxy, build_uri, connect_to_port, find_leader, list_front_ports, signal_nodes
+
+DATABASE_COUNT = 10
+SESSION_COUNT = 10
+REQUEST_DELAY_S = 12
+
+
+async def send_equal_writes(entries: AsyncCollection, session: AsyncClientSession, entry_id: int) -> tuple[int, int]:
+    """Send two increments at once, and return how many were acknowledged and how many are stored."""
+    writes = [
+        entries.update_one({"_id": entry_id}, {"$inc": {"count": 1}}, upsert=True, session=session) for _ in range(2)
+    ]
+    outcomes = await asyncio.gather(*writes, return_exceptions=True)
+    acknowledged_count = sum(not isinstance(outcome, Exception) for outcome in outcomes)
+    return acknowledged_count, (await entries.find_one({"_id": entry_id}))["count"]
+
+
+def judge_counts(counts: list[tuple[int, int]]) -> Verdict:
+    is_correct = all(acknowledged_count <= stored_count for acknowledged_count, stored_count in counts)
+    return is_correct, f"the numbers of acknowledged and stored increments are {counts}"
+
+
+async def run_busy_client(cluster: Cluster, has_earlier_read: bool) -> Verdict:
+    """Other tasks occupy the client's connections, so that both writes wait for one."""
+    cluster.create_database()
+    async with AsyncMongoClient(cluster.get_uri(), maxPoolSize=4) as client:
+        entries, counts = client.user_a.entries, []
+        for entry_id in range(SESSION_COUNT):
+            async with client.start_session() as session:
+                await entries.find_one(session=session if has_earlier_read else None)
+                reads = asyncio.gather(*(entries.find_one() for _ in range(8)))
+                counts.append(await send_equal_writes(entries, session, entry_id))
+                await reads
+    return judge_counts(counts)
+
+
+@pytest.mark.slow
+@define_case()
+def check_equal_writes_in_new_session(cluster: Cluster) -> Verdict:
+    """Two equal, concurrent writes that begin a session are both acknowledged only if both are stored."""
+    return asyncio.run(run_busy_client(cluster, has_earlier_read=False))
+
+
+@pytest.mark.slow
+@define_case()
+def check_equal_writes_in_new_session_control(cluster: Cluster) -> Verdict:
+    """The same if a read has begun the session."""
+    return asyncio.run(run_busy_client(cluster, has_earlier_read=True))
+
+
+async def run_equal_writes(cluster: Cluster, has_stale_route: bool) -> Verdict:
+    """Each database has moved from us-east to eu-west. The client alternates between the fronts of both."""
+    names, ports = [f"user_{index}" for index in range(DATABASE_COUNT)], list_front_ports(cluster)[:2]
+    admin_client, next_ports = cluster.create_client("ap-south"), itertools.cycle(ports)
+    for name in names:
+        cluster.create_database(name).entries.insert_one({"_id": 0, "count": 0})
+        admin_client.admin.command("moveDatabase", name, toRegion="eu-west")
+        if not has_stale_route:
+            cluster.client[name].entries.find_one()
+    time.sleep(12)
+
+    def select_front(servers: list) -> list:
+        port = next(next_ports)
+        return [server for server in servers if server.address[1] == port] or servers
+
+    counts = []
+    for name in names:
+        async with (
+            AsyncMongoClient(build_uri(cluster, *ports), server_selector=select_front) as client,
+            client.start_session() as session,
+        ):
+            while len(client.nodes) < len(ports):
+                await client.admin.command("ping", session=session)
+            # Reading session_id allocates the server session, so that each write increments its txnNumber.
+            require_condition(session.session_id, "the session has an id")
+            counts.append(await send_equal_writes(client[name].entries, session, 0))
+    return judge_counts(counts)
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_equal_writes_with_stale_route(cluster: Cluster) -> Verdict:
+    """Two equal, concurrent writes of a session are both acknowledged only if both are stored, also after a move."""
+    return asyncio.run(run_equal_writes(cluster, has_stale_route=True))
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_equal_writes_with_stale_route_control(cluster: Cluster) -> Verdict:
+    """The same after a read has refreshed the route."""
+    return asyncio.run(run_equal_writes(cluster, has_stale_route=False))
+
+
+async def run_write_after_move(cluster: Cluster, has_stale_route: bool) -> Verdict:
+    """The database moves from eu-west to the client's region. Then the followers of its former shard are killed."""
+    cluster.create_database(region="eu-west")
+    leader = find_leader(cluster, "user_a")
+    async with AsyncMongoClient(cluster.get_uri("us-east")) as client:
+        await client.user_a.entries.insert_one({})
+        cluster.create_client("ap-south").admin.command("moveDatabase", "user_a", toRegion="us-east")
+        if not has_stale_route:
+            await client.user_a.entries.find_one()
+        cluster.kill_nodes(*({f"eu-west-store-{index}" for index in range(3)} - {leader}))
+        start_time = time.monotonic()
+        await client.user_a.entries.insert_one({})
+        duration_s = time.monotonic() - start_time
+    return duration_s < 3, f"the insert returns after {duration_s=:.1f}"
+
+
+@define_case(region_count=3)
+def check_write_during_outage_of_former_home(cluster: Cluster) -> Verdict:
+    """A write to a database in the front's own region does not wait for the stores of its former home."""
+    return asyncio.run(run_write_after_move(cluster, has_stale_route=True))
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_write_during_outage_of_former_home_control(cluster: Cluster) -> Verdict:
+    """The same after a read has refreshed the route."""
+    return asyncio.run(run_write_after_move(cluster, has_stale_route=False))
+
+
+def run_delayed_drop(cluster: Cluster, has_old_disks: bool) -> Verdict:
+    """The network delays a drop. Its client gives up and confirms the database, and then the catalog nodes restart."""
+    cluster.create_database()
+    catalog_nodes = [Node(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] == "catalog"]
+    names, proxy = [node.name for node in catalog_nodes], Proxy(cluster, list_front_ports(cluster)[:1])
+    delayed_client = connect_to_port(cluster, proxy.port, socketTimeoutMS=1000)
+    delayed_client.user_a.entries.insert_one({"_id": "old"})
+    time.sleep(1)
+    signal_nodes(cluster, names, signal.SIGSTOP)
+    for node in catalog_nodes:
+        shutil.copytree(node.data_directory, cluster.temporary_directory / node.name)
+    signal_nodes(cluster, names, signal.SIGCONT)
+    delayed_client.user_a.entries.find_one()
+    proxy.request_delay_s, delivery_time = REQUEST_DELAY_S, time.monotonic() + REQUEST_DELAY_S
+    require_condition(capture_status(delayed_client.drop_database, "user_a") != "ok", "the drop times out")
+    time.sleep(0.1)
+    proxy.request_delay_s = 0
+    cluster.create_database().entries.insert_one({"_id": "new"})
+    for node in catalog_nodes:
+        node.kill()
+    for node in catalog_nodes:
+        if has_old_disks:
+            shutil.rmtree(node.data_directory)
+            shutil.move(cluster.temporary_directory / node.name, node.data_directory)
+        node.start()
+    require_condition(
+        wait_until_ready(catalog_nodes) and time.monotonic() < delivery_time, "the catalog serves in time"
+    )
+    time.sleep(delivery_time + 4 - time.monotonic())
+    stored_ids = capture_outcome(cluster.client.user_a.entries.distinct, "_id")
+    return stored_ids == ["new", "old"], f"{stored_ids=}"
+
+
+@define_case(region_count=3)
+def check_delayed_drop_after_catalog_loss(cluster: Cluster) -> Verdict:
+    """A delayed drop does not follow a later createDatabase, also if the catalog nodes restart on older disks."""
+    return run_delayed_drop(cluster, has_old_disks=True)
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_delayed_drop_after_catalog_loss_control(cluster: Cluster) -> Verdict:
+    """The same if they restart on their current disks."""
+    return run_delayed_drop(cluster, has_old_disks=False)
+
+
+def run_bulk_creation(cluster: Cluster, has_conflict: bool) -> Verdict:
+    """The front gets SIGTERM during createDatabases. With `has_conflict`, another client has just dropped one name."""
+    cluster.create_database("user_0")
+    cluster.create_database("other")
+    client, names = cluster.create_client(serverSelectionTimeoutMS=3000), [f"user_{index}" for index in range(3)]
+    client.admin.command("ping")
+    cluster.client.drop_database("user_0")
+    if not has_conflict:
+        client.admin.command("ping")
+    with cluster.client.start_session() as session:
+        # The open transaction keeps the front running for 2 s.
+        session.start_transaction()
+        cluster.client.other.entries.find_one(session=session)
+        threading.Timer(0.05, signal_nodes, [cluster, ["us-east-front-0"], signal.SIGTERM]).start()
+        try:
+            code = client.admin.command("createDatabases", names, region="ap-south").get("code")
+        except NotPrimaryError as error:
+            code = error.details["code"]
+    created_names = sorted(set(names) & set(cluster.create_client("eu-west").list_database_names()))
+    return code is None or not created_names, f"{code=}, {created_names=}"
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_bulk_creation_at_stopping_front(cluster: Cluster) -> Verdict:
+    """A bulk command that fails with error 91 has created nothing."""
+    return run_bulk_creation(cluster, has_conflict=True)
+
+
+@pytest.mark.slow
+@define_case(region_count=3)
+def check_bulk_creation_at_stopping_front_control(cluster: Cluster) -> Verdict:
+    """The same if the client has had a reply since the drop."""
+    return run_bulk_creation(cluster, has_conflict=False)

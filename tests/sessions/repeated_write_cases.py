@@ -1,0 +1,238 @@
+"""Checks writes that Mongoose, the Node.js driver or a front sends again. Needs `node` and `mongoose`."""
+
+import contextlib
+import socket
+import threading
+import time
+from collections.abc import Callable
+
+import pytest
+
+from drivers.driver_cases import build_uri, run_node_script
+from faults.harness import Cluster, Verdict, capture_status, define_case, require_condition, wait_until
+from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
+
+PROXY_PORT_OFFSET = 400
+
+
+def run_transaction(
+    cluster: Cluster, scenario: str, has_conflict: bool, expected_history: list[str], may_fail: bool = False
+) -> Verdict:
+    cluster.create_database()
+    report = run_node_script("repeated_writes.js", cluster.get_uri(), scenario=scenario, hasConflict=has_conflict)
+    if report["errorCode"] is not None:
+        return may_fail and report["history"] == [], str(report)
+    require_condition(report["attemptCount"] == 1 + has_conflict, f"the conflict causes one rerun, but {report=}")
+    return report["history"] == expected_history, str(report)
+
+
+@pytest.mark.slow
+@define_case()
+def check_push_in_connection_transaction(cluster: Cluster) -> Verdict:
+    """After a conflict, `connection.transaction()` stores a push to a document from outside the callback once."""
+    return run_transaction(cluster, "connectionTransaction", True, ["reserved"], may_fail=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_push_in_connection_transaction_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "connectionTransaction", False, ["reserved"])
+
+
+@pytest.mark.known_issue("Mongoose's connection.transaction() can store an increment twice")
+@define_case()
+def check_increment_in_connection_transaction(cluster: Cluster) -> Verdict:
+    """After a conflict, `connection.transaction()` stores the `$inc` of a save without `__v` once, or fails."""
+    cluster.create_database()
+    report = run_node_script("repeated_writes.js", cluster.get_uri(), scenario="connectionIncrement", hasConflict=True)
+    return report["total"] == (5 if report["errorCode"] is None else 0), str(report)
+
+
+@pytest.mark.known_issue("An object mapper's rerun can lose a save")
+@define_case()
+def check_push_after_projection(cluster: Cluster) -> Verdict:
+    """A rerun does not commit without a push from before the callback to a document that was loaded without `__v`."""
+    return run_transaction(cluster, "projection", True, ["paid", "reserved"], may_fail=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_push_after_projection_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "projection", False, ["paid", "reserved"])
+
+
+@define_case()
+def check_update_after_projection(cluster: Cluster) -> Verdict:
+    """A correct rerun of `updateOne` commits, although it sends the commands of `push_after_projection`."""
+    return run_transaction(cluster, "projectionAndUpdate", True, ["reserved"])
+
+
+@pytest.mark.known_issue("A correct rerun of an update that looks like a save is refused")
+@define_case()
+def check_rerun_of_versioned_update(cluster: Cluster) -> Verdict:
+    """A rerun commits if its `updateOne` increments `__v` and pushes fewer elements."""
+    return run_transaction(cluster, "versionedUpdate", True, ["reserved"])
+
+
+@pytest.mark.known_issue("A correct rerun of an update that looks like a save is refused")
+@define_case()
+def check_rerun_of_version_first_update(cluster: Cluster) -> Verdict:
+    """The same if `$inc` precedes `$push` in the argument, so that Mongoose sends the command of a `save()`."""
+    return run_transaction(cluster, "versionFirstUpdate", True, ["reserved"])
+
+
+@pytest.mark.slow
+@define_case()
+def check_rerun_with_int64_id(cluster: Cluster) -> Verdict:
+    """A rerun commits if it loads a document whose `_id` is stored as an int64, and pushes fewer elements."""
+    return run_transaction(cluster, "int64Id", True, ["reserved"])
+
+
+@pytest.mark.slow
+@define_case()
+def check_rerun_with_int64_id_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_transaction(cluster, "int64Id", False, ["reserved", "reserved"])
+
+
+def run_sibling_writes(cluster: Cluster, database_name: str, start_delay_ms: int, network_delay_s: float) -> Verdict:
+    """Drop the reply to a session's first write. Its second write starts after `start_delay_ms`."""
+    counters = cluster.create_database().counters
+    cluster.create_database("user_b")
+    numbers: list[int] = []
+
+    def drop_first_reply(command: Command) -> str:
+        if command.get("comment") == "sibling":
+            time.sleep(network_delay_s)
+        if command.get("comment") != "first":
+            return FORWARD
+        numbers.append(command["txnNumber"])
+        return DROP_REPLY if len(numbers) == 1 else FORWARD
+
+    port = cluster.options.base_port
+    proxy = Proxy(port + PROXY_PORT_OFFSET, [port], drop_first_reply, lambda: time.sleep(0.3))
+    cluster.cleanup.callback(proxy.close)
+    options = {"scenario": "siblings", "siblingDatabase": database_name, "siblingDelayMs": start_delay_ms}
+    outcomes = run_node_script("repeated_writes.js", build_uri(cluster, [proxy.port]), **options)
+    require_condition(len(numbers) == 2, f"the first write is retried, but {numbers=}")
+    stored = counters.find_one({"_id": "first"})
+    return stored == {"_id": "first", "count": 1}, f"{outcomes=}, {numbers=}, {stored=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_retry_with_number_of_sibling(cluster: Cluster) -> Verdict:
+    """A write is applied once if its retry has the `txnNumber` of a concurrent write to another database."""
+    return run_sibling_writes(cluster, "user_b", 50, 0)
+
+
+@pytest.mark.known_issue("A retry that overtakes a concurrent write of its session is stored twice")
+@define_case()
+def check_retry_with_number_of_delayed_sibling(cluster: Cluster) -> Verdict:
+    """The same if the concurrent write goes to the same database, and arrives after the retry."""
+    return run_sibling_writes(cluster, "user_a", 50, 1.5)
+
+
+@pytest.mark.slow
+@define_case()
+def check_retry_with_number_of_sibling_control(cluster: Cluster) -> Verdict:
+    """The same if the second write starts after the retry."""
+    return run_sibling_writes(cluster, "user_b", 2000, 0)
+
+
+class Link:
+    """Forwards one node's connections to a store, and calls `inspect_data` before it forwards a chunk."""
+
+    def __init__(self, port: int, target_port: int, inspect_data: Callable[[bytes], None]) -> None:
+        self.port, self.target_port, self.inspect_data = port, target_port, inspect_data
+        self.sockets: list[socket.socket] = []
+        self.cut_end_time = 0.0
+        self.listener = socket.create_server(("127.0.0.1", port))
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self) -> None:
+        with contextlib.suppress(OSError), self.listener:
+            while True:
+                source = self.listener.accept()[0]
+                if time.monotonic() < self.cut_end_time:
+                    source.close()
+                    continue
+                with contextlib.suppress(OSError):
+                    pair = [source, socket.create_connection(("127.0.0.1", self.target_port))]
+                    self.sockets += pair
+                    for arguments in (pair, pair[::-1]):
+                        threading.Thread(target=self.copy_data, args=arguments, daemon=True).start()
+
+    def copy_data(self, source: socket.socket, target: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(65536):
+                self.inspect_data(data)
+                target.sendall(data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+    def cut_connections(self, duration_s: float) -> None:
+        self.cut_end_time = time.monotonic() + duration_s
+        sockets, self.sockets = self.sockets, []
+        for connection in sockets:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+
+def run_update_with_resets(cluster: Cluster, reset_count: int) -> Verdict:
+    """Close all connections of each of the first `reset_count` stores to which the front sends an update."""
+    counters = cluster.create_database().counters
+    nodes = [node for node in cluster.list_nodes() if node["role"] in ("store", "front")]
+    links: dict[tuple[str, str], Link] = {}
+    reset_stores: list[str] = []
+
+    def start_link(source: str, target: str, target_port: int) -> None:
+        def reset_at_marker(data: bytes) -> None:
+            if "front" in source and b"marked update" in data and len(reset_stores) < reset_count:
+                reset_stores.append(target)
+                time.sleep(0.2)
+                for link in [link for names, link in links.items() if target in names]:
+                    link.cut_connections(0.15 if len(reset_stores) == 1 else 0.5)
+
+        port = cluster.options.base_port + PROXY_PORT_OFFSET + len(links)
+        links[source, target] = Link(port, target_port, reset_at_marker)
+        cluster.cleanup.callback(links[source, target].listener.shutdown, socket.SHUT_RDWR)
+
+    processes = []
+    for node in nodes:
+        name, settings = node["name"], []
+        for store in [store for store in nodes if store["role"] == "store" and store != node]:
+            start_link(name, store["name"], int(store["address"].split(":")[1]))
+            settings.append(f'--set=peer_addresses.{store["name"]}="127.0.0.1:{links[name, store["name"]].port}"')
+        cluster.kill_nodes(name)
+        config_path = cluster.directory / "config" / f"{name}.toml"
+        processes.append(cluster.start_process(node["role"], "--config", config_path, *settings))
+        time.sleep(1.5)
+    # A reset does not always change the leader.
+    for _ in range(4):
+        time.sleep(3)
+        require_condition(wait_until(lambda: capture_status(counters.insert_one, {}) == "ok", 30), "a write succeeds")
+        reset_stores.clear()
+        update = ({"_id": "marked update"}, {"$inc": {"count": 1}})
+        outcomes = [capture_status(counters.update_one, *update, upsert=True) for _ in range(2)]
+        if outcomes != ["ok", "ok"]:
+            break
+    require_condition(all(process.poll() is None for process in processes), "no process has ended")
+    return outcomes == ["ok", "ok"], f"{outcomes=}, {reset_stores=}"
+
+
+@pytest.mark.known_issue("Resets at two successive leaders withhold a harmless statement", is_deterministic=False)
+@define_case()
+def check_update_during_two_resets(cluster: Cluster) -> Verdict:
+    """An update is neither withheld nor rejected if the connections of two leaders close while their processes run."""
+    return run_update_with_resets(cluster, 2)
+
+
+@pytest.mark.slow
+@define_case()
+def check_update_during_two_resets_control(cluster: Cluster) -> Verdict:
+    """The same with one leader."""
+    return run_update_with_resets(cluster, 1)

@@ -1,0 +1,1 @@
+"""The cluster, proxies, disk faults and loads of the fault cases (`tests/*/*_cases.py`)."""

@@ -1,0 +1,1 @@
+"""Isolation, atomicity, statement order and contention of transactions."""

@@ -1,0 +1,440 @@
+"""Checks the order of a transaction's concurrent statements and the refresh of its registry record, and their costs.
+
+The clock and login cases need `cc`.
+"""
+
+import asyncio
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import termios
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from pymongo import AsyncMongoClient, MongoClient
+from pymongo.uri_parser import parse_uri
+
+from drivers.driver_cases import build_uri, start_second_front
+from faults.harness import (
+    PROGRAM_DIRECTORY,
+    Cluster,
+    Verdict,
+    capture_status,
+    define_case,
+    require_condition,
+)
+from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
+
+# A store counts for a new connection's transaction only after it has run for 1 s.
+STORE_WARMUP_S = 2
+TRANSACTION_COUNT = 6
+FRONT_NAME = "us-east-front-0"
+
+Action = Callable[[], Awaitable[None]]
+
+
+def create_connection(cluster: Cluster, port: int) -> Connection:
+    uri = parse_uri(cluster.get_uri())
+    return Connection(port, uri["username"], uri["password"])
+
+
+async def wait_for_delivery(connection: Connection) -> None:
+    """Return once the front's kernel has acknowledged all output of `connection`."""
+    assert connection.writer
+    descriptor, deadline = connection.writer.get_extra_info("socket").fileno(), time.monotonic() + 5
+    while connection.writer.transport.get_write_buffer_size() or any(
+        fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))
+    ):
+        require_condition(time.monotonic() < deadline, "the front's kernel receives the whole statement")
+        await asyncio.sleep(0.001)
+
+
+async def skip_action() -> None:
+    pass
+
+
+async def judge_order(
+    cluster: Cluster,
+    port: int,
+    padding_bytes: int,
+    before: Action,
+    between: Action,
+    after: Action,
+    allows_abort: bool = False,
+) -> Verdict:
+    """Send an insert of `padding_bytes` and, once the front's kernel has all of it, a read of its document.
+
+    With `allows_abort`, the insert, the read and the commit may instead all fail with a retryable 251.
+    """
+    first, second = create_connection(cluster, port), create_connection(cluster, port)
+    await second.run_command("admin", {"ping": 1})
+    # Large requests open the TCP window.
+    for _ in range(20):
+        await first.run_command("admin", {"ping": 1, "padding": bytes(16_000_000)})
+    session_id, counts = create_session_id(), Counter()
+    for number in range(1, TRANSACTION_COUNT + 1):
+        fields = build_transaction_fields(session_id, number)
+        reply = await first.run_command("user_a", {"find": "other", "startTransaction": True, **fields})
+        require_condition(get_code(reply) == 0, f"the transaction starts, but {reply=}")
+        await before()
+        document = {"_id": number, "padding": bytes(padding_bytes)}
+        first.send_request("user_a", {"insert": "items", "documents": [document], **fields})
+        await wait_for_delivery(first)
+        await between()
+        second.send_request("user_a", {"distinct": "items", "key": "_id", "query": {"_id": number}, **fields})
+        await after()
+        replies = [await first.receive_reply(), await second.receive_reply()]
+        replies.append(await first.run_command("admin", {"commitTransaction": 1, **fields}))
+        errors = [(get_code(reply), reply.get("errorLabels")) for reply in replies]
+        if allows_abort and errors == [(251, ["TransientTransactionError"])] * 3:
+            counts["aborted"] += 1
+            continue
+        require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
+        counts["seen" if replies[1]["values"] else "missed"] += 1
+    first.close(), second.close()
+    return not counts["missed"], f"inserts by the result of the later read: {dict(counts)}"
+
+
+def count_unread_sockets(port: int) -> int:
+    """Return the number of established connections to `port` whose input the front has not read."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return sum(row[1].endswith(f":{port:04X}") and row[3] == "01" and int(row[4][9:], 16) > 0 for row in rows)
+
+
+def run_paused_front(cluster: Cluster, pause_s: float) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+    pid, port = cluster.get_node(FRONT_NAME)["pid"], cluster.options.base_port
+    # A signal to a thread's id stops the whole process, without waiting until the main thread is scheduled.
+    names = Path(f"/proc/{pid}/task").glob("*/comm")
+    worker_id = next(int(path.parent.name) for path in names if path.read_text() == "worker-0\n")
+
+    async def pause_front() -> None:
+        os.kill(worker_id, signal.SIGSTOP)
+        await asyncio.sleep(0.02)
+
+    async def interrupt_reading() -> None:
+        # The front runs in short intervals until it has read the small statement, and is then paused for `pause_s`.
+        while count_unread_sockets(port) > 1:
+            os.kill(pid, signal.SIGCONT)
+            deadline = time.monotonic() + 0.0002
+            while time.monotonic() < deadline:
+                pass
+            await pause_front()
+        await asyncio.sleep(pause_s)
+        os.kill(pid, signal.SIGCONT)
+
+    # On a shared CPU the front would preempt this process, and read both statements before the next SIGSTOP.
+    cpus = sorted(os.sched_getaffinity(0))
+    require_condition(len(cpus) > 1, f"two CPUs are available, but {cpus=}")
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        os.sched_setaffinity(int(thread_id), cpus[:1])
+    os.sched_setaffinity(0, cpus[1:])
+    cluster.cleanup.callback(os.sched_setaffinity, 0, cpus)
+    return asyncio.run(judge_order(cluster, port, 4_000_000, pause_front, skip_action, interrupt_reading))
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_across_front_pause(cluster: Cluster) -> Verdict:
+    """A read sees its transaction's earlier insert of 4 MB if the front is paused for 1.2 s while it reads both."""
+    return run_paused_front(cluster, pause_s=1.2)
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_across_front_pause_control(cluster: Cluster) -> Verdict:
+    """The same with a pause of 0.3 s."""
+    return run_paused_front(cluster, pause_s=0.3)
+
+
+def run_clock_step(cluster: Cluster, offset_ns: int) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    library_path, clock_path = cluster.temporary_directory / "shim.so", cluster.temporary_directory / "clock"
+    source_path = PROGRAM_DIRECTORY / "arrival_order_clock_shim.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    clock_path.write_bytes(bytes(16))
+    with patch.dict(os.environ, LD_PRELOAD=str(library_path), RECEIVE_CLOCK_FILE=str(clock_path)):
+        port = start_second_front(cluster)[1]
+    front = cluster.processes[-1]
+    time.sleep(STORE_WARMUP_S)
+
+    async def pause_front() -> None:
+        front.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.02)
+
+    async def step_clock() -> None:
+        with clock_path.open("r+b") as clock_file:
+            clock_file.write(struct.pack("qq", time.time_ns(), offset_ns))
+
+    async def resume_front() -> None:
+        front.send_signal(signal.SIGCONT)
+
+    return asyncio.run(judge_order(cluster, port, 70_000, pause_front, step_clock, resume_front, offset_ns < 0))
+
+
+@define_case()
+def check_order_across_clock_step(cluster: Cluster) -> Verdict:
+    """A read sees its transaction's earlier insert, or both fail, if the wall clock steps back by 1 s between them."""
+    return run_clock_step(cluster, offset_ns=-1_000_000_000)
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_across_clock_step_control(cluster: Cluster) -> Verdict:
+    """The read sees the insert if the clock steps forward."""
+    return run_clock_step(cluster, offset_ns=1_000_000_000)
+
+
+def run_first_logins(cluster: Cluster, delay_s: float) -> Verdict:
+    items, indexes = cluster.create_database().items, list(range(6))
+    library_path = cluster.temporary_directory / "shim.so"
+    source_path = PROGRAM_DIRECTORY / "arrival_order_activation_shim.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    with patch.dict(os.environ, LD_PRELOAD=str(library_path)):
+        port = start_second_front(cluster)[1]
+    front = cluster.processes[-1]
+    time.sleep(STORE_WARMUP_S)
+
+    async def run_transaction() -> None:
+        connections = [create_connection(cluster, port) for _ in indexes]
+        fields = build_transaction_fields(create_session_id(), 1)
+        await asyncio.gather(*(connection.log_in() for connection in connections))
+        await asyncio.sleep(delay_s)
+        front.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, front.pid, os.WSTOPPED)
+        for index, connection in enumerate(connections):
+            # Beside five other readable sockets, the first statement takes two reads.
+            change = {"$push": {"indexes": index}, "$set": {"padding": bytes(0 if index else 20_000)}}
+            update = {"update": "items", "updates": [{"q": {}, "u": change, "upsert": True}]}
+            connection.send_request("user_a", {**update, **fields, "startTransaction": True})
+            await wait_for_delivery(connection)
+        front.send_signal(signal.SIGCONT)
+        replies = [await connection.receive_reply() for connection in connections]
+        replies.append(await connections[0].run_command("admin", {"commitTransaction": 1, **fields}))
+        require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
+        for connection in connections:
+            connection.close()
+
+    asyncio.run(run_transaction())
+    orders = [item["indexes"] for item in items.find()]
+    return orders == [indexes], f"{orders=}"
+
+
+@define_case()
+def check_order_after_first_logins(cluster: Cluster) -> Verdict:
+    """Statements run in arrival order directly after a front's first logins, if timestamps are activated late."""
+    return run_first_logins(cluster, delay_s=0)
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_after_first_logins_control(cluster: Cluster) -> Verdict:
+    """The same 1.5 s after the logins."""
+    return run_first_logins(cluster, delay_s=1.5)
+
+
+def run_memory_wait(cluster: Cluster, upload_count: int) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+    port = cluster.options.base_port
+    uploads: list[Connection] = []
+
+    async def start_uploads() -> None:
+        # Each connection sends all but the last 1,000 bytes of a message of 1.5 MB.
+        for _ in range(upload_count):
+            uploads.append(connection := create_connection(cluster, port))
+            await connection.run_command("admin", {"ping": 1})
+            connection.writer.write(struct.pack("<iiii", 1_500_000, 1, 0, 2013) + bytes(1_498_984))
+        await asyncio.sleep(0.5)
+
+    async def close_uploads() -> None:
+        await asyncio.sleep(0.1)
+        while uploads:
+            uploads.pop().close()
+
+    return asyncio.run(judge_order(cluster, port, 1_500_000, start_uploads, skip_action, close_uploads))
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_at_request_memory_limit(cluster: Cluster) -> Verdict:
+    """A read sees its transaction's earlier insert of 1.5 MB while the user's other uploads fill its memory share."""
+    return run_memory_wait(cluster, upload_count=180)
+
+
+@pytest.mark.slow
+@define_case()
+def check_order_at_request_memory_limit_control(cluster: Cluster) -> Verdict:
+    """The same beside one upload."""
+    return run_memory_wait(cluster, upload_count=1)
+
+
+def run_stalled_upload(cluster: Cluster, withheld_bytes: int) -> Verdict:
+    cluster.create_database().items.insert_one({})
+    cluster.create_database("user_b").items.insert_one({})
+    time.sleep(STORE_WARMUP_S)
+    is_armed, stalled = False, asyncio.Event()
+
+    async def copy_replies(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        while data := await reader.read(1 << 20):
+            writer.write(data)
+
+    async def forward_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        front_reader, front_writer = await asyncio.open_connection("127.0.0.1", cluster.options.base_port)
+        reply_task = asyncio.create_task(copy_replies(front_reader, writer))
+        while data := await reader.read(1 << 20):
+            if is_armed and len(data) > 10_000:
+                await asyncio.sleep(0.1)
+                while len(data) < 65_000:
+                    data += await reader.read(1 << 20)
+                data = data[: len(data) - withheld_bytes]
+                stalled.set()
+            front_writer.write(data)
+        reply_task.cancel(), front_writer.close(), writer.close()
+
+    async def measure_transaction_s(client: AsyncMongoClient) -> float:
+        start_time = time.monotonic()
+        async with client.start_session() as session, await session.start_transaction():
+            for _ in range(3):
+                await client.user_a.items.insert_one({}, session=session)
+        return round(time.monotonic() - start_time, 3)
+
+    async def run_clients() -> Verdict:
+        nonlocal is_armed
+        proxy = await asyncio.start_server(forward_connection, "127.0.0.1", cluster.options.base_port + 900)
+        uploader = AsyncMongoClient(build_uri(cluster, [cluster.options.base_port + 900]))
+        client = AsyncMongoClient(cluster.get_uri())
+        for _ in range(10):
+            await uploader.user_b.items.insert_one({"padding": bytes(1_000_000)})
+        await measure_transaction_s(client)
+        is_armed = True
+        upload = asyncio.create_task(uploader.user_b.items.insert_one({"padding": bytes(65_300)}))
+        await stalled.wait()
+        await asyncio.sleep(0.2)
+        durations_s = [await measure_transaction_s(client) for _ in range(3)]
+        upload.cancel(), proxy.close()
+        await uploader.close(), await client.close()
+        await asyncio.sleep(0.2)
+        return max(durations_s) < 1, f"transactions of three inserts: {durations_s=}"
+
+    return asyncio.run(run_clients())
+
+
+@define_case(cluster_arguments=["--tls"])
+def check_transactions_beside_stalled_upload(cluster: Cluster) -> Verdict:
+    """Transactions take under 1 s while the end of another client's TLS request to another database is delayed."""
+    return run_stalled_upload(cluster, withheld_bytes=100)
+
+
+@pytest.mark.slow
+@define_case(cluster_arguments=["--tls"])
+def check_transactions_beside_stalled_upload_control(cluster: Cluster) -> Verdict:
+    """The same if that request arrives in full."""
+    return run_stalled_upload(cluster, withheld_bytes=0)
+
+
+def start_transactions(cluster: Cluster, count: int, is_failing: bool, reuses_sessions: bool = False) -> None:
+    """Send the first statements of `count` transactions. A failed statement ends its transaction."""
+    find = {"find": "items", "filter": {"$unknown": 1} if is_failing else {}}
+
+    async def run_connection() -> None:
+        connection, session_id = create_connection(cluster, cluster.options.base_port), create_session_id()
+        for number in range(1, count // 50 + 1):
+            fields = build_transaction_fields(session_id if reuses_sessions else create_session_id(), number, True)
+            reply = await connection.run_command("user_b", find | fields)
+            require_condition(get_code(reply) == (2 if is_failing else 0), f"{is_failing=}, but {reply=}")
+        connection.close()
+
+    async def run_connections() -> None:
+        await asyncio.gather(*(run_connection() for _ in range(50)))
+
+    asyncio.run(run_connections())
+
+
+def read_cpu_time_s(cluster: Cluster) -> float:
+    rows = [Path(f"/proc/{node['pid']}/stat").read_text().split() for node in cluster.list_nodes()]
+    return sum(int(row[13]) + int(row[14]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def run_abandoned_transactions(cluster: Cluster, is_ended: bool) -> Verdict:
+    items = cluster.create_database().items
+    cluster.create_database("user_b")
+    time.sleep(STORE_WARMUP_S)
+    start_transactions(cluster, 50_000, is_failing=is_ended)
+    time.sleep(1)
+    start_cpu_time_s = read_cpu_time_s(cluster)
+    time.sleep(3)
+    core_count = (read_cpu_time_s(cluster) - start_cpu_time_s) / 3
+    durations_ms = []
+    with cluster.client.start_session() as session:
+        for _ in range(300):
+            start_time = time.monotonic()
+            session.with_transaction(lambda session: items.insert_one({}, session=session))
+            durations_ms.append((time.monotonic() - start_time) * 1000)
+    p99_ms = sorted(durations_ms)[296]
+    return core_count < 0.25, f"without requests {core_count=:.2f}; transactions of another database: {p99_ms=:.0f}"
+
+
+@pytest.mark.manual
+@define_case()
+def check_idle_load_of_abandoned_transactions(cluster: Cluster) -> Verdict:
+    """The nodes use under a quarter of a core for 50,000 open transactions whose clients have disconnected."""
+    return run_abandoned_transactions(cluster, is_ended=False)
+
+
+@pytest.mark.manual
+@define_case()
+def check_idle_load_of_abandoned_transactions_control(cluster: Cluster) -> Verdict:
+    """The same if those transactions have ended."""
+    return run_abandoned_transactions(cluster, is_ended=True)
+
+
+def run_eviction(cluster: Cluster, is_paused: bool, reuses_sessions: bool) -> Verdict:
+    cluster.create_database()
+    cluster.create_database("user_b")
+    client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, start_second_front(cluster)[1:])))
+    front = cluster.processes[-1]
+    time.sleep(STORE_WARMUP_S)
+    with client.start_session() as session:
+        session.start_transaction()
+        client.user_a.items.insert_one({}, session=session)
+        start_time = time.monotonic()
+        if is_paused:
+            front.send_signal(signal.SIGSTOP)
+        start_transactions(cluster, 260_000, is_failing=True, reuses_sessions=reuses_sessions)
+        front.send_signal(signal.SIGCONT)
+        duration_s = time.monotonic() - start_time
+        require_condition(duration_s < 170, f"the transaction is within its time limit, but {duration_s=}")
+        status = capture_status(session.commit_transaction)
+    return status == "ok", f"commit after {duration_s:.0f} s: {status}"
+
+
+LONG_TRANSACTIONS = ("--set", "limits.max_transaction_duration_ms=180000")
+
+
+@pytest.mark.manual
+@define_case(cluster_arguments=LONG_TRANSACTIONS)
+def check_commit_after_eviction(cluster: Cluster) -> Verdict:
+    """A transaction commits after its front was paused while 260,000 other sessions used another front."""
+    return run_eviction(cluster, is_paused=True, reuses_sessions=False)
+
+
+@pytest.mark.manual
+@define_case(cluster_arguments=LONG_TRANSACTIONS)
+def check_commit_after_eviction_control(cluster: Cluster) -> Verdict:
+    """The same if 50 sessions send those requests."""
+    return run_eviction(cluster, is_paused=True, reuses_sessions=True)
+
+
+@pytest.mark.manual
+@define_case(cluster_arguments=LONG_TRANSACTIONS)
+def check_commit_after_eviction_without_pause_control(cluster: Cluster) -> Verdict:
+    """The same with 260,000 sessions, if the front is not paused."""
+    return run_eviction(cluster, is_paused=False, reuses_sessions=False)

@@ -1,0 +1,161 @@
+"""Checks the transactions of which a stopping front, or a revoked connection, refuses a first statement."""
+
+import asyncio
+import itertools
+import json
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from faults.harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, Verdict, define_case, require_condition
+from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
+from transactions.history_cases import (
+    Proxy,
+    build_uri,
+    connect_to_port,
+    list_front_ports,
+    read_root_password,
+    signal_nodes,
+    start_second_front,
+)
+
+SIDES = ("debit", "credit")
+
+
+def start_drain(cluster: Cluster) -> None:
+    """Send SIGTERM to the first front. Another client's open transaction makes its drain last 2 s."""
+    session = cluster.client.start_session()
+    session.start_transaction()
+    cluster.client.user_a.accounts.find_one(session=session)
+    signal_nodes(cluster, ["us-east-front-0"], signal.SIGTERM)
+    time.sleep(0.2)
+
+
+def run_node_transfer(cluster: Cluster, uri: str, trigger: Callable[[], object], read_port: int) -> Verdict:
+    """Call `trigger` once the client has one connection, and then run the transaction."""
+    command = ["node", str(PROGRAM_DIRECTORY / "stopping_fronts.js"), uri]
+    client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    cluster.cleanup.callback(client.kill)
+    require_condition(client.stdout and client.stdout.readline(), "the Node.js client connects")
+    trigger()
+    outcome, statement_codes = json.loads(client.communicate("\n", timeout=90)[0])
+    stored_ids = connect_to_port(cluster, read_port).user_a.accounts.distinct("_id")
+    return len(stored_ids) == (2 if outcome == "ok" else 0), f"{outcome=}, {statement_codes=}, {stored_ids=}"
+
+
+def run_transfer(cluster: Cluster, is_front_stopped: bool) -> Verdict:
+    """A load balancer keeps the client's connection to the first front, and sends its new ones to the second."""
+    cluster.create_database()
+    ports = start_second_front(cluster)
+    proxy = Proxy(cluster, ports[:1])
+
+    def switch_front() -> None:
+        proxy.target_ports = itertools.cycle(ports[1:])
+        if is_front_stopped:
+            start_drain(cluster)
+
+    return run_node_transfer(cluster, build_uri(cluster, proxy.port), switch_front, ports[1])
+
+
+@pytest.mark.slow
+@define_case()
+def check_caught_refusal_of_stopping_front(cluster: Cluster) -> Verdict:
+    """A statement that a stopping front refuses aborts its transaction, even if the callback catches the error."""
+    return run_transfer(cluster, is_front_stopped=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_caught_refusal_of_stopping_front_control(cluster: Cluster) -> Verdict:
+    """The same callback stores both documents or none while both fronts run."""
+    return run_transfer(cluster, is_front_stopped=False)
+
+
+async def commit_after_refusal(cluster: Cluster, is_front_stopped: bool) -> Verdict:
+    cluster.create_database()
+    other, own = (Connection(port, "root", read_root_password(cluster)) for port in start_second_front(cluster))
+    fields = build_transaction_fields(create_session_id(), 1)
+    debit, credit = ({"insert": "accounts", "documents": [{"_id": side}], "startTransaction": True} for side in SIDES)
+    replies = [await other.run_command("admin", {"ping": 1}), await own.run_command("user_a", debit | fields)]
+    require_condition(not any(map(get_code, replies)), f"the first statement succeeds, but {replies=}")
+    if is_front_stopped:
+        start_drain(cluster)
+    reply = await other.run_command("user_a", credit | fields)
+    require_condition("TransientTransactionError" in reply.get("errorLabels", ()), f"a transient error, but {reply=}")
+    commit_code = get_code(await own.run_command("admin", {"commitTransaction": 1} | fields))
+    stored_ids = (await own.run_command("user_a", {"distinct": "accounts", "key": "_id"}))["values"]
+    return commit_code != 0 and not stored_ids, f"statement_code={get_code(reply)}, {commit_code=}, {stored_ids=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_commit_after_refusal_of_stopping_front(cluster: Cluster) -> Verdict:
+    """A transaction does not commit after a stopping front has answered it with TransientTransactionError."""
+    return asyncio.run(commit_after_refusal(cluster, is_front_stopped=True))
+
+
+@pytest.mark.slow
+@define_case()
+def check_commit_after_refusal_of_stopping_front_control(cluster: Cluster) -> Verdict:
+    """The same for a running front."""
+    return asyncio.run(commit_after_refusal(cluster, is_front_stopped=False))
+
+
+async def commit_on_stopping_front(cluster: Cluster, has_start_flag: bool) -> Verdict:
+    """The drain lasts beyond 2 s, because the transaction keeps sending statements."""
+    cluster.create_database()
+    ports, password = start_second_front(cluster), read_root_password(cluster)
+    first, second = (Connection(ports[0], "root", password) for _ in SIDES)
+    fields, start_flag = build_transaction_fields(create_session_id(), 1), {"startTransaction": True}
+    debit, credit = ({"insert": "accounts", "documents": [{"_id": side}]} | fields for side in SIDES)
+    replies = [await second.run_command("admin", {"ping": 1}), await first.run_command("user_a", debit | start_flag)]
+    require_condition(not any(map(get_code, replies)), f"the first statement succeeds, but {replies=}")
+    start_drain(cluster)
+    statement = asyncio.create_task(second.run_command("user_a", credit | (start_flag if has_start_flag else {})))
+    await asyncio.sleep(1)
+    await first.run_command("user_a", {"find": "accounts"} | fields)
+    statement_code = get_code(await statement)
+    commit_code = get_code(await first.run_command("admin", {"commitTransaction": 1} | fields))
+    stored_ids = connect_to_port(cluster, ports[1]).user_a.accounts.distinct("_id")
+    return len(stored_ids) == (0 if commit_code else 2), f"{statement_code=}, {commit_code=}, {stored_ids=}"
+
+
+@pytest.mark.slow
+@define_case()
+def check_second_start_on_stopping_front(cluster: Cluster) -> Verdict:
+    """One stopping front commits all statements of an open transaction or none, if two have startTransaction."""
+    return asyncio.run(commit_on_stopping_front(cluster, has_start_flag=True))
+
+
+@pytest.mark.slow
+@define_case()
+def check_second_start_on_stopping_front_control(cluster: Cluster) -> Verdict:
+    """The same if only the first statement has startTransaction."""
+    return asyncio.run(commit_on_stopping_front(cluster, has_start_flag=False))
+
+
+def run_transfer_after_role_change(cluster: Cluster, role_count: int) -> Verdict:
+    """The user has 2 roles and then `role_count`, and keeps the one on the transaction's database."""
+    cluster.create_database()
+    admin, port = cluster.client.admin, list_front_ports(cluster)[0]
+    roles = [{"role": "readWrite", "db": name} for name in ("user_a", "user_b", "user_c")]
+    admin.command("createUser", "app", pwd=PASSWORD, roles=roles[:2])
+    uri = f"mongodb://app:{PASSWORD}@127.0.0.1:{port}/?authSource=admin&minPoolSize=2"
+    return run_node_transfer(cluster, uri, lambda: admin.command("updateUser", "app", roles=roles[:role_count]), port)
+
+
+@pytest.mark.slow
+@define_case()
+def check_caught_refusal_of_revoked_connection(cluster: Cluster) -> Verdict:
+    """A statement that gets 13 after a role removal aborts its transaction, even if the callback catches the error."""
+    return run_transfer_after_role_change(cluster, role_count=1)
+
+
+@pytest.mark.slow
+@define_case()
+def check_caught_refusal_of_revoked_connection_control(cluster: Cluster) -> Verdict:
+    """The same callback stores both documents or none after a role is added."""
+    return run_transfer_after_role_change(cluster, role_count=3)
