@@ -8,7 +8,7 @@ from harness import Cluster, Database, run_cluster
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--all-fault-cases", action="store_true", help="run all of tests/faults; see docs/testing.md")
+    parser.addoption("--all-fault-cases", action="store_true", help="run all fault cases (docs/internals/testing.md)")
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-//! The subcommands that send control commands to a front. See `docs/cli.md`.
+//! The subcommands that send control commands to a front. See `docs/reference/cli.md`.
 
 mod bulk;
 mod databases;

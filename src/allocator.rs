@@ -1,7 +1,7 @@
 //! The process's memory allocator: mimalloc, behind a cache of each worker thread's most recently freed blocks.
 //!
 //! mimalloc reuses a freed block only after the other free blocks of its page, which in a large heap have long left the
-//! CPU cache. The thread cache returns the block that was freed last. See `journal/main-job-speed.md`.
+//! CPU cache. The thread cache returns the block that was freed last. See `journal/performance/main-job-speed.md`.
 //!
 //! # Invariants
 //! - Every thread allocates a layout that has a size class with that class's layout, so any thread may cache the block.
@@ -118,7 +118,7 @@ pub fn enable_thread_cache() {
 /// `mi_option_purge_delay` in `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// With the default of 1 s, the buffers that one checkpoint frees go back to the kernel, and worker threads then fault
-/// them in again. See `journal/event-loop.md`.
+/// them in again. See `journal/performance/event-loop.md`.
 pub const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
 /// With any delay, large statements leave hundreds of megabytes resident that no early purge releases.
 pub const STORE_PURGE_DELAY_MS: std::ffi::c_long = 0;
@@ -135,7 +135,7 @@ const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Starts a thread that returns freed memory to the kernel early whenever the process exceeds `budget_bytes`.
 ///
 /// mimalloc reuses little freed memory across size classes, so within `PURGE_DELAY_MS` a store would grow to the sum of
-/// the peaks of all classes: more than twice its live bytes. See `journal/resident-memory.md`.
+/// the peaks of all classes: more than twice its live bytes. See `journal/storage/resident-memory.md`.
 pub fn limit_resident_memory(budget_bytes: usize) {
     start_memory_thread(budget_bytes, hearthdb_runtime::read_resident_bytes);
 }

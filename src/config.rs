@@ -1,4 +1,4 @@
-//! The configuration of a node: a TOML file, overridden by flags. See `docs/configuration.md`.
+//! The configuration of a node: a TOML file, overridden by flags. See `docs/reference/configuration.md`.
 
 mod cpu_list;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Maps errors to the exit codes that `docs/cli.md` lists.
+//! Maps errors to the exit codes that `docs/reference/cli.md` lists.
 
 use crate::config::ConfigError;
 use crate::input::InvalidName;

@@ -15,12 +15,26 @@ from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, reserve_ports, r
 
 PAGES = {
     str(path.relative_to(REPOSITORY_DIRECTORY)): path.read_text()
-    for pattern in ("README.md", "CHANGELOG.md", "docs/*.md", "examples/*/README.md")
+    for pattern in ("README.md", "CHANGELOG.md", "docs/**/*.md", "examples/*/README.md")
     for path in sorted(REPOSITORY_DIRECTORY.glob(pattern))
 }
 # On these pages, blocks in the languages `sh`, `python` and `js` run. A block that builds HearthDB, needs other
 # machines or takes minutes has the language `bash`, and only its flags are checked.
-USER_TOPICS = ("backup", "benchmark", "cli", "drivers", "recovery", "regions", "schemas", "security", "transactions")
+RUNNABLE_PAGES = (
+    "README.md",
+    "docs/guide/drivers.md",
+    "docs/guide/regions.md",
+    "docs/guide/schemas.md",
+    "docs/guide/transactions.md",
+    "docs/operations/backup.md",
+    "docs/operations/benchmark.md",
+    "docs/operations/recovery.md",
+    "docs/operations/security.md",
+    "docs/reference/cli.md",
+)
+JOURNAL_ENTRIES = sorted(
+    str(path.relative_to(REPOSITORY_DIRECTORY)) for path in REPOSITORY_DIRECTORY.glob("journal/*/*.md")
+)
 CODE_BLOCK_PATTERN = re.compile(r"^ *```(\w*)\n(.*?)^ *```", re.DOTALL | re.MULTILINE)
 
 
@@ -28,7 +42,7 @@ def read_sources(*patterns: str) -> str:
     return "".join(path.read_text() for pattern in patterns for path in REPOSITORY_DIRECTORY.glob(pattern))
 
 
-@pytest.mark.parametrize("page", ["README.md", *(f"docs/{topic}.md" for topic in USER_TOPICS)])
+@pytest.mark.parametrize("page", RUNNABLE_PAGES)
 def test_run_examples_twice(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, page: str) -> None:
     """All pages use one cluster, as a reader does."""
     (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
@@ -54,7 +68,7 @@ def test_run_examples_twice(cluster: Cluster, tmp_path: Path, monkeypatch: pytes
 
 def test_follow_deployment_steps(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Runs the commands of "First start" for every node, with a directory and a loopback port in place of a machine."""
-    section = PAGES["docs/deployment.md"].partition("## First start")[2].partition("\n## ")[0]
+    section = PAGES["docs/operations/deployment.md"].partition("## First start")[2].partition("\n## ")[0]
     generation, start, check = (code.splitlines() for _, code in CODE_BLOCK_PATTERN.findall(section))
     (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
@@ -98,10 +112,10 @@ def list_anchors(path: Path) -> list[str]:
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
 
 
-@pytest.mark.parametrize("page", PAGES)
+@pytest.mark.parametrize("page", [*PAGES, "journal/README.md", *JOURNAL_ENTRIES])
 def test_resolve_links(page: str) -> None:
     page_path = REPOSITORY_DIRECTORY / page
-    for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", CODE_BLOCK_PATTERN.sub("", PAGES[page])):
+    for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", CODE_BLOCK_PATTERN.sub("", page_path.read_text())):
         file_name, _, anchor = link.partition("#")
         target = page_path.parent / file_name if file_name else page_path
         assert target.exists(), link
@@ -127,7 +141,7 @@ def test_accept_documented_flags(page: str) -> None:
 
 def test_define_documented_metrics() -> None:
     sources = read_sources("crates/*/src/**/*.rs")
-    names = re.findall(r"`([a-z]+(?:_[a-z]+)+)[`{]", PAGES["docs/monitoring.md"].partition("## Metrics")[2])
+    names = re.findall(r"`([a-z]+(?:_[a-z]+)+)[`{]", PAGES["docs/operations/monitoring.md"].partition("## Metrics")[2])
     assert names
     assert [name for name in names if f'"hearthdb_{name}"' not in sources] == []
 
@@ -137,13 +151,14 @@ def test_list_all_configuration_keys() -> None:
     structs = "".join(re.findall(r"(?s)deny_unknown_fields\)\]\npub struct .*?\n}", sources))
     keys = re.findall(r"(?<!skip\)\]\n)    pub (\w+):", structs)
     assert "max_open_files" in keys
-    assert [key for key in keys if not re.search(rf"[`.\[]{key}[`\]]", PAGES["docs/configuration.md"])] == []
+    page_text = PAGES["docs/reference/configuration.md"]
+    assert [key for key in keys if not re.search(rf"[`.\[]{key}[`\]]", page_text)] == []
 
 
 def test_define_tests_of_guarantees() -> None:
     sources = read_sources("tests/test_*.py")
-    names = re.findall(r"\b(test_\w+)`", PAGES["docs/guarantees.md"])
+    names = re.findall(r"\b(test_\w+)`", PAGES["docs/reference/guarantees.md"])
     assert names
     assert [name for name in names if f"def {name}(" not in sources] == []
-    file_names = re.findall(r"`(test_\w+\.py)", PAGES["docs/guarantees.md"])
+    file_names = re.findall(r"`(test_\w+\.py)", PAGES["docs/reference/guarantees.md"])
     assert [name for name in file_names if not (REPOSITORY_DIRECTORY / "tests" / name).exists()] == []

@@ -1,4 +1,4 @@
-"""Expected failures for those known issues of the README that no other module shows."""
+"""Expected failures for those entries of docs/known-issues.md that no other module shows."""
 
 import shutil
 import subprocess

@@ -1,4 +1,4 @@
-"""Checks clients that `scripts/test` does not install. `docs/drivers.md` says how to run this file."""
+"""Checks clients that `scripts/test` does not install. `docs/guide/drivers.md` says how to run this file."""
 
 import json
 import os

@@ -8,7 +8,7 @@ from pymongo.collection import Collection
 
 from harness import Cluster, Failure, Verdict, capture_status, define_case, require_condition, run_cases, wait_until
 
-# Exceeds the minute for which docs/compatibility.md lets such a build refuse duplicates.
+# Exceeds the minute for which docs/reference/compatibility.md lets such a build refuse duplicates.
 RETRY_DURATION_S = 66
 
 

@@ -36,7 +36,7 @@ from harness import (
 )
 
 APPLICATION_ROLES = [{"role": "readWrite", "db": "user_*"}]
-# docs/guarantees.md gives a revocation 10 s.
+# docs/reference/guarantees.md gives a revocation 10 s.
 REVOCATION_WAIT_S = 11
 
 

@@ -1,4 +1,4 @@
-"""Commits, expiry and the version limit beside long statements. See docs/testing.md."""
+"""Commits, expiry and the version limit beside long statements. See docs/internals/testing.md."""
 
 import re
 import sys

@@ -173,7 +173,7 @@ def check_sum_of_negative_nan_and_decimal_control(cluster: Cluster) -> Verdict:
 
 
 def drop_database_on_lost_shard(cluster: Cluster, loses_placement_shard: bool) -> Verdict:
-    """Lose every replica of one data shard, follow docs/recovery.md, and drop a database."""
+    """Lose every replica of one data shard, follow docs/operations/recovery.md, and drop a database."""
     wait_until_settled(cluster)
     nodes, names = map_replica_nodes(cluster), create_databases(cluster)
     additional_stores = nodes[PLACEMENT_SHARD] if loses_placement_shard else set()

@@ -1,4 +1,4 @@
-"""Runs nodes from one configuration file, as docs/deployment.md describes, on 200 loopback ports."""
+"""Runs nodes from one configuration file, as docs/operations/deployment.md describes, on 200 loopback ports."""
 
 import contextlib
 import json

@@ -253,7 +253,7 @@ def return_catalog_disk(cluster: Cluster, returns_disk: bool) -> Verdict:
         last_lines = deployment.read_log(catalog_nodes[0])[-5:]
         if exited_nodes != catalog_nodes[:1] or not any("lacks entry" in line for line in last_lines):
             return False, f"undocumented exit: {exited_nodes=}, {last_lines=}"
-        # docs/recovery.md prescribes an empty data directory after this exit.
+        # docs/operations/recovery.md prescribes an empty data directory after this exit.
         deployment.erase_disks(exited_nodes)
         deployment.start_nodes(exited_nodes)
         if not deployment.wait_until_healthy():

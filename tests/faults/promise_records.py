@@ -60,7 +60,7 @@ class RecoveryInjector(MachineFaultInjector):
         return {[replica["state"] for replica in shard["replicas"]].count("healthy") for shard in shards}
 
     def override_quorum(self, group: str) -> None:
-        """Let the survivors fall behind, lose a majority of replicas, and follow the procedure of docs/recovery.md."""
+        """Let the survivors fall behind, lose a majority of replicas, and follow docs/operations/recovery.md."""
         node_count, replica_count = len(self.groups[group]), 3 if group == "catalog" else self.replica_count
         with self.override_locks[group], self.reserve_nodes(self.groups[group], node_count) as names:
             if len(names) < node_count:

@@ -30,7 +30,7 @@ from harness import (
 )
 
 SHORT_RTT = ("--rtt-ms", "10-20")
-# docs/guarantees.md gives a revocation 10 s.
+# docs/reference/guarantees.md gives a revocation 10 s.
 REVOCATION_WAIT_S = 11
 
 
@@ -81,7 +81,7 @@ def isolate_node(cluster: Cluster, name: str) -> None:
 
 
 def override_quorum(cluster: Cluster, survivor: str, lost_names: Sequence[str]) -> str | Failure:
-    """Kill `lost_names` and follow "When a quorum is permanently lost" of docs/recovery.md. Return the status."""
+    """Kill `lost_names`, override the quorum as in docs/operations/recovery.md, and return the status."""
     cluster.kill_nodes(*lost_names)
     cluster.run_cli("cluster", "heal")
     status = cluster.run_cli("cluster", "restart", survivor, "--lost-nodes", ",".join(lost_names), check=False)

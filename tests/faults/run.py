@@ -1,4 +1,4 @@
-"""Runs the cases of recovery, backup, answers, erasure and isolation. See docs/testing.md."""
+"""Runs the cases of recovery, backup, answers, erasure and isolation. See docs/internals/testing.md."""
 
 import sys
 

@@ -1,1 +1,4 @@
-"""The promise check: recording clients, a fault schedule, and a checker of the record. See docs/promise-check.md."""
+"""The promise check: recording clients, a fault schedule, and a checker of the record.
+
+See docs/internals/promise-check.md.
+"""

@@ -1,4 +1,4 @@
-"""Checks that a quorum override, or a catalog without its disks, loses only what `docs/recovery.md` allows.
+"""Checks that a quorum override, or a catalog without its disks, loses only what `docs/operations/recovery.md` allows.
 
 The survivors hold every commit of the phase `before`, and none of the phase `window`. The steps on one name are
 sequential.

@@ -137,8 +137,9 @@ pub struct RunArguments {
     #[arg(long)]
     pub share_connections: bool,
     /// Poll for replies at most this often, so that the servers rarely pay for waking a generator thread
-    // 150 lowers the server CPU per transaction by about 15% (`journal/main-job-speed.md`). It is off because drivers
-    // block on their sockets. Use it to separate the servers' own cost from that of clients on the same machine.
+    // 150 lowers the server CPU per transaction by about 15% (`journal/performance/main-job-speed.md`).
+    // It is off because drivers block on their sockets. Use it to separate the servers' own cost from that of
+    // clients on the same machine.
     #[arg(long, default_value_t = 0)]
     pub poll_interval_us: u16,
     /// Exponent of the Zipf distribution of databases; 0 is uniform

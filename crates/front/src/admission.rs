@@ -8,7 +8,8 @@
 //! class has its own queue and rate limit per shard. Beside sequential databases, concurrent ones have a lower delay
 //! target, so they get the capacity that is left while the loops stay short, and at least a guaranteed share.
 //!
-//! Each waiting request belongs to a connection, so `max_connections` bounds the queues. See `journal/overload.md`.
+//! Each waiting request belongs to a connection, so `max_connections` bounds the queues.
+//! See `journal/front/overload.md`.
 
 mod burst;
 mod fair_queue;

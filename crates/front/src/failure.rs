@@ -1,4 +1,4 @@
-//! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
+//! Errors together with the labels that tell a driver what it may retry. `docs/reference/errors.md` lists them.
 
 use crate::compatibility::driver::{DriverProperties, STATELESS_CALLBACKS_NAME};
 use hearthdb_document::{CommandError, ErrorCode};

@@ -41,7 +41,7 @@ pub struct FrontOptions {
     /// The PBKDF2 iterations for new passwords. At least 4096 are used.
     pub scram_iteration_count: u32,
     /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
-    /// front fail other users' commands. Turn it on only in test clusters. See `journal/front.md`.
+    /// front fail other users' commands. Turn it on only in test clusters. See `journal/front/front.md`.
     pub enable_test_commands: bool,
 }
 

@@ -3,7 +3,7 @@
 //! An iteration has a fixed cost: a wake-up, and a write and a read per peer. A loop that runs as soon as one event is
 //! ready pays that cost for almost every event until its core is full. A busy loop therefore sleeps for the rest of a
 //! minimum interval outside `epoll_wait`, where senders do not have to wake it. The interval depends on the rate of
-//! events, and is zero at light load. See `journal/event-loop.md`.
+//! events, and is zero at light load. See `journal/performance/event-loop.md`.
 
 use hearthdb_base::Instant;
 use std::time::Duration;

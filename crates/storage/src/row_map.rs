@@ -2,7 +2,7 @@
 //!
 //! It is a B+ tree without removal, because a delete is a row too. With thousands of maps, nearly every node that a
 //! search visits misses the CPU cache. Nodes therefore hold the start of each key inline and are searched linearly,
-//! which loads their cache lines in parallel. `journal/storage-engine.md` compares it with `imbl::OrdMap`.
+//! which loads their cache lines in parallel. `journal/storage/storage-engine.md` compares it with `imbl::OrdMap`.
 
 use crate::ScanRange;
 use crate::cpu_cache::prefetch_memory;

@@ -359,7 +359,7 @@ fn an_empty_catalog_waits_for_an_unreachable_directory_after_an_undeclared_loss(
     check_recovered_entries(&mut cluster);
 }
 
-/// An open bug: see `journal/recovery-from-a-lagging-directory.md`.
+/// An open bug: see `journal/recovery/bugs.md#open-a-recovery-from-a-lagging-directory-revives-a-dropped-user`.
 #[test]
 #[should_panic(expected = "the dropped user exists again")]
 fn a_dropped_user_stays_dropped_after_a_recovery_from_a_lagging_directory() {

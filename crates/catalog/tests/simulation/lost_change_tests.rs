@@ -231,7 +231,7 @@ fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
     }
 }
 
-/// An open bug: see `journal/users-lost-with-the-catalog.md`.
+/// An open bug: see `journal/recovery/bugs.md#acknowledged-users-and-lost-revocations-did-not-survive-a-catalog-loss`.
 #[test]
 #[should_panic(expected = "a database that has served has lost its name")]
 fn a_database_that_only_an_unreachable_region_knows_keeps_its_name() {
@@ -325,14 +325,16 @@ fn a_drop_frees_the_name_of_a_moving_database() {
     }
 }
 
-/// An open bug: see `journal/drop-during-a-move-with-a-lost-shard.md`.
+/// An open bug:
+/// `journal/recovery/bugs.md#a-database-whose-unfinished-move-needs-a-lost-shard-cannot-be-dropped-open`.
 #[test]
 #[should_panic(expected = "the dropped database keeps its name")]
 fn a_drop_frees_the_name_of_a_database_whose_undecided_move_has_lost_its_source() {
     drop_moving_database(Some(1), false);
 }
 
-/// An open bug: see `journal/drop-during-a-move-with-a-lost-shard.md`.
+/// An open bug:
+/// `journal/recovery/bugs.md#a-database-whose-unfinished-move-needs-a-lost-shard-cannot-be-dropped-open`.
 #[test]
 #[should_panic(expected = "the dropped database keeps its name")]
 fn a_drop_frees_the_name_of_a_database_whose_decided_move_has_lost_its_target() {

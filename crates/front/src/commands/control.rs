@@ -1,4 +1,5 @@
-//! The control commands, which the catalog or a region's placement shard answers. `docs/commands.md` describes them.
+//! The control commands, which the catalog or a region's placement shard answers.
+//! `docs/reference/commands.md` describes them.
 
 mod audit;
 mod databases;

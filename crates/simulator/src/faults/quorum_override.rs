@@ -1,4 +1,4 @@
-//! Loses the data of a majority of a group, and follows the operator's procedure of `docs/recovery.md`.
+//! Loses the data of a majority of a group, and follows the operator's procedure of `docs/operations/recovery.md`.
 
 use super::{Group, Injector, remove_limits};
 use crate::control::{create_root_driver, read_resting_region};

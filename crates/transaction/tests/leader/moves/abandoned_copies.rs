@@ -98,7 +98,7 @@ fn keep_the_prepared_copy_of_a_silent_source() {
     assert_eq!(decode_documents(&read_any(target)).len(), 1);
 }
 
-/// An open bug: see `journal/deleted-values-in-a-stalled-move.md`.
+/// An open bug: see `journal/moves/bugs.md#the-copy-of-a-stalled-move-kept-deleted-values`.
 #[test]
 #[should_panic(expected = "known issue: the target keeps the prepared copy")]
 fn delete_the_prepared_copy_of_an_abandoned_attempt() {
