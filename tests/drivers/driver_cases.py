@@ -35,7 +35,7 @@ from faults.harness import (
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 
 APPLICATION_ROLES = [{"role": "readWrite", "db": "user_*"}]
-# docs/guarantees.md gives a revocation 10 s.
+# docs/reference/guarantees.md gives a revocation 10 s.
 REVOCATION_WAIT_S = 11
 
 
