@@ -14,7 +14,7 @@ On 9 cores, with three replicas, fsync and authentication, the [Pulsewell worklo
 | The same for 60 s | 23,000/s, in one of three runs | not measured | not measured | 65,000/s: missed |
 | The same for 10 minutes | none shown; 23,000/s failed | not measured | not measured | 65,000/s: missed |
 
-![p99 latency against offered load](../../docs/latency.svg)
+![p99 latency against offered load](latency.svg)
 
 ## Method
 
