@@ -6,91 +6,91 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 ## Transactions
 
-- [Abort storms](transactions/abort-storms.md)
-- [Conflict detection, old versions and outcome records](transactions/conflict-detection.md)
-- [Read versions: the leader's applied index, confirmed by the caller's probes](transactions/read-versions.md)
-- [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md)
-- [Staged commits](transactions/staged-commits.md)
-- [The size limit](transactions/size-limit.md)
+- [Abort storms](transactions/abort-storms.md): repair and retry scheduling for 150 writers on one document, each measured alone.
+- [Conflict detection, old versions and outcome records](transactions/conflict-detection.md): serializable commits without locks.
+- [Read versions: the leader's applied index, confirmed by the caller's probes](transactions/read-versions.md): no stale read, without clocks or another hop.
+- [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.
+- [Staged commits](transactions/staged-commits.md): large commits enter the log in parts.
+- [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions
 
-- [A transaction that reached two fronts committed in part](sessions/transaction-on-two-fronts.md)
-- [One of two concurrent writes of a session was dropped](sessions/concurrent-writes-of-one-session.md)
+- [A transaction that reached two fronts committed in part](sessions/transaction-on-two-fronts.md): why there is a session registry.
+- [One of two concurrent writes of a session was dropped](sessions/concurrent-writes-of-one-session.md): telling a retry from another write with its `txnNumber`.
 - [Bugs](sessions/bugs.md)
 
 ## Drivers
 
-- [An object mapper's rerun committed without its saves](drivers/rerun-without-saved-changes.md)
-- [Libraries mishandle a conflict at the commit](drivers/libraries-after-a-failed-commit.md)
-- [Defects of drivers](drivers/driver-defects.md)
+- [An object mapper's rerun committed without its saves](drivers/rerun-without-saved-changes.md): the check of reruns.
+- [Libraries mishandle a conflict at the commit](drivers/libraries-after-a-failed-commit.md): Django, MikroORM, and what was tried.
+- [Defects of drivers](drivers/driver-defects.md): why no server can fix each.
 - [Bugs](drivers/bugs.md)
 
 ## Front
 
-- [The front](front/front.md)
-- [Isolation at the front and between nodes](front/front-isolation.md)
-- [Overload](front/overload.md)
-- [Slow clients](front/slow-clients.md)
+- [The front](front/front.md): session tables that threads share, and the first admission controllers.
+- [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
+- [Overload](front/overload.md): admission control, measured and replaced.
+- [Slow clients](front/slow-clients.md): what an open snapshot retains.
 - [Bugs](front/bugs.md)
 
 ## Queries
 
-- [Query execution](queries/query-execution.md)
-- [Regular expressions on PCRE2](queries/regular-expressions.md)
-- [Work and memory inside a statement](queries/statement-metering.md)
+- [Query execution](queries/query-execution.md): deterministic, bounded statements.
+- [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
+- [Work and memory inside a statement](queries/statement-metering.md): making a statement interruptible, and counting its memory.
 - [Bugs](queries/bugs.md)
 
 ## Schemas
 
-- [Expiry, timestamps and outcome records](schemas/expiry.md)
-- [Migration waves](schemas/migration-waves.md)
+- [Expiry, timestamps and outcome records](schemas/expiry.md): why expiry is a commit, not a filter on reads.
 - [Bugs](schemas/bugs.md)
 
 ## Replication
 
-- [Our own Raft core](replication/consensus.md)
-- [The shared log](replication/shared-log.md)
-- [The restart quorum rule](replication/restart-quorum.md)
-- [A failure during a move wave stalled a shard](replication/slowest-voter.md)
+- [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
+- [The shared log](replication/shared-log.md): one sync for all groups of a worker.
+- [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
+- [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [Bugs](replication/bugs.md)
 
 ## Storage
 
-- [The storage engine](storage/storage-engine.md)
-- [Erasure](storage/erasure.md)
-- [Resident memory](storage/resident-memory.md)
+- [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
+- [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
+- [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
 - [Bugs](storage/bugs.md)
 
 ## Catalog
 
-- [The catalog and its feeds](catalog/catalog.md)
-- [Control commands that arrive late](catalog/late-commands.md)
-- [Revocation](catalog/revocation.md)
+- [The catalog and its feeds](catalog/catalog.md): 20,000 creates a second across a WAN, in constant memory.
+- [Control commands that arrive late](catalog/late-commands.md): a timed-out drop must not delete the next database.
+- [Revocation](catalog/revocation.md): a limit of 10 s that does not depend on the catalog.
 - [Bugs](catalog/bugs.md)
 
 ## Moves
 
-- [Sharding: whole databases in few, thread-bound Raft groups](moves/sharding.md)
-- [Placement: declared targets, carried out by each shard's leader](moves/placement.md)
-- [The move protocol](moves/moves.md)
+- [Sharding: whole databases in few, thread-bound Raft groups](moves/sharding.md): the unit of replication.
+- [Placement: declared targets, carried out by each shard's leader](moves/placement.md): repair and balancing without the catalog.
+- [The move protocol](moves/moves.md): one writable home, and a short write pause.
+- [Migration waves](moves/migration-waves.md): measurements of many moves beside other traffic.
 - [Bugs](moves/bugs.md)
 
 ## Recovery
 
-- [Histories of the catalog](recovery/catalog-histories.md)
-- [Quorum overrides on stores](recovery/store-overrides.md)
-- [Second instances of a node](recovery/second-instances.md)
-- [Empty founders created their region again](recovery/second-founding.md)
-- [An empty directory counted toward the catalog's majority](recovery/empty-directory-in-catalog-majority.md)
-- [Limits for which no fix is known](recovery/limits-without-a-fix.md)
+- [Histories of the catalog](recovery/catalog-histories.md): ids that never repeat after lost commits.
+- [Quorum overrides on stores](recovery/store-overrides.md): one home for each database after `--lost-nodes`.
+- [Second instances of a node](recovery/second-instances.md): a paused process resumes after its replacement.
+- [Empty founders created their region again](recovery/second-founding.md): telling a first start from a loss.
+- [An empty directory counted toward the catalog's majority](recovery/empty-directory-in-catalog-majority.md): which directories the catalog may recover from.
+- [Limits for which no fix is known](recovery/limits-without-a-fix.md): the arguments behind the fault model.
 - [Bugs](recovery/bugs.md)
 
 ## Backup
 
-- [Atomic restores, and a backup that survives corruption](backup/atomic-restore.md)
-- [Staged databases and the list of schema failures](backup/staged-databases.md)
+- [Atomic restores, and a backup that survives corruption](backup/atomic-restore.md): a failed restore leaves the live database unchanged.
+- [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
 - [Bugs](backup/bugs.md)
 
 ## Operations
@@ -99,25 +99,25 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 ## Performance
 
-- [The baseline](performance/baseline.md)
-- [The event loop](performance/event-loop.md)
-- [The speed of the main job](performance/main-job-speed.md)
-- [Measurements of release 0.1.0](performance/measurements-0.1.0.md)
-- [Other shapes](performance/other-shapes.md)
-- [Eight regions on separate machines](performance/eight-regions.md)
-- [Thirty million databases](performance/thirty-million-databases.md)
-- [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md)
-- [Unreleased speed work](performance/unreleased-speed-work.md)
+- [The baseline](performance/baseline.md): the first commit that ran the main workload.
+- [The event loop](performance/event-loop.md): epoll, and batching the cost of an iteration.
+- [The speed of the main job](performance/main-job-speed.md): where the CPU time goes, and each optimization.
+- [Measurements of release 0.1.0](performance/measurements-0.1.0.md): every run, with the worse ones.
+- [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
+- [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
+- [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
+- [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md): alternating runs of both versions.
+- [Unreleased speed work](performance/unreleased-speed-work.md): what commit f13234e holds.
 
 ## Testing
 
-- [The simulator](testing/simulator.md)
-- [Simulating recovery, expiry and overload](testing/simulator-recovery.md)
-- [The promise check](testing/promise-check.md)
-- [The differential test](testing/differential-test.md)
-- [Fuzzing](testing/fuzzing.md)
-- [A generator of expensive operations](testing/expensive-tenants.md)
-- [Review of the checks' allowances](testing/review-of-allowances.md)
-- [Bugs that small transactions and short faults do not reach](testing/review.md)
-- [Finding silent differences from MongoDB](testing/unusual-arguments.md)
+- [The simulator](testing/simulator.md): replayable faults, and a checker of serializability.
+- [Simulating recovery, expiry and overload](testing/simulator-recovery.md): what 104,000 passing seeds had missed.
+- [The promise check](testing/promise-check.md): a check that was written from the manual alone.
+- [The differential test](testing/differential-test.md): comparing with MongoDB without running it.
+- [Fuzzing](testing/fuzzing.md): fuzz targets as ordinary tests.
+- [A generator of expensive operations](testing/expensive-tenants.md): finding the inputs that stall other tenants.
+- [Review of the checks' allowances](testing/review-of-allowances.md): which exceptions in the checks hid bugs.
+- [Bugs that small transactions and short faults do not reach](testing/review.md): large values, long statements and long outages.
+- [Finding silent differences from MongoDB](testing/unusual-arguments.md): enumerating what the grammar leaves out.
 - [Bugs](testing/bugs.md)

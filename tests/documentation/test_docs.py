@@ -28,9 +28,12 @@ RUNNABLE_PAGES = (
     "docs/guide/transactions.md",
     "docs/operations/backup.md",
     "docs/operations/benchmark.md",
+    "docs/operations/monitoring.md",
     "docs/operations/recovery.md",
     "docs/operations/security.md",
     "docs/reference/cli.md",
+    "docs/reference/compatibility.md",
+    "docs/reference/guarantees.md",
 )
 JOURNAL_ENTRIES = sorted(
     str(path.relative_to(REPOSITORY_DIRECTORY)) for path in REPOSITORY_DIRECTORY.glob("journal/*/*.md")
@@ -120,6 +123,18 @@ def test_resolve_links(page: str) -> None:
         target = page_path.parent / file_name if file_name else page_path
         assert target.exists(), link
         assert not anchor or anchor in list_anchors(target), link
+
+
+def test_index_all_pages_and_journal_entries() -> None:
+    assert [page for page in PAGES if page != "README.md" and f"]({page})" not in PAGES["README.md"]] == []
+    journal_index = (REPOSITORY_DIRECTORY / "journal/README.md").read_text()
+    assert [entry for entry in JOURNAL_ENTRIES if f"]({entry.removeprefix('journal/')})" not in journal_index] == []
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_resolve_paths_of_tests_and_scripts(page: str) -> None:
+    paths = re.findall(r"(?<![\w/])(?:tests|scripts)/[\w/*-]+(?:\.\w+)*", PAGES[page])
+    assert [path for path in paths if not any(REPOSITORY_DIRECTORY.glob(path))] == []
 
 
 @functools.cache
