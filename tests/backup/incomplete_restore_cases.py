@@ -16,12 +16,12 @@ def repeat_restore_beside_application(cluster: Cluster, **user_options: str) -> 
     deployment = create_deployment(cluster)
     root_client = deployment.create_client()
     root_client.admin.command("ping")
-    _, errors = deployment.start_cli("restore", "--input", path).communicate(timeout=120)
+    _, errors = deployment.start_cli("restore", "--with-users", "--input", path).communicate(timeout=120)
     require_condition("choose one with --region" in errors, f"the database fails, but {errors=}")
     entries = deployment.create_client(username="app", password=PASSWORD).user_a.entries
     read_outcome = capture_outcome(entries.find_one, {"_id": "before_backup"})
     capture_outcome(entries.insert_one, {"_id": "between_restores"})
-    restore = deployment.start_cli("restore", "--input", path, "--region", REGIONS[0])
+    restore = deployment.start_cli("restore", "--with-users", "--input", path, "--region", REGIONS[0])
     _, errors = restore.communicate(timeout=120)
     final_ids = root_client.user_a.entries.distinct("_id")
     return read_outcome is not None and "before_backup" in final_ids, (

@@ -30,7 +30,7 @@ def restore_beside_application(cluster: Cluster, **user_options: str) -> Verdict
     deployment = create_deployment(cluster)
     root_client = deployment.create_client()
     root_client.admin.command("ping")
-    restore = deployment.start_cli("restore", "--input", path, "--concurrency", 1)
+    restore = deployment.start_cli("restore", "--input", path, "--concurrency", 1, "--with-users")
     wait_until(lambda: root_client.admin.command("usersInfo", "app")["users"], 60, 0.001)
     # The pause stands for the duration of a large restore.
     restore.send_signal(signal.SIGSTOP)

@@ -53,7 +53,7 @@ def restore_backup(cluster: Cluster, path: Path, *arguments: object, check: bool
 def assert_round_trip(cluster: Cluster, directory: Path, database: Database) -> None:
     expected_contents, path = read_contents(database), write_backup(cluster, directory, database)
     database.client.drop_database(database.name)
-    restore_backup(cluster, path)
+    restore_backup(cluster, path, "--backup-regions")
     assert read_contents(database) == expected_contents
 
 
@@ -120,6 +120,39 @@ def test_restore_keeps_the_current_home(cluster: Cluster, database: Database, tm
     assert (get_home(database), database.notes.distinct("_id")) == ("eu-west", ["old"])
     restore_backup(cluster, path, "--drop", "--region", "ap-south")
     assert (get_home(database), database.notes.distinct("_id")) == ("ap-south", ["old"])
+
+
+def test_dropped_database_gets_no_region_without_an_option(
+    cluster: Cluster, database: Database, tmp_path: Path
+) -> None:
+    client, other_database = database.client, cluster.create_database("ap-south")
+    path = write_backup(cluster, tmp_path, database, other_database)
+    client.admin.command("moveDatabase", database.name, toRegion="eu-west")
+    for arguments in (["--drop"], [database.name, "--as", generate_name()]):
+        client.drop_database(database.name)
+        [failure, _] = restore_backup(cluster, path, *arguments, check=False)
+        assert failure["name"] == database.name
+        assert all(text in failure["errmsg"] for text in ("us-east", "--region", "--backup-regions"))
+        assert database.name not in client.list_database_names()
+    restore_backup(cluster, path, database.name, "--region", "eu-west")
+    client.drop_database(other_database.name)
+    restore_backup(cluster, path, "--drop", "--backup-regions")
+    assert (get_home(database), get_home(other_database)) == ("eu-west", "ap-south")
+
+
+def test_dropped_user_returns_only_with_an_option(tmp_path: Path) -> None:
+    with run_cluster(["us-east", "eu-west"]) as cluster:
+        database, path = cluster.create_database(), tmp_path / "backup"
+        admin = database.client.admin
+        admin.command("createUser", "gone", pwd="password", roles=[], autoCreateRegion="eu-west")
+        run_hearthdb("backup", "--all", "--output", path, "--dir", cluster.directory)
+        admin.command("dropUser", "gone")
+        assert "--with-users" in run_hearthdb("restore", "--input", path, "--drop", "--dir", cluster.directory).stderr
+        database.client.drop_database(database.name)
+        restore_backup(cluster, path, "--with-users", check=False)
+        assert admin.command("usersInfo", "gone")["users"] == []
+        restore_backup(cluster, path, "--with-users", "--backup-regions")
+        assert admin.command("usersInfo", "gone")["users"][0]["autoCreateRegion"] == "eu-west"
 
 
 def test_corrupt_entries_are_listed_and_the_others_restored(cluster: Cluster, tmp_path: Path) -> None:
@@ -219,7 +252,7 @@ def test_cluster_is_restored_without_the_root_role(tmp_path: Path) -> None:
         admin = target.connect_client().admin
         admin.command("createUser", "changed", pwd="current", roles=[])
         arguments = ["--input", path, "--region", "eu-west", "--uri", create_operator(target, "restore"), "--json"]
-        summary = json.loads(run_hearthdb("restore", *arguments).stdout)
+        summary = json.loads(run_hearthdb("restore", *arguments, "--with-users").stdout)
         assert summary == {"databases": 1, "documents": 1, "schemas": 2, "users": 2, "failed": 0}
         assert admin.command("listSchemas")["schemas"] == expected_schemas
         assert (

@@ -157,19 +157,6 @@ def test_shorter_ttl_waits_for_the_adoption_after_a_restore(cluster: Cluster, tm
     assert database.entries.count_documents({}) == 2
 
 
-def test_suspended_ttl_stays_suspended_after_a_restore(cluster: Cluster, tmp_path: Path) -> None:
-    schema = generate_name("schema")
-    apply_indexes(cluster.connect_client(), schema, build_ttl_index(HOUR_S))
-    database = cluster.create_database(schema=schema)
-    database.command("create", "entries", idIndex={"key": {"_id": 1}, "name": "_id_"})
-    database.entries.insert_many(build_entry(age_s) for age_s in (2 * HOUR_S, 2 * YEAR_S))
-    restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop")
-    database.command("compact", "entries")
-    assert database.entries.count_documents({}) == 2
-    database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)], ignoreUnknownIndexOptions=True)
-    assert database.entries.count_documents({}) == 1
-
-
 def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     apply_indexes(client, schema, build_ttl_index(HOUR_S), validator={"title": {"$exists": True}})
@@ -257,6 +244,29 @@ def test_database_that_its_schema_took_past_the_size_limit_is_restored(tmp_path:
         assert_round_trip(cluster, tmp_path, database)
 
 
+def restore_without_schema(cluster: Cluster, target: Cluster, directory: Path, database: Database) -> None:
+    """The target's schema adds a TTL, so the restore must fail until the operator removes the schema."""
+    path, client = write_backup(cluster, directory, database), target.connect_client()
+    message = restore_backup(target, path, check=False)[0]["errmsg"]
+    assert "--accept-ttl" in message and "--without-schemas" in message
+    assert database.name not in client.list_database_names()
+    restore_backup(target, path, "--without-schemas")
+    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+
+
+def test_accepted_ttl_of_another_cluster_keeps_the_schema(cluster: Cluster, target: Cluster, tmp_path: Path) -> None:
+    schema, client = generate_name("schema"), target.connect_client()
+    apply_indexes(client, schema, build_ttl_index(HOUR_S))
+    apply_indexes(cluster.connect_client(), schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many(build_entry(age_s) for age_s in (0, 2 * HOUR_S))
+    restore_backup(target, write_backup(cluster, tmp_path, database), "--accept-ttl")
+    assert client[database.name].entries.count_documents({}) == 1
+    apply_indexes(client, schema, validator={"day": 1})
+    with expect_error(121):
+        client[database.name].entries.insert_one({})
+
+
 @pytest.mark.parametrize("indexes", [[build_ttl_index(YEAR_S)], []])
 def test_older_schema_of_the_target_deletes_nothing(
     cluster: Cluster, target: Cluster, tmp_path: Path, indexes: list[Document]
@@ -268,7 +278,10 @@ def test_older_schema_of_the_target_deletes_nothing(
     apply_indexes(client, schema, *indexes)
     database = cluster.create_database(schema=schema)
     database.entries.insert_one(build_entry(2 * HOUR_S))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
+    if indexes:
+        restore_backup(target, write_backup(cluster, tmp_path, database))
+    else:
+        restore_without_schema(cluster, target, tmp_path, database)
     assert read_contents(target.connect_client()[database.name]) == read_contents(database)
 
 
@@ -282,7 +295,10 @@ def test_higher_version_of_another_cluster_deletes_nothing(
     apply_indexes(cluster.connect_client(), schema, *indexes)
     database = cluster.create_database(schema=schema)
     database.entries.insert_one(build_entry(2 * HOUR_S))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
+    if indexes:
+        restore_backup(target, write_backup(cluster, tmp_path, database))
+    else:
+        restore_without_schema(cluster, target, tmp_path, database)
     assert read_contents(target.connect_client()[database.name]) == read_contents(database)
 
 
@@ -294,11 +310,9 @@ def test_ttl_of_another_cluster_spares_a_database_that_cannot_adopt_it(
     apply_indexes(cluster.connect_client(), schema)
     database = cluster.create_database(schema=schema)
     database.entries.insert_many({"title": "same", **build_entry(2 * HOUR_S)} for _ in range(2))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
-    client = target.connect_client()
-    assert read_contents(client[database.name]) == read_contents(database)
     # With the schema, it would adopt the TTL once the duplicate is corrected.
-    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    restore_without_schema(cluster, target, tmp_path, database)
+    assert read_contents(target.connect_client()[database.name]) == read_contents(database)
 
 
 @pytest.mark.parametrize("has_document", [True, False])
@@ -312,7 +326,9 @@ def test_ttl_of_another_cluster_does_not_override_an_own_one(
     database.entries.create_index("created_at", expireAfterSeconds=YEAR_S)
     if has_document:
         database.entries.insert_one(build_entry(2 * HOUR_S))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
+        restore_without_schema(cluster, target, tmp_path, database)
+    else:
+        restore_backup(target, write_backup(cluster, tmp_path, database))
     assert client[database.name].entries.count_documents({}) == int(has_document)
     assert client.admin.command("describeDatabase", database.name).get("schema") == (None if has_document else schema)
 
@@ -324,8 +340,7 @@ def test_database_without_its_schema_gets_the_longer_ttl(cluster: Cluster, targe
     apply_indexes(cluster.connect_client(), schema, build_ttl_index(HOUR_S))
     database = cluster.create_database(schema=schema)
     database.notes.insert_one(build_entry(2 * HOUR_S))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
-    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    restore_without_schema(cluster, target, tmp_path, database)
     assert client[database.name].entries.index_information()["retention"]["expireAfterSeconds"] == YEAR_S
 
 
@@ -348,8 +363,7 @@ def test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index(
     database = cluster.create_database(schema=schema)
     database.entries.create_index("created_at", expireAfterSeconds=HOUR_S)
     database.notes.insert_one(build_entry(2 * HOUR_S))
-    restore_backup(target, write_backup(cluster, tmp_path, database))
-    assert client.admin.command("describeDatabase", database.name).get("schema") is None
+    restore_without_schema(cluster, target, tmp_path, database)
     index = client[database.name].entries.index_information()["created_at_1"]
     assert index.get("expireAfterSeconds") == expected_seconds
 
@@ -366,17 +380,6 @@ def test_own_ttl_needs_a_current_version_after_a_failed_first_adoption(cluster: 
     apply_indexes(client, schema, build_ttl_index(YEAR_S))
     time.sleep(lifetime_s + 8)
     assert database.entries.count_documents({}) == 1
-
-
-def test_dropped_collection_gets_its_collation_back(cluster: Cluster) -> None:
-    client, schema, collation = cluster.connect_client(), generate_name("schema"), {"locale": "de"}
-    client.admin.command("applySchema", schema, collections={})
-    database = cluster.create_database(schema=schema)
-    database.command("create", "entries", collation=collation)
-    apply_indexes(client, schema, UNIQUE_TITLE)
-    database.entries.drop()
-    database.command("create", "entries", collation=collation)
-    assert database.entries.options()["collation"]["locale"] == "de"
 
 
 def test_create_gives_no_collation_to_a_declared_unique_index(cluster: Cluster) -> None:
@@ -398,7 +401,8 @@ def test_create_changes_no_collation_of_a_declared_ttl_filter(cluster: Cluster) 
             target_database.command("create", "entries", collation=collation)
     database.command("create", "entries", collation={"locale": "de"})
     apply_indexes(client, schema, build_ttl_index(HOUR_S) | {"partialFilterExpression": {"state": 1}})
-    cluster.create_database(schema=schema).command("create", "entries", collation=collation)
+    with expect_error(48):
+        cluster.create_database(schema=schema).command("create", "entries", collation=collation)
 
 
 def test_schema_changes_a_repeated_index_after_the_restore(cluster: Cluster, tmp_path: Path) -> None:

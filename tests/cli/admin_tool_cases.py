@@ -5,7 +5,6 @@ Needs `mongodump`, `mongorestore` and `unshare` on PATH.
 
 import shutil
 import signal
-import subprocess
 import time
 from typing import Any
 
@@ -14,6 +13,7 @@ from pymongo.collection import Collection
 
 from cli.administration_cases import create_databases, create_deployment, insert_document, require_success
 from cli.procedure_cases import fill_databases, limit_region_bandwidth, move_to_small_disks
+from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
 from faults.harness import (
     REGIONS,
@@ -111,13 +111,13 @@ def create_unique_entries(cluster: Cluster, collection_options: dict[str, Any], 
 
 
 def judge_dump_restore(cluster: Cluster, source: Collection, target: Collection, *options: str) -> Verdict:
-    path, uri = cluster.temporary_directory / "dump", cluster.get_uri()
-    subprocess.run(["mongodump", "--quiet", "--uri", uri, "--db", source.database.name, "--out", path], check=True)
-    command = ["mongorestore", "--uri", uri, "--db", target.database.name, *options, path / source.database.name]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    errors = [line.split("\t")[-1] for line in result.stderr.splitlines() if "Failed" in line]
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory, source.database.name)
+    result = restore_dump(cluster.get_uri(), path, target.database.name, *options)
     count = target.count_documents({})
-    return count == DOCUMENT_COUNT, f"exit {result.returncode} with {count} of {DOCUMENT_COUNT} documents: {errors}"
+    return (
+        count == DOCUMENT_COUNT,
+        f"exit {result.returncode} with {count} of {DOCUMENT_COUNT} documents: {result.stderr}",
+    )
 
 
 @pytest.mark.slow

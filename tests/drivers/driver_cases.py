@@ -21,6 +21,7 @@ from pymongo import MongoClient
 from pymongo.client_session import ClientSession
 from pymongo.errors import PyMongoError
 
+from dumps import restore_dump, write_dump
 from faults.harness import (
     PASSWORD,
     PROGRAM_DIRECTORY,
@@ -512,17 +513,12 @@ def judge_mongorestore(cluster: Cluster, later_required_fields: list[str]) -> Ve
         collections = {"entries": {"validator": {"$jsonSchema": {"required": required_fields}}}}
         cluster.client.admin.command("applySchema", "journal", collections=collections)
 
-    def run_tool(*arguments: str) -> int:
-        archive = f"--archive={cluster.temporary_directory / 'dump'}"
-        command = [*arguments, "--uri", cluster.get_uri(), archive]
-        return subprocess.run(command, capture_output=True, timeout=60, check=False).returncode
-
     apply_schema(["day"])
     entries = cluster.create_database(schema="journal").entries
     entries.insert_many({"day": day, "text": "swim"} for day in range(100))
-    require_condition(run_tool("mongodump", "--db", "user_a") == 0, "mongodump succeeds")
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     apply_schema(later_required_fields)
-    exit_code = run_tool("mongorestore", "--drop")
+    exit_code = restore_dump(cluster.get_uri(), path, "user_a", "--drop").returncode
     count = entries.count_documents({})
     return count == 100, f"{exit_code=}, and {count} of 100 documents remain"
 

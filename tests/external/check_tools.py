@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Database, generate_name
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 
 DOCUMENTS = [{"_id": index, "day": -index, "text": "text " * 200, "tags": ["a", index]} for index in range(20_000)]
 
@@ -37,25 +36,6 @@ def test_dump_and_restore(database: Database, import_uri: str, tmp_path: Path) -
     run_tool("mongorestore", "--uri", import_uri, "--drop", *namespaces, tmp_path)
     assert list(copy.find().sort("_id")) == DOCUMENTS
     assert (copy.index_information(), copy.options()) == (entries.index_information(), entries.options())
-
-
-@pytest.mark.parametrize("options", [["--drop"], ["--drop", "--noOptionsRestore"], []])
-def test_restore_into_a_schema_with_a_shorter_ttl_and_less_uniqueness(
-    cluster: Cluster, import_uri: str, tmp_path: Path, options: list[str]
-) -> None:
-    client, schema, day_index = cluster.connect_client(), generate_name("schema"), {"key": {"day": 1}, "name": "by_day"}
-    apply_indexes(client, schema, build_ttl_index(YEAR_S), day_index | {"unique": True})
-    database = cluster.create_database(schema=schema)
-    database.entries.create_index("code", unique=True)
-    database.entries.insert_many({"day": day, "code": day, **build_entry(2 * HOUR_S)} for day in range(20_000))
-    run_tool("mongodump", "--uri", import_uri, "--db", database.name, "--out", tmp_path)
-    apply_indexes(client, schema, build_ttl_index(HOUR_S), day_index)
-    database.command("compact", "entries")
-    assert database.entries.count_documents({}) == 0
-    run_tool("mongorestore", "--uri", import_uri, *options, tmp_path)
-    database.command("compact", "entries")
-    assert database.entries.count_documents({}) == 20_000
-    assert set(database.entries.index_information()) == {"_id_", "retention", "by_day", "by_day_restored", "code_1"}
 
 
 def test_export_and_import(database: Database, import_uri: str, tmp_path: Path) -> None:

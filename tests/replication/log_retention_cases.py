@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from disks.power_and_clock_cases import DURATION_S, GENERATOR
+from dumps import restore_dump, write_dump
 from faults.disk_faults import Node, RateLimitedLink, list_stores, wait_until_ready
 from faults.harness import (
     Cluster,
@@ -275,19 +276,12 @@ def build_ttl_index(seconds: int, **options: Any) -> dict[str, Any]:
     return {"key": {"at": 1}, "name": "by_time", "expireAfterSeconds": seconds, **options}
 
 
-def run_tool(cluster: Cluster, name: str, *arguments: str) -> subprocess.CompletedProcess[str]:
-    command = [name, "--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}", *arguments]
-    command += ["--authenticationDatabase", "admin"]
-    return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-
-
 def dump_before_shorter_ttl(cluster: Cluster, region: str = "us-east") -> Any:
     """Dump 100 documents that are a day old under a TTL of 30 days, then shorten the schema's TTL to an hour."""
     apply_indexes(cluster, build_ttl_index(30 * DAY_S))
     notes = cluster.create_database(region=region, schema="app").notes
     notes.insert_many({"at": get_time(-DAY_S), "is_dumped": True} for _ in range(100))
-    result = run_tool(cluster, "mongodump", "--db", "user_a")
-    require_condition(result.returncode == 0, f"mongodump succeeds, but it printed {result.stderr!r}")
+    write_dump(cluster.get_uri(), cluster.temporary_directory)
     apply_indexes(cluster, build_ttl_index(3600))
     require_condition(wait_until(lambda: not notes.count_documents({}), 10), "the shorter TTL applies")
     return notes
@@ -296,15 +290,15 @@ def dump_before_shorter_ttl(cluster: Cluster, region: str = "us-east") -> Any:
 def judge_restore_beside_writer(cluster: Cluster, written_collection: str) -> Verdict:
     notes, stop_event = dump_before_shorter_ttl(cluster, "eu-west"), threading.Event()
     collection = cluster.create_client("eu-west").user_a[written_collection]
-    collection.insert_one({"at": get_time()})
+    collection.insert_one({"at": get_time(), "is_live": True})
 
     def insert_documents() -> None:
         while not stop_event.wait(0.02):
-            capture_status(collection.insert_one, {"at": get_time()})
+            capture_status(collection.insert_one, {"at": get_time(), "is_live": True})
 
     cluster.cleanup.callback(stop_event.set)
     threading.Thread(target=insert_documents, daemon=True).start()
-    result = run_tool(cluster, "mongorestore", "--drop")
+    result = restore_dump(cluster.get_uri(), cluster.temporary_directory / "user_a", "user_a", "--drop")
     document_count = notes.count_documents({"is_dumped": True})
     return document_count == 100, f"{document_count=}, exit_code={result.returncode}, {result.stderr[-330:]!r}"
 
@@ -327,11 +321,11 @@ def judge_restore_during_failed_adoption(cluster: Cluster, has_duplicates: bool)
     apply_indexes(cluster, build_ttl_index(30 * DAY_S))
     notes = cluster.create_database(schema="app").notes
     notes.insert_many({"at": get_time(-DAY_S), "number": number} for number in range(100))
-    require_condition(run_tool(cluster, "mongodump", "--db", "user_a").returncode == 0, "mongodump succeeds")
+    write_dump(cluster.get_uri(), cluster.temporary_directory)
     notes.insert_one({"at": get_time(), "number": 0 if has_duplicates else 100})
     apply_indexes(cluster, build_ttl_index(3600), {"key": {"number": 1}, "name": "by_number", "unique": True})
     notes.find_one()
-    result = run_tool(cluster, "mongorestore", "--drop")
+    result = restore_dump(cluster.get_uri(), cluster.temporary_directory / "user_a", "user_a", "--drop")
     wait_until(lambda: not notes.count_documents({}), 15)
     document_count = notes.count_documents({})
     return document_count == 100, f"{document_count=}, exit_code={result.returncode}"

@@ -5,7 +5,6 @@ The cases named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89
 
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 from typing import Any
@@ -14,6 +13,7 @@ import pytest
 from pymongo import MongoClient
 from pymongo.collection import Collection
 
+from dumps import restore_dump, write_dump
 from faults.deployment import Deployment, start_deployment
 from faults.harness import (
     REGIONS,
@@ -308,21 +308,14 @@ def check_restore_of_repeated_index_after_failure_control(cluster: Cluster) -> V
     return restore_repeated_index(cluster, is_repeated=False, has_failed_adoption=True)
 
 
-def run_mongodump(cluster: Cluster) -> list[str]:
-    """Dump user_a, and return the command that restores it."""
-    arguments = ["--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}", "--quiet"]
-    subprocess.run(["mongodump", *arguments, "--db", "user_a"], check=True, timeout=60)
-    return ["mongorestore", *arguments, "--drop"]
-
-
 def run_mongorestore_under_ttl(cluster: Cluster, seconds: int) -> Verdict:
     apply_schema(cluster.client, events=declare_ttl(HOUR_S))
     events = cluster.create_database(schema="app").events
     events.create_index("code", unique=True)
     events.insert_one({"code": 1})
-    restore_command = run_mongodump(cluster)
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     apply_schema(cluster.client, events=declare_ttl(seconds))
-    exit_code = subprocess.run(restore_command, check=False, timeout=60).returncode
+    exit_code = restore_dump(cluster.get_uri(), path, "user_a", "--drop").returncode
     status = capture_status(events.insert_one, {"code": 1})
     return is_refusal(status), f"mongorestore exits with {exit_code}; duplicate insert: {status}"
 
@@ -345,10 +338,10 @@ def remove_validator_after_mongorestore(cluster: Cluster, is_changed: bool) -> V
     apply_schema(cluster.client, contacts={"validator": {"email": {"$type": "string"}}})
     contacts = cluster.create_database(schema="app").contacts
     contacts.insert_one({"email": "ada"})
-    restore_command = run_mongodump(cluster)
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     if is_changed:
         apply_schema(cluster.client, contacts={"validator": {"email": {"$exists": True}}})
-    subprocess.run(restore_command, check=True, timeout=60)
+    require_condition(restore_dump(cluster.get_uri(), path, "user_a", "--drop").returncode == 0, "the restore succeeds")
     apply_schema(cluster.client, contacts={})
     status = capture_status(contacts.insert_one, {"email": 1})
     return status == "ok", f"insert: {status}; options={contacts.options()}"

@@ -4,7 +4,6 @@ Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c 
 """
 
 import os
-import subprocess
 from typing import Any
 
 import pytest
@@ -12,7 +11,8 @@ from pymongo.collection import Collection
 
 from cli.admin_tool_cases import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from cli.administration_cases import create_deployment
-from faults.harness import PASSWORD, Cluster, Verdict, define_case, get_time, require_condition
+from dumps import restore_dump, write_dump
+from faults.harness import Cluster, Verdict, define_case, get_time, require_condition
 from schemas.unknown_collation_cases import DAY_S, UNIQUE_INDEX, upgrade_deployment
 
 DOCUMENT_COUNT = 100
@@ -23,21 +23,19 @@ def build_old_documents(state: str) -> list[dict[str, Any]]:
     return [{"state": state, "at": get_time(-7200)} for _ in range(DOCUMENT_COUNT)]
 
 
-def judge_dump_and_restore(cluster: Cluster, uri: str, source: Collection, target: Collection) -> Verdict:
+def judge_dump_and_restore(
+    cluster: Cluster, uri: str, source: Collection, target: Collection, *options: str
+) -> Verdict:
     require_condition(count_after_expiry(source) == DOCUMENT_COUNT, "the source keeps its documents")
-    arguments = ["--uri", uri, f"--archive={cluster.temporary_directory / 'dump'}"]
-    selection = ["--db", source.database.name, "--collection", source.name]
-    subprocess.run(["mongodump", *arguments, "--quiet", *selection], check=True, timeout=60)
-    command = ["mongorestore", *arguments, "--drop", f"--nsFrom={source.full_name}", f"--nsTo={target.full_name}"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    errors = [line.split("\t")[-1][:150] for line in result.stderr.splitlines() if "Failed" in line]
+    path = write_dump(uri, cluster.temporary_directory, source.database.name)
+    result = restore_dump(uri, path, target.database.name, "--drop", restore_options=options)
     document_count = count_after_expiry(target)
     is_correct = (result.returncode, document_count) == (0, DOCUMENT_COUNT)
-    return is_correct, f"{result.returncode=}, {document_count=}, {errors=}"
+    return is_correct, f"{result.returncode=}, {document_count=}, {result.stderr=}"
 
 
-def restore_stale_index(cluster: Cluster, index: dict[str, Any], documents: list[dict[str, Any]], role: str) -> Verdict:
-    """Restore a dump as a user with `role`, after a drop under 6d89d5c has left `index` its inherited collation."""
+def restore_stale_index(cluster: Cluster, index: dict[str, Any], documents: list[dict[str, Any]]) -> Verdict:
+    """Restore a dump after a drop under 6d89d5c has left `index` its inherited collation."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"])
     cluster.client = deployment.create_client()
     apply_schema(cluster)
@@ -46,48 +44,46 @@ def restore_stale_index(cluster: Cluster, index: dict[str, Any], documents: list
     entries.drop()
     entries.insert_many(documents)
     upgrade_deployment(cluster, deployment)
-    cluster.client.admin.command("createUser", "ada", pwd=PASSWORD, roles=[{"role": role, "db": "user_a"}])
-    uri = f"mongodb://ada:{PASSWORD}@{deployment.get_uri().split('@')[1]}"
-    return judge_dump_and_restore(cluster, uri, entries, entries)
+    return judge_dump_and_restore(cluster, deployment.get_uri(), entries, entries)
 
 
 @pytest.mark.slow
 @define_case()
 def check_range_ttl_with_stale_collation(cluster: Cluster) -> Verdict:
     """mongorestore --drop keeps the documents that a TTL's string range excludes only under its stale collation."""
-    return restore_stale_index(cluster, DRAFT_TTL | RANGE_FILTER, build_old_documents("Published"), "readWrite")
+    return restore_stale_index(cluster, DRAFT_TTL | RANGE_FILTER, build_old_documents("Published"))
 
 
 @pytest.mark.slow
 @define_case()
 def check_range_ttl_with_stale_collation_control(cluster: Cluster) -> Verdict:
     """It keeps them if the filter is an equality."""
-    return restore_stale_index(cluster, DRAFT_TTL, build_old_documents("Published"), "readWrite")
+    return restore_stale_index(cluster, DRAFT_TTL, build_old_documents("Published"))
 
 
 @pytest.mark.slow
 @define_case()
 def check_range_unique_index_with_stale_collation(cluster: Cluster) -> Verdict:
     """mongorestore --drop restores duplicates that a unique index's range excludes only under its stale collation."""
-    return restore_stale_index(cluster, UNIQUE_INDEX | RANGE_FILTER, build_old_documents("Published"), "dbOwner")
+    return restore_stale_index(cluster, UNIQUE_INDEX | RANGE_FILTER, build_old_documents("Published"))
 
 
 @pytest.mark.slow
 @define_case()
 def check_range_unique_index_with_stale_collation_control(cluster: Cluster) -> Verdict:
     """The same holds if the range excludes them under both collations."""
-    return restore_stale_index(cluster, UNIQUE_INDEX | RANGE_FILTER, build_old_documents("published"), "dbOwner")
+    return restore_stale_index(cluster, UNIQUE_INDEX | RANGE_FILTER, build_old_documents("published"))
 
 
-def restore_with_violated_collation(cluster: Cluster, first_binary: str) -> Verdict:
-    """Under `first_binary`, make a unique index inherit a collation under which the documents are duplicates."""
+def restore_with_violated_collation(cluster: Cluster, first_binary: str, collation_options: dict[str, Any]) -> Verdict:
+    """Under `first_binary`, give a unique index a collation under which the documents are duplicates."""
     deployment = create_deployment(cluster, first_binary)
     cluster.client = deployment.create_client()
     apply_schema(cluster)
     entries = cluster.create_database(schema="journal").create_collection("entries", collation=CASE_INSENSITIVE)
     apply_schema(cluster, entries=[UNIQUE_INDEX | {"collation": {"locale": "simple"}}])
     entries.insert_many({"name": f"{prefix}{index}"} for index in range(DOCUMENT_COUNT // 2) for prefix in "aA")
-    apply_schema(cluster, entries=[UNIQUE_INDEX])
+    apply_schema(cluster, entries=[UNIQUE_INDEX | collation_options])
     upgrade_deployment(cluster, deployment)
     return judge_dump_and_restore(cluster, deployment.get_uri(), entries, entries)
 
@@ -96,14 +92,14 @@ def restore_with_violated_collation(cluster: Cluster, first_binary: str) -> Verd
 @define_case()
 def check_dump_with_violated_collation(cluster: Cluster) -> Verdict:
     """mongorestore --drop restores all documents of an upgraded database that cannot adopt a stricter unique index."""
-    return restore_with_violated_collation(cluster, os.environ["HEARTHDB_6D89D5C"])
+    return restore_with_violated_collation(cluster, os.environ["HEARTHDB_6D89D5C"], {})
 
 
 @pytest.mark.slow
 @define_case()
 def check_dump_with_violated_collation_control(cluster: Cluster) -> Verdict:
     """The same holds if the database adopted the previous version under this release."""
-    return restore_with_violated_collation(cluster, cluster.options.binary)
+    return restore_with_violated_collation(cluster, cluster.options.binary, {"collation": CASE_INSENSITIVE})
 
 
 def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection:
@@ -120,13 +116,13 @@ def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Colle
 def copy_after_failed_adoption(cluster: Cluster, index_options: dict[str, Any]) -> Verdict:
     source = fail_ttl_extension(cluster, index_options)
     target = cluster.create_database("user_b", schema="journal").entries
-    return judge_dump_and_restore(cluster, cluster.get_uri(), source, target)
+    return judge_dump_and_restore(cluster, cluster.get_uri(), source, target, "--accept-ttl")
 
 
 @pytest.mark.slow
 @define_case()
 def check_dump_of_suspended_ttl(cluster: Cluster) -> Verdict:
-    """A TTL that a failed version with another collation has suspended deletes nothing in a restored dump."""
+    """A TTL that a failed version with another collation has removed deletes nothing in a restored dump."""
     return copy_after_failed_adoption(cluster, {"collation": CASE_INSENSITIVE})
 
 
@@ -145,7 +141,7 @@ def remove_shared_ttl(cluster: Cluster, is_violated: bool) -> Verdict:
     database.command("createIndexes", "entries", indexes=[collated_ttl])
     apply_schema(cluster, entries=[collated_ttl])
     database.tags.insert_many([{"name": "work"}, {"name": "work" if is_violated else "home"}])
-    apply_schema(cluster, entries=[DRAFT_TTL], tags=[UNIQUE_INDEX])
+    apply_schema(cluster, entries=[DRAFT_TTL | {"collation": {"locale": "simple"}}], tags=[UNIQUE_INDEX])
     database.entries.insert_many(build_old_documents("Draft"))
     require_condition(count_after_expiry(database.entries) == DOCUMENT_COUNT, "the uncollated TTL keeps the documents")
     apply_schema(cluster, entries=[])

@@ -3,13 +3,13 @@
 import os
 import signal
 import statistics
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
 from pymongo.collection import Collection
 
+from dumps import restore_dump, write_dump
 from faults.harness import Cluster, Verdict, capture_status, define_case, get_time, require_condition
 
 CASE_INSENSITIVE = {"locale": "en", "strength": 2}
@@ -40,7 +40,7 @@ def run_insert_after_drop(cluster: Cluster, collation: dict[str, Any] | None) ->
 @pytest.mark.slow
 @define_case()
 def check_ttl_after_drop_of_collated_collection(cluster: Cluster) -> Verdict:
-    """A collection that has lost its collation in a drop keeps a document that the declared filter does not match."""
+    """After a drop, a declared TTL matches documents by the collation that its collection has."""
     return run_insert_after_drop(cluster, CASE_INSENSITIVE)
 
 
@@ -54,17 +54,13 @@ def check_ttl_after_drop_of_collated_collection_control(cluster: Cluster) -> Ver
 def run_dump_and_restore(cluster: Cluster, restores_in_place: bool, **index_options: Any) -> Verdict:
     entries = create_entries(cluster, CASE_INSENSITIVE, **index_options)
     entries.insert_many({"state": "published", "at": get_time()} for _ in range(100))
-    arguments = ["--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}"]
-    subprocess.run(["mongodump", *arguments, "--quiet", "--db", "user_a"], check=True, timeout=60)
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     if not restores_in_place:
         cluster.client.drop_database("user_a")
         cluster.create_database(schema="app")
-    result = subprocess.run(
-        ["mongorestore", *arguments, "--drop"], capture_output=True, text=True, timeout=60, check=False
-    )
+    result = restore_dump(cluster.get_uri(), path, "user_a", "--drop")
     document_count = entries.count_documents({})
-    errors = [line for line in result.stderr.splitlines() if "Failed" in line]
-    return (result.returncode, document_count) == (0, 100), f"{result.returncode=}, {document_count=}, {errors=}"
+    return (result.returncode, document_count) == (0, 100), f"{result.returncode=}, {document_count=}, {result.stderr=}"
 
 
 @pytest.mark.slow

@@ -1,15 +1,15 @@
-"""Checks the refusal to drop a collated collection in a database that has an unadopted schema version.
+"""Checks the drop of a collated collection in a database that has an unadopted schema version.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
 """
 
 import os
-import subprocess
 
 import pytest
 
 from cli.admin_tool_cases import CASE_INSENSITIVE, apply_schema
 from cli.administration_cases import create_deployment
+from dumps import restore_dump, write_dump
 from faults.harness import Cluster, Verdict, capture_status, define_case, require_condition
 from schemas.unadopted_collation_cases import Migration, create_failed_adoption
 from schemas.unknown_collation_cases import UNIQUE_INDEX, upgrade_deployment
@@ -21,15 +21,12 @@ TAG_COUNT = 100_000
 def restore_own_dump(cluster: Cluster, migration: Migration) -> Verdict:
     """Restore a database from its own dump. The restore may fail, but must not empty the uncollated collection."""
     uri, entries = create_failed_adoption(cluster, UNIQUE_INDEX, UNIQUE_INDEX, migration)
-    notes, path = entries.database.notes, str(cluster.temporary_directory / "dump")
+    notes = entries.database.notes
     entries.insert_one({"name": "work"})
     notes.insert_many({"_id": index} for index in range(NOTE_COUNT))
-    subprocess.run(["mongodump", "--uri", uri, "--quiet", "--db", "user_a", "--out", path], check=True, timeout=60)
-    command = ["mongorestore", "--uri", uri, "--drop", path]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    errors = [line.split("\t")[-1][:150] for line in result.stderr.splitlines() if "Failed" in line]
+    result = restore_dump(uri, write_dump(uri, cluster.temporary_directory), "user_a", "--drop")
     note_count = notes.count_documents({})
-    return note_count == NOTE_COUNT, f"{result.returncode=}, {note_count=}, {errors=}"
+    return note_count == NOTE_COUNT, f"{result.returncode=}, {note_count=}, {result.stderr=}"
 
 
 @pytest.mark.slow

@@ -4,7 +4,6 @@ Needs `mongodump` and `mongorestore` on PATH.
 """
 
 import signal
-import subprocess
 import time
 from typing import Any
 
@@ -12,6 +11,7 @@ import pytest
 
 from cli.admin_tool_cases import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
 from cli.administration_cases import insert_document
+from dumps import restore_dump, write_dump
 from faults.harness import REGIONS, Cluster, Verdict, define_case, require_condition, wait_until
 from schemas.recreation_cases import CASE_INSENSITIVE
 
@@ -22,14 +22,13 @@ def restore_dump_over_collection(cluster: Cluster, options: dict[str, Any]) -> V
     cluster.client.admin.command("applySchema", "app", collections=schema)
     database = cluster.create_database(schema="app")
     database.tags.insert_many([{"name": "work"}, {"name": "Work"}])
-    arguments = ["--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}"]
-    subprocess.run(["mongodump", *arguments, "--quiet", "--db", database.name], check=True, timeout=60)
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     cluster.client.admin.command("applySchema", "app", collections={})
     database.tags.drop()
     database.command("create", "tags", **options)
     cluster.client.admin.command("applySchema", "app", collections=schema)
     require_condition("name" in database.tags.index_information(), "the database adopts the index")
-    exit_code = subprocess.run(["mongorestore", *arguments, "--quiet", "--drop"], timeout=60, check=False).returncode
+    exit_code = restore_dump(cluster.get_uri(), path, database.name, "--drop").returncode
     document_count = database.tags.count_documents({})
     return document_count == 2, f"{exit_code=}, {document_count=}, options={database.tags.options()}"
 

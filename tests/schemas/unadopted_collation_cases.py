@@ -13,7 +13,7 @@ from pymongo.database import Database
 from cli.admin_tool_cases import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from cli.administration_cases import create_deployment, require_success
 from faults.deployment import Deployment
-from faults.harness import Cluster, Verdict, capture_status, define_case, is_refusal, require_condition
+from faults.harness import Cluster, Verdict, capture_status, define_case, require_condition
 from schemas.dumped_collation_cases import DOCUMENT_COUNT, RANGE_FILTER, build_old_documents, judge_dump_and_restore
 from schemas.unknown_collation_cases import UNIQUE_INDEX, upgrade_deployment
 
@@ -61,27 +61,13 @@ def create_failed_adoption(
 def insert_after_drop(
     cluster: Cluster, adopted_index: dict[str, Any], pending_index: dict[str, Any], migration: Migration, state: str
 ) -> Verdict:
-    """Drop the collated collection, which may be refused, and insert old documents with `state`."""
+    """Drop the collated collection, and insert old documents with `state`."""
     _, entries = create_failed_adoption(cluster, adopted_index, pending_index, migration)
-    status = capture_status(entries.drop)
-    require_condition(status == "ok" or is_refusal(status, "collation"), f"drop succeeds or is refused, but {status=}")
+    entries.drop()
     entries.insert_many(build_old_documents(state))
     document_count = count_after_expiry(entries)
     has_collation = "collation" in entries.index_information()["ttl"]
-    return document_count == DOCUMENT_COUNT, f"drop: {status}, {document_count=}, the index {has_collation=}"
-
-
-@define_case()
-def check_early_collation_removal_after_restore(cluster: Cluster) -> Verdict:
-    """A drop in a restored database does not widen a TTL whose collation only an unadopted version removes."""
-    return insert_after_drop(cluster, RANGE_TTL | EXPLICIT_COLLATION, RANGE_TTL, "restore", "Published")
-
-
-@pytest.mark.slow
-@define_case()
-def check_early_collation_removal_after_restore_control(cluster: Cluster) -> Verdict:
-    """The same holds without the restore."""
-    return insert_after_drop(cluster, RANGE_TTL | EXPLICIT_COLLATION, RANGE_TTL, None, "Published")
+    return document_count == DOCUMENT_COUNT, f"{document_count=}, the index {has_collation=}"
 
 
 @pytest.mark.slow
@@ -99,28 +85,14 @@ def check_early_collation_removal_after_upgrade_control(cluster: Cluster) -> Ver
     return insert_after_drop(cluster, index, index, "upgrade", "Published")
 
 
-def restore_uncollated_collection(cluster: Cluster, migration: Migration) -> Verdict:
+def restore_uncollated_collection(cluster: Cluster) -> Verdict:
     """Restore the dump of an uncollated collection that has exactly the adopted index of the target."""
     index = RANGE_UNIQUE_INDEX | EXPLICIT_COLLATION
-    uri, target = create_failed_adoption(cluster, index, RANGE_UNIQUE_INDEX, migration)
+    uri, target = create_failed_adoption(cluster, index, RANGE_UNIQUE_INDEX, "upgrade")
     source = cluster.create_database("user_b").entries
     source.database.command("createIndexes", "entries", indexes=[index])
     source.insert_many(build_old_documents("Published"))
     return judge_dump_and_restore(cluster, uri, source, target)
-
-
-@pytest.mark.slow
-@define_case()
-def check_dump_after_early_collation_removal(cluster: Cluster) -> Verdict:
-    """mongorestore --drop into a restored database keeps the documents that its adopted unique index permits."""
-    return restore_uncollated_collection(cluster, "restore")
-
-
-@pytest.mark.slow
-@define_case()
-def check_dump_after_early_collation_removal_control(cluster: Cluster) -> Verdict:
-    """The same holds in a database that was not restored."""
-    return restore_uncollated_collection(cluster, None)
 
 
 @pytest.mark.slow
@@ -140,14 +112,7 @@ def check_ttl_after_drop_with_pending_collation_control(cluster: Cluster) -> Ver
 @pytest.mark.slow
 @define_case()
 def check_ttl_after_drop_with_pending_removal(cluster: Cluster) -> Verdict:
-    """After a drop, a TTL deletes nothing that the unadopted version keeps by removing the index's collation."""
-    return insert_after_drop(cluster, DRAFT_TTL | EXPLICIT_COLLATION, DRAFT_TTL, None, "Draft")
-
-
-@pytest.mark.slow
-@define_case()
-def check_ttl_after_drop_with_pending_removal_control(cluster: Cluster) -> Verdict:
-    """The same holds if that version declares the simple collation."""
+    """After a drop, a TTL deletes nothing that the unadopted version keeps by declaring the simple collation."""
     pending_index = DRAFT_TTL | {"collation": {"locale": "simple"}}
     return insert_after_drop(cluster, DRAFT_TTL | EXPLICIT_COLLATION, pending_index, None, "Draft")
 
@@ -173,20 +138,6 @@ def check_collated_dump_beside_schema_error(cluster: Cluster) -> Verdict:
 def check_collated_dump_beside_schema_error_control(cluster: Cluster) -> Verdict:
     """The same holds in a database that was not restored."""
     return restore_collated_collection(cluster, None)
-
-
-@pytest.mark.slow
-@define_case()
-def check_early_collation_addition_after_restore(cluster: Cluster) -> Verdict:
-    """A drop in a restored database removes an inherited collation that only an unadopted version declares."""
-    return insert_after_drop(cluster, DRAFT_TTL, DRAFT_TTL | EXPLICIT_COLLATION, "restore", "Draft")
-
-
-@pytest.mark.slow
-@define_case()
-def check_early_collation_addition_after_restore_control(cluster: Cluster) -> Verdict:
-    """The same holds without the restore."""
-    return insert_after_drop(cluster, DRAFT_TTL, DRAFT_TTL | EXPLICIT_COLLATION, None, "Draft")
 
 
 def upgrade_collated_databases(
@@ -215,7 +166,6 @@ def copy_between_upgraded_databases(cluster: Cluster, is_stale: bool) -> Verdict
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A dump with a stale unique index loses documents in a collated collection")
 @define_case()
 def check_stale_dump_into_collated_collection(cluster: Cluster) -> Verdict:
     """mongorestore --drop copies all documents under a stale unique index to another database of the same schema."""
@@ -254,15 +204,13 @@ def check_backup_of_stale_range_ttl_control(cluster: Cluster) -> Verdict:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A drop applies an unadopted version's removal of a collation")
 @define_case()
 def check_dump_after_early_collation_removal_and_upgrade(cluster: Cluster) -> Verdict:
     """mongorestore --drop into an upgraded database keeps the documents that its adopted unique index permits."""
-    return restore_uncollated_collection(cluster, "upgrade")
+    return restore_uncollated_collection(cluster)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A collated dump loses documents in a database with a schemaError")
 @define_case()
 def check_collated_dump_beside_schema_error_after_upgrade(cluster: Cluster) -> Verdict:
     """An inheriting unique index of an upgraded database with a schemaError refuses no document of a collated dump."""
@@ -270,7 +218,6 @@ def check_collated_dump_beside_schema_error_after_upgrade(cluster: Cluster) -> V
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The drop of a collated collection gets error 20 beside a schemaError")
 @define_case()
 def check_collated_drop_beside_schema_error_after_upgrade(cluster: Cluster) -> Verdict:
     """An upgraded database drops a collated collection whose unique index the unadopted version lacks."""
@@ -280,28 +227,14 @@ def check_collated_drop_beside_schema_error_after_upgrade(cluster: Cluster) -> V
     return (status, document_count) == ("ok", 0), f"drop: {status}, {document_count=}"
 
 
-def judge_reported_refusal(verdict: Verdict) -> Verdict:
-    """Also accept a verdict of `judge_dump_and_restore` in which the tool failed because of the refused documents."""
-    is_complete, description = verdict
-    return is_complete or ("returncode=1," in description and "(IndexKeySpecsConflict)" in description), description
-
-
 @pytest.mark.slow
 @define_case()
-def check_exit_code_of_stale_dump(cluster: Cluster) -> Verdict:
-    """mongorestore fails if a declared unique index refuses documents that the dump's stale collation permits."""
-    return judge_reported_refusal(copy_between_upgraded_databases(cluster, is_stale=True))
-
-
-@pytest.mark.slow
-@define_case()
-def check_exit_code_after_early_collation_removal(cluster: Cluster) -> Verdict:
-    """It also fails if its drop has removed the index's collation in an upgraded database."""
-    return judge_reported_refusal(restore_uncollated_collection(cluster, "upgrade"))
-
-
-@pytest.mark.slow
-@define_case()
-def check_exit_code_of_collated_dump_beside_schema_error(cluster: Cluster) -> Verdict:
-    """It also fails if the index of an upgraded database has not inherited the dump's collation."""
-    return judge_reported_refusal(restore_collated_collection(cluster, "upgrade"))
+def check_large_backup_of_stale_range_ttl(cluster: Cluster) -> Verdict:
+    """A restored backup keeps what a stale collation excludes, also if the adoption's index build has many steps."""
+    deployment, entries, _ = upgrade_collated_databases(cluster, RANGE_TTL, is_stale=True)
+    entries.insert_many(document for _ in range(499) for document in build_old_documents("Published"))
+    path = deployment.directory / "backup"
+    require_success(deployment, "backup", "--all", "--output", path)
+    require_success(deployment, "restore", "--drop", "--input", path)
+    document_count = count_after_expiry(entries)
+    return document_count == 500 * DOCUMENT_COUNT, f"{document_count=}"

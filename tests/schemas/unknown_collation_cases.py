@@ -1,4 +1,4 @@
-"""Checks declared indexes that have not recorded whether they inherit their collection's collation.
+"""Checks the collations and longer TTLs of declared indexes after an upgrade or a restore.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
 """
@@ -12,6 +12,7 @@ from pymongo.collection import Collection
 
 from cli.admin_tool_cases import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
 from cli.administration_cases import create_deployment
+from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
 from faults.harness import (
     Cluster,
@@ -47,13 +48,11 @@ def restore_collated_dump(cluster: Cluster, first_binary: str) -> Verdict:
     target = cluster.create_database("user_b", schema="journal").entries
     require_condition("ttl" in target.index_information(), "the target adopts the index")
     upgrade_deployment(cluster, deployment)
-    arguments = ["--uri", deployment.get_uri(), f"--archive={deployment.directory / 'dump'}"]
-    subprocess.run(["mongodump", *arguments, "--quiet", "--db", "user_a"], check=True, timeout=60)
-    command = ["mongorestore", *arguments, "--drop", "--nsFrom=user_a.*", "--nsTo=user_b.*"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    errors = [line.split("\t")[-1][:200] for line in result.stderr.splitlines() if "Failed" in line]
+    result = restore_dump(
+        deployment.get_uri(), write_dump(deployment.get_uri(), deployment.directory), "user_b", "--drop"
+    )
     document_count = target.count_documents({})
-    return (result.returncode, document_count) == (0, 1), f"{result.returncode=}, {document_count=}, {errors=}"
+    return (result.returncode, document_count) == (0, 1), f"{result.returncode=}, {document_count=}, {result.stderr=}"
 
 
 @pytest.mark.slow
@@ -84,13 +83,13 @@ def drop_after_failed_adoption(cluster: Cluster, is_restored: bool) -> Verdict:
     entries.drop()
     indexes = entries.index_information()
     ttl_seconds, has_collation = indexes["ttl"].get("expireAfterSeconds"), "collation" in indexes["name"]
-    is_correct = ttl_seconds == DRAFT_TTL["expireAfterSeconds"] and not has_collation
+    is_correct = ttl_seconds == DRAFT_TTL["expireAfterSeconds"] and has_collation and "collation" in entries.options()
     return is_correct, f"options={entries.options()}, {ttl_seconds=}, the unique index {has_collation=}"
 
 
 @define_case()
 def check_drop_in_restored_database_with_failed_adoption(cluster: Cluster) -> Verdict:
-    """A drop keeps the declared TTL and removes the inherited collation, in a restored database with a schemaError."""
+    """A drop keeps the declared TTL and the inherited collation, in a restored database with a schemaError."""
     return drop_after_failed_adoption(cluster, is_restored=True)
 
 
@@ -134,9 +133,8 @@ def upgrade_with_violated_version(cluster: Cluster, collation: dict[str, Any] | 
     apply_schema(cluster, entries=[DRAFT_TTL], tags=[UNIQUE_INDEX])
     upgrade_deployment(cluster, deployment)
     if not is_stale:
-        arguments = ["--uri", deployment.get_uri(), "--quiet", f"--archive={deployment.directory / 'dump'}"]
-        subprocess.run(["mongodump", *arguments, "--db", "user_a", "-c", "entries"], check=True, timeout=60)
-        subprocess.run(["mongorestore", *arguments, "--drop"], check=True, timeout=60)
+        path = write_dump(deployment.get_uri(), deployment.directory)
+        require_condition(restore_dump(deployment.get_uri(), path, "user_a", "--drop").returncode == 0, "it succeeds")
     require_condition(count_after_expiry(entries) == 100, "the documents remain until the adoption")
     entries.database.tags.delete_one({})
     return judge_corrected_database(cluster, entries)
@@ -245,7 +243,7 @@ def check_longer_ttl_in_backup_after_failed_adoption_control(cluster: Cluster) -
 
 
 def insert_after_upgrade(cluster: Cluster, index_options: dict[str, Any], drops_before_upgrade: bool) -> Verdict:
-    """Drop a collated collection of 6d89d5c. Its indexes must then ignore case only if `index_options` say so."""
+    """Drop a collated collection of 6d89d5c. Its indexes must still ignore case."""
     indexes = [DRAFT_TTL | index_options, UNIQUE_INDEX | {"sparse": True} | index_options]
     deployment, entries = create_longer_ttl(cluster, CASE_INSENSITIVE, indexes, is_dropped=drops_before_upgrade)
     upgrade_deployment(cluster, deployment)
@@ -255,14 +253,13 @@ def insert_after_upgrade(cluster: Cluster, index_options: dict[str, Any], drops_
     status = capture_status(entries.insert_many, [{"name": "work"}, {"name": "Work"}])
     count_after_expiry(entries)
     states, names = entries.distinct("state", {"is_old": True}), sorted(entries.distinct("name"))
-    expected = ([], ["work"]) if index_options else (["Draft"], ["Work", "work"])
-    return (states, names) == expected, f"{states=}, {names=}, insert: {status}"
+    return (states, names) == ([], ["work"]), f"{states=}, {names=}, insert: {status}"
 
 
 @pytest.mark.slow
 @define_case()
 def check_drop_after_upgrade(cluster: Cluster) -> Verdict:
-    """A drop removes the inherited collation in a database that last adopted its schema under 6d89d5c."""
+    """A drop keeps the inherited collation in a database that last adopted its schema under 6d89d5c."""
     return insert_after_upgrade(cluster, {}, drops_before_upgrade=False)
 
 
@@ -274,10 +271,9 @@ def check_drop_after_upgrade_control(cluster: Cluster) -> Verdict:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A schema's index keeps the collation of a collection that was dropped before an upgrade")
 @define_case()
 def check_drop_before_upgrade(cluster: Cluster) -> Verdict:
-    """An upgrade removes the inherited collation that a drop under 6d89d5c has left."""
+    """An upgrade keeps the inherited collation that a drop under 6d89d5c has left."""
     return insert_after_upgrade(cluster, {}, drops_before_upgrade=True)
 
 
@@ -291,9 +287,8 @@ def check_drop_before_upgrade_control(cluster: Cluster) -> Verdict:
 def restore_dump_after_earlier_drop(cluster: Cluster, collation: dict[str, Any] | None) -> Verdict:
     deployment, entries = create_longer_ttl(cluster, collation, [DRAFT_TTL], is_dropped=True)
     upgrade_deployment(cluster, deployment)
-    arguments = ["--uri", deployment.get_uri(), "--quiet", f"--archive={deployment.directory / 'dump'}"]
-    subprocess.run(["mongodump", *arguments, "--db", "user_a"], check=True, timeout=60)
-    exit_code = subprocess.run(["mongorestore", *arguments, "--drop"], check=False, timeout=60).returncode
+    path = write_dump(deployment.get_uri(), deployment.directory)
+    exit_code = restore_dump(deployment.get_uri(), path, "user_a", "--drop").returncode
     document_count = count_after_expiry(entries)
     return (exit_code, document_count) == (0, 100), f"{exit_code=}, {document_count=}"
 

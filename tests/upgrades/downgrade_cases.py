@@ -1,7 +1,11 @@
-"""Checks that the previous release refuses an upgraded data directory. Needs a build of 6d89d5c in HEARTHDB_6D89D5C."""
+"""Checks that the previous release refuses an upgraded data directory, and every earlier one a new backup.
+
+Needs builds of the releases in HEARTHDB_0_1_0, HEARTHDB_6D89D5C and HEARTHDB_ABACB91.
+"""
 
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -39,3 +43,17 @@ def check_previous_release_on_upgraded_directories(cluster: Cluster) -> Verdict:
 def check_previous_release_on_upgraded_directories_control(cluster: Cluster) -> Verdict:
     """The same holds without the upgrade."""
     return restart_previous_release(cluster, is_upgraded=False)
+
+
+@pytest.mark.slow
+@define_case()
+def check_earlier_releases_on_new_backup(cluster: Cluster) -> Verdict:
+    """`restore --drop` of each earlier release refuses a new backup before it replaces a database."""
+    entries, path, outcomes = cluster.create_database().entries, cluster.temporary_directory / "backup", []
+    cluster.run_cli("backup", "--all", "--output", path)
+    entries.insert_one({})
+    for variable in ("HEARTHDB_0_1_0", "HEARTHDB_6D89D5C", "HEARTHDB_ABACB91"):
+        command = [os.environ[variable], "restore", "--drop", "--input", str(path), "--uri", cluster.get_uri()]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        outcomes.append((result.returncode, "version 4" in result.stderr, entries.count_documents({})))
+    return set(outcomes) == {(1, True, 1)}, f"{outcomes=}"

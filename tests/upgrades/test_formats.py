@@ -65,5 +65,5 @@ def test_move_create_and_restore_databases(cluster: Cluster, client: Client) -> 
     assert client.user_dropped.list_collection_names() == []
     client.drop_database("user_moved")
     uri = replace_credentials(cluster.get_uri(), "root", PASSWORD)
-    run_hearthdb("restore", "--input", cluster.directory / BACKUP_FILE_NAME, "--uri", uri)
+    run_hearthdb("restore", "--input", cluster.directory / BACKUP_FILE_NAME, "--backup-regions", "--uri", uri)
     check_journal(client.user_moved)

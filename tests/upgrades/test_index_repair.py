@@ -1,4 +1,4 @@
-"""The changelog's steps repair an index that a failed `deleteMany` of release 6d89d5c has damaged.
+"""`status --check` reports, and its remedy repairs, an index that a failed `deleteMany` of release 6d89d5c has damaged.
 
 As a program, with HEARTHDB_BINARY naming that release, this file writes the archive of the damaged cluster.
 """
@@ -10,7 +10,7 @@ from pathlib import Path
 
 from control import PASSWORD, expect_error
 from data_fixture import FIXTURE_REGIONS, build_topology_arguments, clear_file_metadata
-from harness import FIXTURE_DIRECTORY, Database, open_cluster, replace_credentials, run_hearthdb
+from harness import FIXTURE_DIRECTORY, Database, open_cluster, replace_credentials, run_hearthdb, wait_until
 
 ARCHIVE_PATH = FIXTURE_DIRECTORY / "damaged_index/6d89d5c.tar.xz"
 
@@ -21,7 +21,7 @@ def count_index_entries(database: Database) -> list[int]:
 
 def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
     shutil.unpack_archive(ARCHIVE_PATH, tmp_path / "cluster")
-    with open_cluster(tmp_path / "cluster", FIXTURE_REGIONS) as cluster:
+    with open_cluster(tmp_path / "cluster", FIXTURE_REGIONS, ["--set", "limits.purge_period_seconds=4"]) as cluster:
         client = cluster.connect_client(username="root", password=PASSWORD)
         uri = replace_credentials(cluster.get_uri(), "root", PASSWORD)
 
@@ -31,6 +31,13 @@ def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
             arguments = ["--input", tmp_path / file_name, "--drop", "--uri", uri]
             result = run_hearthdb("restore", database.name, *arguments, check=False)
             return result.stdout + result.stderr if result.returncode else None
+
+        wait_until(
+            lambda: len(client.admin.command("listSchemaFailures")["failures"]) == 2, "the sweep has reported", 30
+        )
+        result = run_hearthdb("status", "--check", "--uri", uri, check=False)
+        assert result.returncode == 1
+        assert all(text in result.stdout for text in ("user_missing", "user_duplicate", "code_1", "hearthdb restore"))
 
         # The missing entry lets an application store a duplicate.
         client.user_duplicate.items.insert_one({"_id": "duplicate", "code": 7})
@@ -45,6 +52,10 @@ def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
             assert database.items.find({"code": 7}, hint="code_1").to_list() == expected
             with expect_error(11000, "code_1"):
                 database.items.insert_one({"code": 7})
+        assert client.admin.command("listSchemaFailures")["failures"] == []
+        wait_until(
+            lambda: not run_hearthdb("status", "--check", "--uri", uri, check=False).returncode, "all is healthy"
+        )
 
 
 def damage_index(database: Database) -> None:

@@ -142,3 +142,16 @@ fn keep_the_stored_form_of_a_header() {
     let fields = [&[7; 16][..], b"\x01\0\0\0\0\0\0\0", b"\x02\0\0\0\0\0\0\0", b"\x03\0\0\0", b"\x01\x02\0ab"].concat();
     assert_eq!(header.encode_bytes(), append_checksum(fields));
 }
+
+/// Earlier releases restore every entry whose header has such a checksum, whatever the version of the file.
+#[test]
+fn write_no_header_whose_checksum_omits_the_format_version() {
+    let bytes = encode_archive(&NAMES, b"body");
+    let headers =
+        Vec::from_iter((0..bytes.len()).filter_map(|offset| Some((offset, Header::decode_bytes(&bytes[offset..])?.1))));
+    assert_eq!(headers.len(), NAMES.len() + 1);
+    for (offset, length) in headers {
+        let header = &bytes[offset..offset + length];
+        assert_ne!(append_checksum(header[..length - size_of::<u32>()].to_vec()), header);
+    }
+}

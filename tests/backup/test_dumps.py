@@ -1,0 +1,168 @@
+"""`mongorestore` never writes under a schema, and the commands that its error names restore every document."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from backup.test_backup import read_contents
+from control import expect_error
+from dumps import restore_dump, run_dump_tool, write_dump
+from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb
+from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+
+DOCUMENT_COUNT = 100
+DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}
+CODE_INDEX: Document = {"key": {"code": 1}, "name": "by_code", "unique": True}
+CASE_INSENSITIVE = {"locale": "en", "strength": 2}
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with run_cluster(["us-east"]) as running_cluster:
+        yield running_cluster
+
+
+def dump_before_change(
+    cluster: Cluster, directory: Path, old_declaration: Document, new_declaration: Document
+) -> tuple[Database, str, Path]:
+    """Returns a database, its schema and its dump. Since the dump it has lost its entries and got a new version."""
+    admin, schema = cluster.connect_client().admin, generate_name("schema")
+    admin.command("applySchema", schema, collections={"entries": old_declaration})
+    database = cluster.create_database(schema=schema)
+    database.entries.create_index("serial", unique=True)
+    database.entries.insert_many(
+        {"serial": index, "day": index % 10, "code": f"{'aA'[index % 2]}{index // 2}", **build_entry(2 * HOUR_S)}
+        for index in range(DOCUMENT_COUNT)
+    )
+    database.undeclared.insert_one({})
+    path = write_dump(cluster.get_uri(), directory, database.name)
+    database.entries.delete_many({})
+    database.undeclared.insert_one({})
+    admin.command("applySchema", schema, collections={"entries": new_declaration})
+    database.entries.find_one()
+    return database, schema, path
+
+
+def count_entries(database: Database) -> int:
+    database.command("compact", "entries")
+    return database.entries.count_documents({})
+
+
+@pytest.mark.parametrize(
+    "options", [[], ["--drop"], ["--drop", "--noIndexRestore"], ["--drop", "--preserveUUID"], ["--noOptionsRestore"]]
+)
+def test_mongorestore_changes_nothing_under_a_schema(cluster: Cluster, tmp_path: Path, options: list[str]) -> None:
+    database, schema, path = dump_before_change(cluster, tmp_path, {}, {"indexes": [build_ttl_index(HOUR_S)]})
+    expected_contents = read_contents(database)
+    result = run_dump_tool("mongorestore", cluster.get_uri() + "&appName=other", path, *options)
+    assert (result.returncode, read_contents(database)) == (1, expected_contents)
+    assert f"--as {database.name} --drop --schema {schema}" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("old_declaration", "new_declaration", "can_adopt"),
+    [
+        ({}, {"indexes": [DAY_INDEX | {"unique": True}]}, False),
+        ({"indexes": [CODE_INDEX]}, {"indexes": [CODE_INDEX | {"collation": CASE_INSENSITIVE}]}, False),
+        ({"validator": {"day": {"$gte": 0}}}, {"validator": {"day": 0}}, True),
+        ({"indexes": [build_ttl_index(YEAR_S)]}, {"indexes": [build_ttl_index(HOUR_S)]}, True),
+        (
+            {"indexes": [build_ttl_index(YEAR_S)]},
+            {"indexes": [build_ttl_index(HOUR_S) | {"key": {"created_at": -1}, "name": "descending"}]},
+            True,
+        ),
+    ],
+    ids=["unique_index", "collation", "validator", "shorter_ttl", "shorter_ttl_under_another_name"],
+)
+def test_dump_keeps_the_documents_that_a_later_version_excludes(
+    cluster: Cluster, tmp_path: Path, old_declaration: Document, new_declaration: Document, can_adopt: bool
+) -> None:
+    database, schema, path = dump_before_change(cluster, tmp_path, old_declaration, new_declaration)
+    result = restore_dump(cluster.get_uri(), path, database.name, "--drop")
+    assert (result.returncode, count_entries(database)) == (0, DOCUMENT_COUNT), result.stderr
+    description = database.client.admin.command("describeDatabase", database.name)
+    assert (description["schema"], not description.get("schemaError")) == (schema, can_adopt)
+    assert ("until it can adopt its schema" not in result.stderr) == can_adopt
+    assert database.undeclared.count_documents({}) == 1
+    with expect_error(11000, "serial_1"):
+        database.entries.insert_one({"serial": 0, "day": 0})
+
+
+@pytest.mark.parametrize(
+    "old_indexes",
+    [
+        [],
+        [{"key": {"created_at": 1}, "name": "retention"}],
+        [build_ttl_index(HOUR_S) | {"key": {"updated_at": 1}}],
+        [build_ttl_index(HOUR_S) | {"partialFilterExpression": {"day": 10}}],
+    ],
+)
+def test_ttl_that_the_dump_lacks_needs_the_consent_of_the_operator(
+    cluster: Cluster, tmp_path: Path, old_indexes: list[Document]
+) -> None:
+    new_declaration = {"indexes": [build_ttl_index(HOUR_S)]}
+    database, _, path = dump_before_change(cluster, tmp_path, {"indexes": old_indexes}, new_declaration)
+    expected_contents = read_contents(database)
+    result = restore_dump(cluster.get_uri(), path, database.name, "--drop")
+    assert (result.returncode, read_contents(database)) == (1, expected_contents)
+    assert "--accept-ttl" in result.stderr
+    result = restore_dump(cluster.get_uri(), path, database.name, "--drop", restore_options=("--accept-ttl",))
+    assert (result.returncode, count_entries(database), database.undeclared.count_documents({})) == (0, 0, 1)
+
+
+@pytest.mark.parametrize(
+    ("old_index", "new_index"),
+    [
+        (build_ttl_index(YEAR_S), build_ttl_index(YEAR_S)),
+        (build_ttl_index(YEAR_S), build_ttl_index(2 * YEAR_S) | {"name": "renamed"}),
+        (DAY_INDEX, DAY_INDEX | {"key": {"day": 1, "hour": 1}}),
+        (CODE_INDEX, CODE_INDEX | {"name": "renamed"}),
+        (CODE_INDEX, {"key": {"code": 1}, "name": "by_code"}),
+    ],
+)
+def test_schema_takes_over_the_dumped_definitions_that_it_declares(
+    cluster: Cluster, tmp_path: Path, old_index: Document, new_index: Document
+) -> None:
+    old_declaration = {"indexes": [old_index], "validator": {"day": {"$gte": 0}}}
+    new_declaration = {"indexes": [new_index], "validator": {"day": {"$lt": 10}}}
+    database, schema, path = dump_before_change(cluster, tmp_path, old_declaration, new_declaration)
+    expected_definitions = database.entries.options(), database.entries.index_information()
+    assert restore_dump(cluster.get_uri(), path, database.name, "--drop").returncode == 0
+    assert (database.entries.options(), database.entries.index_information()) == expected_definitions
+    apply_indexes(database.client, schema)
+    assert (database.entries.options(), set(database.entries.index_information())) == ({}, {"_id_", "serial_1"})
+    assert count_entries(database) == DOCUMENT_COUNT
+
+
+def test_restore_refuses_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
+    database, path = cluster.create_database(), tmp_path / "backup"
+    run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)
+    result = run_hearthdb("restore", "-i", path, "--drop", "--schema", "typo", "--dir", cluster.directory, check=False)
+    assert (result.returncode, 'there is no schema "typo"' in result.stderr) == (1, True)
+
+
+def test_mongorestore_writes_to_a_name_that_has_lost_its_schema() -> None:
+    with run_cluster(["us-east", "eu-west"]) as cluster:
+        client, name = cluster.connect_client(), generate_name()
+        tool_database = cluster.connect_client("eu-west", appname="mongorestore")[name]
+        apply_indexes(client, "journal")
+        client.admin.command("createDatabase", name, region="us-east", schema="journal")
+        assert tool_database.entries.find_one() is None
+        with expect_error(20, "mongorestore cannot write"):
+            tool_database.entries.insert_one({})
+        client.drop_database(name)
+        client.admin.command("createDatabase", name, region="us-east")
+        assert tool_database.entries.insert_one({}).acknowledged
+
+
+def test_owner_lengthens_no_ttl_of_the_schema_with_the_commands_of_mongorestore(cluster: Cluster) -> None:
+    schema = generate_name("schema")
+    apply_indexes(cluster.connect_client(), schema, build_ttl_index(1))
+    database = cluster.create_database(schema=schema)
+    database.command("create", "entries", idIndex={"key": {"_id": 1}, "name": "_id_"})
+    database.entries.insert_one(build_entry(HOUR_S))
+    assert count_entries(database) == 0
+    with expect_error(85):
+        database.command("createIndexes", "entries", indexes=[build_ttl_index(10**9)], ignoreUnknownIndexOptions=True)
+    assert database.entries.index_information()["retention"]["expireAfterSeconds"] == 1
