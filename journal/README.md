@@ -45,6 +45,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Schemas
 
 - [Expiry, timestamps and outcome records](schemas/expiry.md): why expiry is a commit, not a filter on reads.
+- [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
 ## Replication
@@ -91,6 +92,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [Atomic restores, and a backup that survives corruption](backup/atomic-restore.md): a failed restore leaves the live database unchanged.
 - [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
+- [No `mongorestore` under a schema, and no silent choices in a restore](backup/explicit-restores.md): refusing instead of reconciling.
+- [Checking the indexes of older databases](backup/index-check.md): why it reports and does not repair.
 - [Bugs](backup/bugs.md)
 
 ## Operations

@@ -123,15 +123,17 @@ impl CollectionView<'_> {
         }
     }
 
-    /// Returns whether the declaration has the name of `index`, or an index with the same entries.
+    /// Returns whether the declaration has the name of `index`, an index with the same entries, or a TTL that replaces it.
     fn declares_counterpart(&self, index: Document<'_>) -> bool {
         let collation =
             index.get("collation").as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
-        self.iter_declared_indexes().any(|declared| {
-            index.get("name").as_str() == Some(&get_declared_name(declared))
-                || (has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression"])
-                    && self.resolve_collation(declared) == collation)
-        })
+        let is_ttl_index = get_ttl_seconds(index).is_some() && !index.get("unique").is_truthy();
+        (is_ttl_index && self.find_declared_ttl(index).is_some())
+            || self.iter_declared_indexes().any(|declared| {
+                index.get("name").as_str() == Some(&get_declared_name(declared))
+                    || (has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression"])
+                        && self.resolve_collation(declared) == collation)
+            })
     }
 
     fn find_declared_ttl(&self, index: Document<'_>) -> Option<i64> {

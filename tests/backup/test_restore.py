@@ -128,8 +128,8 @@ def test_dropped_database_gets_no_region_without_an_option(
     client, other_database = database.client, cluster.create_database("ap-south")
     path = write_backup(cluster, tmp_path, database, other_database)
     client.admin.command("moveDatabase", database.name, toRegion="eu-west")
+    client.drop_database(database.name)
     for arguments in (["--drop"], [database.name, "--as", generate_name()]):
-        client.drop_database(database.name)
         [failure, _] = restore_backup(cluster, path, *arguments, check=False)
         assert failure["name"] == database.name
         assert all(text in failure["errmsg"] for text in ("us-east", "--region", "--backup-regions"))

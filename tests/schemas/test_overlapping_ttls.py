@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from backup.test_restore import UNIQUE_TITLE, restore_backup, write_backup
+from dumps import restore_dump, write_dump
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
-from schemas.test_schema_ownership import ID_INDEX
 from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 from schemas.test_schemas import describe_after_use
 
@@ -82,14 +82,18 @@ def test_collation_of_another_cluster_deletes_nothing(cluster: Cluster, tmp_path
     with run_cluster(["us-east"]) as target:
         client = target.connect_client()
         apply_indexes(client, schema, build_draft_index(HOUR_S) | IGNORE_CASE)
-        restore_backup(target, write_backup(cluster, tmp_path, database))
+        path = write_backup(cluster, tmp_path, database)
+        assert "--accept-ttl" in restore_backup(target, path, check=False)[0]["errmsg"]
+        restore_backup(target, path, "--without-schemas")
         assert client[database.name].entries.count_documents({}) == 2
 
 
 def test_failed_version_ends_a_ttl_whose_collation_it_changes(cluster: Cluster) -> None:
     database, schema = create_with_indexes(cluster, build_draft_index(HOUR_S) | IGNORE_CASE)
     database.entries.insert_many([{"title": "same"}, {"title": "same"}])
-    apply_indexes(database.client, schema, build_draft_index(HOUR_S), UNIQUE_TITLE)
+    apply_indexes(
+        database.client, schema, build_draft_index(HOUR_S) | {"collation": {"locale": "simple"}}, UNIQUE_TITLE
+    )
     insert_uppercase_drafts(database)
     database.command("compact", "entries")
     assert database.entries.count_documents({"kind": "DRAFT"}) == 2
@@ -119,9 +123,11 @@ def test_dump_with_two_ttls_keeps_its_documents(
     cluster: Cluster, tmp_path: Path, declared: list[Document], dumped: list[Document]
 ) -> None:
     database, schema = create_with_indexes(cluster, *declared)
-    database.command("create", "entries", idIndex=ID_INDEX)
-    insert_uppercase_drafts(database)
-    database.command("createIndexes", "entries", indexes=dumped, ignoreUnknownIndexOptions=True)
+    source = cluster.create_database()
+    source.command("createIndexes", "entries", indexes=dumped)
+    insert_uppercase_drafts(source)
+    path = write_dump(cluster.get_uri(), tmp_path, source.name)
+    assert restore_dump(cluster.get_uri(), path, database.name).returncode == 0
     expected_ttls = get_ttls(database)
     assert min(expected_ttls.values()) == min(index["expireAfterSeconds"] for index in dumped)
     apply_indexes(database.client, schema, *declared, {"key": {"day": 1}})

@@ -21,7 +21,7 @@ def count_index_entries(database: Database) -> list[int]:
 
 def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
     shutil.unpack_archive(ARCHIVE_PATH, tmp_path / "cluster")
-    with open_cluster(tmp_path / "cluster", FIXTURE_REGIONS, ["--set", "limits.purge_period_seconds=4"]) as cluster:
+    with open_cluster(tmp_path / "cluster", FIXTURE_REGIONS, ["--set", "storage.purge_period_seconds=4"]) as cluster:
         client = cluster.connect_client(username="root", password=PASSWORD)
         uri = replace_credentials(cluster.get_uri(), "root", PASSWORD)
 

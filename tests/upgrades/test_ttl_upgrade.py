@@ -73,10 +73,14 @@ def test_backup_without_versions_keeps_its_ttl_under_any_version(cluster_directo
 def test_backup_with_an_outdated_ttl_keeps_its_documents(path: Path, flags: list[str]) -> None:
     with run_cluster(["us-east"]) as target:
         client = target.connect_client()
-        warnings = run_hearthdb("restore", "--input", path, "--dir", target.directory, *flags).stderr
+        arguments = ["restore", "--input", path, "--dir", target.directory]
+        result = run_hearthdb(*arguments, *flags, check=bool(flags))
+        if not flags:
+            assert (result.returncode, client.list_database_names()) == (1, ["raised", "removed"])
+            result = run_hearthdb(*arguments, "raised_beside_added", "removed_beside_added", "--without-schemas")
         for change, expected_ttl_s in [("raised", RAISED_TTL_S), ("removed", None)]:
             for database in (client[change], client[f"{change}_beside_added"]):
                 assert database.entries.count_documents({}) == ENTRY_COUNT
                 assert database.notes.count_documents({}) == 1
                 assert database.entries.index_information()["retention"].get("expireAfterSeconds") == expected_ttl_s
-        assert f"has no TTL instead of {HOUR_S} s" in warnings
+        assert f"has no TTL instead of {HOUR_S} s" in result.stderr
