@@ -100,7 +100,7 @@ def restore_previous_backup(cluster: Cluster, token_indexes: list[dict[str, Any]
     apply_schema(cluster, entries=[build_ttl_index(YEAR_S)], tokens=token_indexes)
     time.sleep(max(0, due_time - time.monotonic()))
     require_condition(count_after_expiry(database.entries) == DOCUMENT_COUNT, "the live database keeps its documents")
-    require_success(deployment, "restore", "--drop", "--input", path)
+    require_success(deployment, "restore", "--drop", "--accept-ttl", "--input", path)
     count = count_after_expiry(database.entries)
     return count == DOCUMENT_COUNT, f"exit code 0 with {count} of {DOCUMENT_COUNT} documents"
 

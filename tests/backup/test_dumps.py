@@ -135,6 +135,33 @@ def test_schema_takes_over_the_dumped_definitions_that_it_declares(
     assert count_entries(database) == DOCUMENT_COUNT
 
 
+def test_one_collection_is_restored_beside_the_others(cluster: Cluster, tmp_path: Path) -> None:
+    declaration = {"indexes": [CODE_INDEX, build_ttl_index(YEAR_S)]}
+    database, schema, path = dump_before_change(cluster, tmp_path, declaration, declaration)
+    uri, name, temporary_name = cluster.get_uri(), database.name, generate_name()
+    run_hearthdb("backup", name, "-o", tmp_path / "live", "--uri", uri)
+    run_hearthdb("restore", "-i", tmp_path / "live", "--as", temporary_name, "--without-schemas", "--uri", uri)
+    assert restore_dump(uri, path, temporary_name, "--drop", f"--nsInclude={name}.entries").returncode == 0
+    run_hearthdb("backup", temporary_name, "-o", tmp_path / "merged", "--uri", uri)
+    run_hearthdb("restore", "-i", tmp_path / "merged", "--as", name, "--drop", "--schema", schema, "--uri", uri)
+    assert (count_entries(database), database.undeclared.count_documents({})) == (DOCUMENT_COUNT, 2)
+    apply_indexes(database.client, schema)
+    assert set(database.entries.index_information()) == {"_id_", "serial_1"}
+
+
+def test_restore_replaces_one_schema_with_another(cluster: Cluster, tmp_path: Path) -> None:
+    declaration, uri = {"indexes": [CODE_INDEX, build_ttl_index(YEAR_S)]}, cluster.get_uri()
+    database, _, _ = dump_before_change(cluster, tmp_path, declaration, declaration)
+    database.entries.insert_one(build_entry(2 * HOUR_S))
+    schema = generate_name("schema")
+    apply_indexes(database.client, schema, DAY_INDEX, build_ttl_index(HOUR_S))
+    run_hearthdb("backup", database.name, "-o", tmp_path / "backup", "--uri", uri)
+    run_hearthdb("restore", "-i", tmp_path / "backup", "--drop", "--schema", schema, "--uri", uri)
+    assert database.client.admin.command("describeDatabase", database.name)["schema"] == schema
+    assert set(database.entries.index_information()) == {"_id_", "serial_1", "by_code", "by_day", "retention"}
+    assert count_entries(database) == 1
+
+
 def test_restore_refuses_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
     database, path = cluster.create_database(), tmp_path / "backup"
     run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)

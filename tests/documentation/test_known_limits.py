@@ -44,7 +44,6 @@ def test_equal_writes_through_two_regions_are_both_stored_or_refused(cluster: Cl
         raise BrokenPromiseError(f"two increments are acknowledged, but {counts=}")
 
 
-@mark_known_issue("a backup does not know later drops")
 def test_restore_of_all_databases_revives_no_dropped_user(tmp_path: Path) -> None:
     with run_region(store_count=1) as cluster:
         client, path = cluster.create_database().client, tmp_path / "backup"

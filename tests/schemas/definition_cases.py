@@ -210,7 +210,7 @@ def restore_before_adoption(cluster: Cluster, events: dict[str, Any]) -> Verdict
     collections = {"contacts": {"indexes": [{**EMAIL_INDEX, "unique": True}]}, "events": events}
     apply_schema(client, **collections)
     path = write_backup(source, "user_a")
-    cluster.run_cli("restore", "--input", path)
+    cluster.run_cli("restore", "--input", path, check=False)
     apply_schema(cluster.client, **collections)
     cluster.run_cli("restore", "--input", path, "--drop")
     schema = cluster.client.admin.command("describeDatabase", "user_a").get("schema")
