@@ -5,6 +5,7 @@ import itertools
 import sys
 import tarfile
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from bson import Decimal128, Int64, ObjectId
@@ -89,18 +90,21 @@ def clear_file_metadata(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member
 
 
-def write_fixture(release_name: str) -> Path:
+def write_cluster_archive(path: Path, fill: Callable[[Cluster], None], *file_names: str) -> Path:
     """Archives the data directories without the secrets, logs and node configurations, which a start generates."""
-    path = FIXTURE_DIRECTORY / f"{release_name}.tar.xz"
     with tempfile.TemporaryDirectory() as temporary_directory:
         with open_cluster(Path(temporary_directory, "cluster"), FIXTURE_REGIONS, build_topology_arguments()) as cluster:
-            fill_cluster(cluster)
+            fill(cluster)
             names = [node.name for node in cluster.list_nodes() if node.role != "front"]
             cluster.kill_nodes(*names)
         with tarfile.open(path, "x:xz") as archive:
-            for name in ("layout.json", BACKUP_FILE_NAME, *names):
+            for name in ("layout.json", *file_names, *names):
                 archive.add(cluster.directory / name, name, filter=clear_file_metadata)
     return path
+
+
+def write_fixture(release_name: str) -> Path:
+    return write_cluster_archive(FIXTURE_DIRECTORY / f"{release_name}.tar.xz", fill_cluster, BACKUP_FILE_NAME)
 
 
 if __name__ == "__main__":

@@ -4,13 +4,11 @@ HEARTHDB_BINARY=PATH PYTHONPATH=tests python tests/support/ttl_fixture.py RELEAS
 """
 
 import sys
-import tarfile
-import tempfile
 from pathlib import Path
 
 from control import PASSWORD
-from data_fixture import FIXTURE_REGIONS, build_topology_arguments, clear_file_metadata
-from harness import FIXTURE_DIRECTORY, Cluster, open_cluster, run_cluster, run_hearthdb
+from data_fixture import write_cluster_archive
+from harness import FIXTURE_DIRECTORY, Cluster, run_cluster, run_hearthdb
 from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 
 TTL_FIXTURE_DIRECTORY = FIXTURE_DIRECTORY / "ttl"
@@ -41,16 +39,7 @@ def fill_cluster(cluster: Cluster) -> None:
 
 
 def write_fixture(release_name: str) -> Path:
-    path = TTL_FIXTURE_DIRECTORY / f"{release_name}.tar.xz"
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        with open_cluster(Path(temporary_directory, "cluster"), FIXTURE_REGIONS, build_topology_arguments()) as cluster:
-            fill_cluster(cluster)
-            names = [node.name for node in cluster.list_nodes() if node.role != "front"]
-            cluster.kill_nodes(*names)
-        with tarfile.open(path, "x:xz") as archive:
-            for name in ("layout.json", BACKUP_FILE_NAME, *names):
-                archive.add(cluster.directory / name, name, filter=clear_file_metadata)
-    return path
+    return write_cluster_archive(TTL_FIXTURE_DIRECTORY / f"{release_name}.tar.xz", fill_cluster, BACKUP_FILE_NAME)
 
 
 def write_unadopted_backup(release_name: str) -> Path:

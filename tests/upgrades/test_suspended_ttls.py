@@ -4,14 +4,12 @@ As a program, with HEARTHDB_BINARY naming that release, this file writes the arc
 """
 
 import shutil
-import tarfile
-import tempfile
 from pathlib import Path
 
 import pytest
 
 from control import PASSWORD
-from data_fixture import FIXTURE_REGIONS, build_topology_arguments, clear_file_metadata
+from data_fixture import FIXTURE_REGIONS, write_cluster_archive
 from harness import FIXTURE_DIRECTORY, Client, Cluster, Document, open_cluster, run_cluster, run_hearthdb, wait_until
 from schemas.test_schema_ttl import HOUR_S, apply_indexes, build_entry, build_ttl_index
 from schemas.test_schemas import describe_after_use
@@ -82,16 +80,5 @@ def fill_cluster(cluster: Cluster) -> None:
     client.admin.command("updateUser", "root", pwd=PASSWORD)
 
 
-def write_archive() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        with open_cluster(Path(directory, "cluster"), FIXTURE_REGIONS, build_topology_arguments()) as cluster:
-            fill_cluster(cluster)
-            names = [node.name for node in cluster.list_nodes() if node.role != "front"]
-            cluster.kill_nodes(*names)
-        with tarfile.open(ARCHIVE_PATH, "x:xz") as archive:
-            for name in ("layout.json", BACKUP_FILE_NAME, *names):
-                archive.add(cluster.directory / name, name, filter=clear_file_metadata)
-
-
 if __name__ == "__main__":
-    write_archive()
+    write_cluster_archive(ARCHIVE_PATH, fill_cluster, BACKUP_FILE_NAME)

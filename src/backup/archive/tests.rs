@@ -140,7 +140,10 @@ fn keep_the_stored_form_of_a_header() {
     let label = Label { kind: EntryKind::Schema, name: "ab".into() };
     let header = Header { marker: [7; 16], index: 1, payload_length: 2, payload_checksum: 3, label };
     let fields = [&[7; 16][..], b"\x01\0\0\0\0\0\0\0", b"\x02\0\0\0\0\0\0\0", b"\x03\0\0\0", b"\x01\x02\0ab"].concat();
-    assert_eq!(header.encode_bytes(), append_checksum(fields));
+    let checksum = crc32c::crc32c(&[b"\x04\0\0\0", &fields[..]].concat()).to_le_bytes();
+    assert_eq!(header.encode_bytes(), [&fields[..], &checksum].concat());
+    let (version_3_header, _) = Header::decode_bytes(&append_checksum(fields)).unwrap();
+    assert_eq!(version_3_header.encode_bytes(), header.encode_bytes());
 }
 
 /// Earlier releases restore every entry whose header has such a checksum, whatever the version of the file.
