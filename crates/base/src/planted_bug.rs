@@ -40,6 +40,8 @@ define_planted_bugs! {
     NoCatalogCheckAfterOverride,
     /// Each statement decides by its own clock which documents have expired, outside the serial order.
     ExpiryOutsideSerialOrder,
+    /// A leader expires documents by its own wall clock, whatever those of the other voters read.
+    ExpiryByLeaderClock,
     /// A request whose outcome record has expired is treated as new.
     OutcomeExpiryWithoutTrace,
 }

@@ -115,7 +115,7 @@ pub enum SchemaConfirmation {
     Declined,
 }
 
-/// A reading of the wall clock of the shard's leader in `term`.
+/// A `ShardTime::expiry_time_ms` of the shard's leader in `term`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderTime {
     pub term: u64,

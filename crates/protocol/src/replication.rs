@@ -126,7 +126,18 @@ pub struct ReplicationMessage {
     pub founding_id: Option<u64>,
     /// Whether this is catch-up traffic, which belongs on the bulk channel.
     pub is_bulk: bool,
+    /// The sender's wall clock when it sent the batch.
+    pub unix_time_ms: i64,
     pub messages: Vec<GroupMessage>,
+}
+
+/// The wall-clock time of a shard, on which its leader acts instead of its own clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardTime {
+    /// The leader's clock, or the majority's if the clocks of a majority of the voters are all far from it.
+    pub unix_time_ms: i64,
+    /// The latest time up to `unix_time_ms` that a majority of the voters has reached, or 0 if that is unknown.
+    pub expiry_time_ms: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

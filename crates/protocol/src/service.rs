@@ -48,11 +48,17 @@ pub enum WritePressure {
     DiskFull,
 }
 
+/// Its `get_unix_time_ms` returns `ShardTime::unix_time_ms`, so a service never reads one node's wall clock.
 pub trait LeaderContext: Environment {
     fn get_shard(&self) -> ShardId;
     fn get_term(&self) -> u64;
     fn get_applied_index(&self) -> u64;
     fn get_write_pressure(&self) -> WritePressure;
+
+    /// Returns `ShardTime::expiry_time_ms`, the only time by which data may be deleted.
+    fn get_expiry_time_ms(&self) -> i64 {
+        self.get_unix_time_ms()
+    }
 
     /// Returns whether the disk is so far from full that incoming moves leave room for the clients' writes.
     fn has_room_for_moves(&self) -> bool {

@@ -140,6 +140,11 @@ impl Statement<'_> {
         index.is_from_schema || collection.record.schema_options.is_some() || self.context.schema.adopted_version > 0
     }
 
+    /// Returns the time by which a document must be due to count as expired.
+    pub fn get_expiry_time_ms(&self) -> i64 {
+        self.context.now_ms.min(self.context.schema.max_expiry_time_ms.unwrap_or(i64::MAX))
+    }
+
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.
     pub fn delete_expired_documents(&self, budget: &StepBudget) -> Result<()> {
         self.end_timed_out_holds()?;
@@ -153,7 +158,7 @@ impl Statement<'_> {
             } else {
                 Some(i64::MAX)
             };
-            let Some(time_ms) = limit_ms.min(Some(self.context.now_ms)) else { continue };
+            let Some(time_ms) = limit_ms.min(Some(self.get_expiry_time_ms())) else { continue };
             let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
             let mut range = build_date_range(index, time_ms.saturating_sub(lifetime_ms));
             let is_reverse = index.pattern.fields[0].is_descending;

@@ -40,7 +40,7 @@ impl Statement<'_> {
             Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
         }
         self.advance_statistics()?;
-        let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);
+        let (time_ms, expiry_forecast) = (self.get_expiry_time_ms(), self.delete_obsolete_rows()?);
         if self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
@@ -102,7 +102,7 @@ impl Statement<'_> {
     }
 
     fn has_expiry_backlog(&self, forecast: &ExpiryForecast) -> bool {
-        forecast.has_deletable_document(self.context.now_ms, self.context.schema.confirmed_time_ms)
+        forecast.has_deletable_document(self.get_expiry_time_ms(), self.context.schema.confirmed_time_ms)
     }
 
     /// A repair repeats a statement at its original time, which can precede a running build.

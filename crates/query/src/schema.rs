@@ -35,6 +35,8 @@ pub struct SchemaContext {
     /// A time at which the schema had no version that keeps documents longer than the stored definitions do. Under a
     /// schema, TTL indexes delete only the documents that were due by then, and none without it.
     pub confirmed_time_ms: Option<i64>,
+    /// The time that a majority of the shard's clocks has reached. No TTL index deletes a document that is due later.
+    pub max_expiry_time_ms: Option<i64>,
 }
 
 /// Returns input for `apply_schema` that sets the validators of `collections`, and neither adds nor drops an index.

@@ -18,7 +18,8 @@ fn create_database() -> Database {
 
 fn count_after_expiry(database: &mut Database, now_ms: i64) -> i32 {
     database.context.now_ms = now_ms;
-    database.context.schema = SchemaContext { adopted_version: 1, confirmed_time_ms: Some(now_ms) };
+    database.context.schema =
+        SchemaContext { adopted_version: 1, confirmed_time_ms: Some(now_ms), max_expiry_time_ms: None };
     database.run_command("{compact: 'notes'}");
     database.run_command("{count: 'notes'}").get_i32("n").unwrap()
 }

@@ -22,7 +22,8 @@ impl Outbox {
         let index = self.batches.iter().position(|(node, batch)| *node == to && batch.is_bulk == is_bulk);
         let index = index.unwrap_or_else(|| {
             let messages = self.spare_vectors.pop().unwrap_or_default();
-            self.batches.push((to, ReplicationMessage { founding_id: self.founding_id, is_bulk, messages }));
+            let batch = ReplicationMessage { founding_id: self.founding_id, is_bulk, unix_time_ms: 0, messages };
+            self.batches.push((to, batch));
             self.batches.len() - 1
         });
         self.batches[index].1.messages.push(message);
@@ -45,7 +46,8 @@ impl Outbox {
 
     pub fn send_batches(&mut self, context: &mut dyn Context) {
         for (node, batch) in self.batches.drain(..) {
-            let message = Message::Replication(batch);
+            let message =
+                Message::Replication(ReplicationMessage { unix_time_ms: context.get_unix_time_ms(), ..batch });
             context.send_message(Address { node, ..context.get_address() }, &message);
             if let Message::Replication(mut batch) = message {
                 batch.messages.clear();

@@ -4,6 +4,7 @@ use crate::catch_up::CatchUpReader;
 use crate::group::{Group, Groups};
 use crate::host::Host;
 use crate::move_window::MovePart;
+use crate::peer_clocks::{LocalTime, PeerClocks};
 use crate::restore::restore_groups;
 use crate::truncation::truncate_log;
 use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
@@ -12,7 +13,7 @@ use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
 use hearthdb_protocol::replication::{
-    DiskHealth, DiskLatency, DiskSpace, LogPosition, ReplicationMessage, SnapshotMetadata,
+    DiskHealth, DiskLatency, DiskSpace, LogPosition, ReplicationMessage, ShardTime, SnapshotMetadata,
 };
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_protocol::worker::Context;
@@ -28,6 +29,7 @@ pub struct Replication {
     /// Includes replicas without data and tombstones.
     pub(crate) groups: Groups,
     catch_up_reader: CatchUpReader,
+    peer_clocks: PeerClocks,
     heartbeat_time: Instant,
     /// At the last `flush`.
     previous_space: DiskSpace,
@@ -55,6 +57,7 @@ impl Replication {
             host,
             groups,
             catch_up_reader,
+            peer_clocks: PeerClocks::default(),
             previous_space,
             move_parts,
             move_margin_bytes: u64::MAX,
@@ -63,6 +66,7 @@ impl Replication {
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
         self.host.update_time(context.get_time());
+        self.peer_clocks.add_reading(from, batch.unix_time_ms, self.host.get_node_time(), self.host.now);
         for message in batch.messages {
             self.update_group(message.shard, |group, host| {
                 group.handle_message(host, from, message.term, message.body)
@@ -264,6 +268,12 @@ impl Replication {
 
     pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
         self.groups.get(&shard).map_or(WritePressure::None, |group| group.get_write_pressure(&self.host))
+    }
+
+    /// Returns the time of the led `shard`.
+    pub fn compute_shard_time(&self, context: &dyn Context, shard: ShardId) -> ShardTime {
+        let voters = self.groups.get(&shard).map_or(&[][..], |group| &group.entries.get_membership().voters);
+        self.peer_clocks.compute_shard_time(self.host.node, voters, LocalTime::read_clocks(context, self.host.now))
     }
 
     /// Returns the claim for one response, if this replica still leads in `term`.

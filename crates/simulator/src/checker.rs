@@ -37,7 +37,9 @@ pub fn check_database(
         lost_commits::remove_lost_attempts(&mut attempts, &final_lists, start_time, loss.end_time)?;
     }
     late_writes::add_late_writes(&mut attempts, &mut final_lists, outcome_retention, end_time);
-    let get_expiry_time = |value| history.find_earliest_time(database.expiry_dates_ms[&value]);
+    // An override can leave a shard with one voter.
+    let store_count = if history.find_store_loss().is_some() { 1 } else { history.min_majority_count };
+    let get_expiry_time = |value| history.find_earliest_time(database.expiry_dates_ms[&value], store_count);
     expiry::add_expiries(&mut attempts, &mut final_lists, get_expiry_time);
     check_history(&attempts, &final_lists)
 }

@@ -91,7 +91,9 @@ impl Simulation {
         let (time, node) = (self.get_time(), &mut self.get_world().nodes[node]);
         node.machine.clock_offset_ms += shift_ms;
         if node.descriptor.role == NodeRole::Store {
-            self.history.borrow_mut().clock_changes.push((time, node.machine.clock_offset_ms));
+            let mut history = self.history.borrow_mut();
+            let stores = history.clock_changes.entry(node.descriptor.region.clone()).or_default();
+            stores.entry(node.descriptor.name.clone()).or_default().push((time, node.machine.clock_offset_ms));
         }
     }
 

@@ -144,8 +144,10 @@ pub struct History {
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.
     pub counts: BTreeMap<String, u64>,
-    /// Each time at which a store's wall clock was set, with its new offset in milliseconds.
-    pub clock_changes: Vec<(u64, i64)>,
+    /// By region and store: each time at which its wall clock was set, with its new offset in milliseconds.
+    pub clock_changes: BTreeMap<String, BTreeMap<String, Vec<(u64, i64)>>>,
+    /// The smallest majority that a shard's voters can have without an override.
+    pub min_majority_count: usize,
 }
 
 impl History {
@@ -184,11 +186,21 @@ impl History {
         self.losses.iter().find(|loss| loss.region.is_some())
     }
 
-    /// Returns the earliest time at which some store's wall clock may have read `date_ms`.
-    pub fn find_earliest_time(&self, date_ms: i64) -> u64 {
-        let times = self.clock_changes.iter().map(|(change_time, offset_ms)| {
-            ((date_ms - offset_ms - compute_unix_time_ms(0)).max(0) as u64 * MILLISECOND).max(*change_time)
+    /// Returns the earliest time at which `store_count` stores of one region may all have reached `date_ms`.
+    pub fn find_earliest_time(&self, date_ms: i64, store_count: usize) -> u64 {
+        // A leader rounds the readings of the other stores up.
+        let elapsed_ms = date_ms - 1 - compute_unix_time_ms(0);
+        let find_store_time = |changes: &Vec<(u64, i64)>| {
+            let times = changes.iter().map(|(change_time, offset_ms)| {
+                ((elapsed_ms - offset_ms).max(0) as u64 * MILLISECOND).max(*change_time)
+            });
+            times.min().expect("every store's clock is set at the start")
+        };
+        let region_times = self.clock_changes.values().filter_map(|stores| {
+            let mut times = Vec::from_iter(stores.values().map(find_store_time));
+            times.sort_unstable();
+            times.get(store_count - 1).copied()
         });
-        times.min().expect("every store's clock is set at the start")
+        region_times.min().expect("a region has a majority of stores")
     }
 }

@@ -128,6 +128,8 @@ async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
     }
     REGION_NAMES.iter().for_each(|region| simulation.get_world().start_region(region));
     let replica_count = simulation.get_world().layout.replica_count;
+    let min_replica_count = if simulation.get_world().layout.may_change_replica_count { 3 } else { replica_count };
+    simulation.history.borrow_mut().min_majority_count = min_replica_count as usize / 2 + 1;
     simulation.count_event(format!("RunsWith{replica_count}Replicas"));
     let mut driver = create_root_driver(simulation);
     wait_for_recovery(&mut driver).await;

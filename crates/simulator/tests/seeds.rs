@@ -68,7 +68,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],
         PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],
         PlantedBug::NoCatalogCheckAfterOverride => vec![Fault::OverrideStores],
-        PlantedBug::ExpiryOutsideSerialOrder => vec![Fault::ClockJump],
+        PlantedBug::ExpiryOutsideSerialOrder | PlantedBug::ExpiryByLeaderClock => vec![Fault::ClockJump],
         PlantedBug::OutcomeExpiryWithoutTrace => vec![Fault::AddStore],
     }
 }

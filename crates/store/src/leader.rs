@@ -97,7 +97,7 @@ impl Environment for ServiceContext<'_> {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        self.context.get_unix_time_ms()
+        self.host.replication.compute_shard_time(self.context, self.state.id.shard).unix_time_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -116,6 +116,10 @@ impl LeaderContext for ServiceContext<'_> {
 
     fn get_applied_index(&self) -> u64 {
         self.host.replicas[&self.state.id.shard].applied_index
+    }
+
+    fn get_expiry_time_ms(&self) -> i64 {
+        self.host.replication.compute_shard_time(self.context, self.state.id.shard).expiry_time_ms
     }
 
     fn is_log_exhausted(&self) -> bool {

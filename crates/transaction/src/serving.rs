@@ -218,7 +218,7 @@ impl ServingCopy {
             if self.is_schema_required(shard, hint)? || self.lacks_schema_definition(shard, operation) {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
-            if let Some(response) = self.wait_for_expiry(shard, hint, progress)? {
+            if let Some(response) = self.wait_for_expiry(shard, operation, hint, progress)? {
                 return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
         }
@@ -258,6 +258,7 @@ impl ServingCopy {
         self.versions.handle_applied(shard.state.applied_proposal);
         self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= self.expiry.handle_applied(shard.state.applied_proposal);
         if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
             self.expiry.handle_step_applied();
             self.should_resume = true;

@@ -75,7 +75,7 @@ impl Sweep {
         unix_time_ms: i64,
         period: Duration,
     ) {
-        let delay = Duration::from_millis(unix_time_ms.saturating_sub(context.get_unix_time_ms()).max(0) as u64);
+        let delay = Duration::from_millis(unix_time_ms.saturating_sub(context.get_expiry_time_ms()).max(0) as u64);
         if delay < period && self.scheduled_visits.len() < MAX_SCHEDULED_VISIT_COUNT {
             let time = (context.get_time() + delay).as_micros().next_multiple_of(VISIT_GRANULARITY_MICROS);
             self.scheduled_visits.insert((Instant::from_micros(time), database));

@@ -81,10 +81,12 @@ pub(crate) enum Cancellation {
 
 /// The state at a task's first check for expired documents.
 pub(crate) struct ExpiryWait {
-    /// The wall clock then, or its lowest reading since.
+    /// The expiry time then, or its lowest reading since.
     pub arrival_time_ms: i64,
     pub applied_step_count: u64,
     pub deadline: Instant,
+    /// Once this is applied, no extended or deleted document is still stored with a date that was due then.
+    pub awaited_change: Option<hearthdb_protocol::service::ProposalId>,
 }
 
 /// What a task remembers from its earlier runs.

@@ -136,7 +136,7 @@ fn elect_after_overwritten_promotion(voter_term: u64) {
         process.replication.handle_message(
             &mut process.context,
             D,
-            ReplicationMessage { founding_id: None, is_bulk: false, messages },
+            ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages },
         );
     }
     cluster.blocked_links.clear();

@@ -416,7 +416,7 @@ fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     process.replication.handle_message(
         &mut process.context,
         C,
-        ReplicationMessage { founding_id: None, is_bulk: false, messages: vec![message] },
+        ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages: vec![message] },
     );
     [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = false);
     cluster.update_replication(A, |_| ());

@@ -1,8 +1,8 @@
 //! Turns the expiry of each document into a write, which the dependency graph must place in the serial order.
 //!
 //! An expiring key is inserted once, and read only after that has been acknowledged. A missing document has therefore
-//! expired, which counts as a last append of `TOMBSTONE`. That write starts when the first store's clock reaches the
-//! document's last expiry date.
+//! expired, which counts as a last append of `TOMBSTONE`. That write starts once the clocks of a majority of a
+//! shard's voters can have reached the document's last expiry date.
 
 use crate::history::{Attempt, Lists, Operation, Value, is_expiring_key};
 

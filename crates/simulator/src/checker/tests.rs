@@ -33,7 +33,9 @@ fn build_history(attempts: &[(u64, Outcome, &[Operation])]) -> History {
         expiry_dates_ms: (0..1000).map(|value| (value, compute_unix_time_ms(0) + value)).collect(),
         ..DatabaseHistory::default()
     };
-    History { databases: [(NAME.into(), database)].into(), clock_changes: vec![(0, 0)], ..History::default() }
+    let stores = ["store-0", "store-1", "store-2"].map(|store| (store.into(), vec![(0, 0)]));
+    let clock_changes = [("east".into(), stores.into())].into();
+    History { databases: [(NAME.into(), database)].into(), clock_changes, min_majority_count: 2, ..History::default() }
 }
 
 /// `expected` is a part of the problem's text, or `None` for a correct history.
@@ -75,8 +77,10 @@ fn treat_expiry_as_one_delete_after_its_date() {
 
     let mut history = build_history(&[(0, Committed, insert), (20, Committed, absent)]);
     assert_result(&history, &final_lists, Some("cycle"));
-    history.clock_changes.push((10 * MILLISECOND, 1000));
-    assert_result(&history, &final_lists, None);
+    for (store, expected) in [("store-0", Some("cycle")), ("store-1", None)] {
+        history.clock_changes.get_mut("east").unwrap().get_mut(store).unwrap().push((10 * MILLISECOND, 1000));
+        assert_result(&history, &final_lists, expected);
+    }
 
     let renewal = &[Append(2, 2), Append(HOLD, 500), build_read(HOLD, &[50, 500])][..];
     let refund = &[build_read(HOLD, &[]), Append(3, 3)][..];

@@ -170,7 +170,7 @@ impl ServingCopy {
         });
         self.size.record_commit(&writes);
         self.stored_replies.record_commit(&writes);
-        self.expiry.record_commit(&writes);
+        self.expiry.record_commit(&writes, proposal);
         self.retry_queues.record_commit(&writes, proposal);
         if let Some(encoded) = writes.take_encoded() {
             hearthdb_base::drop_in_background(encoded);

@@ -5,7 +5,9 @@
 //! # Invariants
 //! - A database with a schema deletes only documents that were due when its version was confirmed to be the current one,
 //!   by the directory, or by a front that the directory does not contradict. Otherwise it deletes nothing.
-//! - Every confirmation is a time of this leader's clock. No other machine's clock is compared with it.
+//! - Every time here is a result of this leader's `get_expiry_time_ms`, which a majority of the voters has reached.
+//! - A read starts on an applied state without the documents that were due at its arrival, unless their deletion could
+//!   not enter the log within `MAX_EXPIRY_WAIT`.
 //! - It deletes nothing while a newer version is known whose longer and removed TTLs are not stored yet.
 
 use super::ServingCopy;
@@ -13,7 +15,8 @@ use crate::shard::Shard;
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, ExpiryWait, Progress};
 use hearthdb_base::Instant;
-use hearthdb_protocol::data::{DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
+use hearthdb_protocol::data::{DataOperation, DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
+use hearthdb_protocol::service::ProposalId;
 use hearthdb_query::{ExpiryForecast, Maintenance, SchemaContext};
 use std::time::Duration;
 
@@ -33,6 +36,9 @@ pub(super) struct DocumentExpiry {
     backlog_started_at: Option<Instant>,
     /// When the schema's version was the current one. The step that ends the backlog consumes it.
     confirmed_time_ms: Option<i64>,
+    /// The latest unapplied commit that may have changed or deleted the document that expires first.
+    unapplied_change: Option<ProposalId>,
+    has_read_awaiting_change: bool,
     /// A sweep's erasure must also cover the documents whose deletion waits for a confirmation.
     pub is_sweep_pending: bool,
 }
@@ -42,8 +48,18 @@ impl DocumentExpiry {
         self.forecast.as_ref()?.time_ms
     }
 
-    pub fn record_commit(&mut self, writes: &WriteSet) {
+    pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
+        let may_have_expiring_document = self.forecast.as_ref().is_none_or(|forecast| forecast.time_ms.is_some());
         self.forecast.take_if(|forecast| forecast.is_invalidated(|start, end| writes.overlaps_range(start, end)));
+        if may_have_expiring_document && self.forecast.is_none() {
+            self.unapplied_change = Some(proposal);
+        }
+    }
+
+    /// Returns whether a read may be waiting for a proposal up to `applied_proposal`.
+    pub fn handle_applied(&mut self, applied_proposal: ProposalId) -> bool {
+        self.unapplied_change.take_if(|proposal| *proposal <= applied_proposal);
+        std::mem::take(&mut self.has_read_awaiting_change)
     }
 
     pub fn handle_step_applied(&mut self) {
@@ -61,14 +77,21 @@ impl ServingCopy {
     }
 
     /// Returns the context of a program that may delete expired documents.
-    pub(super) fn build_expiry_context(&self) -> SchemaContext {
-        let confirmed_time_ms = self.expiry.confirmed_time_ms.filter(|_| self.schema.has_current_ttls());
-        SchemaContext { confirmed_time_ms, adopted_version: self.schema.get_ttl_base_version() }
+    pub(super) fn build_expiry_context(&self, shard: &Shard<'_>) -> SchemaContext {
+        SchemaContext {
+            confirmed_time_ms: self.get_confirmed_time_ms(),
+            max_expiry_time_ms: Some(shard.context.get_expiry_time_ms()),
+            adopted_version: self.schema.get_ttl_base_version(),
+        }
+    }
+
+    fn get_confirmed_time_ms(&self) -> Option<i64> {
+        self.expiry.confirmed_time_ms.filter(|_| self.schema.has_current_ttls())
     }
 
     /// Returns whether a step at `time_ms` may delete a document.
     fn has_expiry_work(&self, time_ms: i64) -> bool {
-        let confirmed_time_ms = self.build_expiry_context().confirmed_time_ms;
+        let confirmed_time_ms = self.get_confirmed_time_ms();
         self.expiry.forecast.as_ref().is_none_or(|forecast| forecast.has_deletable_document(time_ms, confirmed_time_ms))
     }
 
@@ -92,27 +115,31 @@ impl ServingCopy {
     pub(super) fn wait_for_expiry(
         &mut self,
         shard: &mut Shard<'_>,
+        operation: &DataOperation,
         hint: &SchemaHint,
         progress: &mut Progress,
     ) -> Result<Option<DataResponse>, Blocked> {
         self.refresh_forecast(shard);
         let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
-        if is_applied && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
+        // A write runs on the newest state.
+        let unapplied_change = expiry.unapplied_change.filter(|_| !matches!(operation, DataOperation::Write { .. }));
+        if unapplied_change.is_none() && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
             return Ok(None);
         }
-        let now_ms = shard.context.get_unix_time_ms();
+        let now_ms = shard.context.get_expiry_time_ms();
         let wait = progress.expiry_wait.get_or_insert(ExpiryWait {
             arrival_time_ms: now_ms,
             applied_step_count: expiry.applied_step_count,
             deadline: shard.now + MAX_EXPIRY_WAIT,
+            awaited_change: None,
         });
         wait.arrival_time_ms = wait.arrival_time_ms.min(now_ms);
         let is_due = expiry.forecast.as_ref().is_none_or(|forecast| forecast.is_due(wait.arrival_time_ms));
         let has_covering_step =
             expiry.applied_step_count > wait.applied_step_count && expiry.applied_time_ms >= Some(wait.arrival_time_ms);
-        if has_covering_step || (is_applied && !is_due) {
-            return Ok(None);
+        if has_covering_step || !is_due {
+            return unapplied_change.map_or(Ok(()), |change| self.wait_for_change(shard, change, wait)).map(|()| None);
         }
         let schema_time_ms = expiry.forecast.as_ref().and_then(|forecast| forecast.schema_time_ms);
         let mut lookup_deadline = None;
@@ -140,6 +167,30 @@ impl ServingCopy {
         if shard.now < deadline { Err(Blocked::WaitUntil(deadline)) } else { Ok(None) }
     }
 
+    /// Called when the newest state has no document that was due at the request's arrival. Waits if the applied state
+    /// has one, which the commits up to `change` extend or delete. They are in the log, so the term ends if they stall.
+    fn wait_for_change(
+        &mut self,
+        shard: &mut Shard<'_>,
+        change: ProposalId,
+        wait: &mut ExpiryWait,
+    ) -> Result<(), Blocked> {
+        if *wait.awaited_change.get_or_insert(change) <= shard.state.applied_proposal {
+            return Ok(());
+        }
+        let view = self.get_applied_view(shard);
+        let forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
+        let deadline = match forecast.map(|forecast| forecast.is_due(wait.arrival_time_ms)) {
+            Some(false) => return Ok(()),
+            Some(true) if !shard.context.is_log_exhausted() => shard.now + MAX_EXPIRY_WAIT / 2,
+            // The forecast needs the disk, or the commits wait for space, which must not stop reads.
+            _ if shard.now < wait.deadline => wait.deadline,
+            _ => return Ok(()),
+        };
+        self.expiry.has_read_awaiting_change = true;
+        Err(Blocked::WaitUntil(deadline))
+    }
+
     /// Confirms the schema's version up to `arrival_time_ms`, if the latest lookup or else the front allows that. Returns
     /// the response that asks the front, unless it has answered.
     fn confirm_request_version(
@@ -157,7 +208,7 @@ impl ServingCopy {
             SchemaConfirmation::Confirmed(time) if time.term == term => add_lifetime(time.unix_time_ms),
             SchemaConfirmation::Declined => return None,
             _ => {
-                let time = LeaderTime { term, unix_time_ms: shard.context.get_unix_time_ms() };
+                let time = LeaderTime { term, unix_time_ms: shard.context.get_expiry_time_ms() };
                 return Some(DataResponse::SchemaUnconfirmed(time));
             }
         };
@@ -167,7 +218,7 @@ impl ServingCopy {
 
     /// Starts the deletion of the documents that have expired while no request arrived.
     pub fn request_due_expiry(&mut self, shard: &mut Shard<'_>) {
-        let now_ms = shard.context.get_unix_time_ms();
+        let now_ms = shard.context.get_expiry_time_ms();
         self.expiry.confirmed_time_ms.take_if(|time_ms| *time_ms > now_ms);
         if self.request_confirmed_expiry(shard) {
             return;
@@ -183,12 +234,11 @@ impl ServingCopy {
     /// Requests a step if it may delete a document without another confirmation, and returns whether it did.
     pub(super) fn request_confirmed_expiry(&mut self, shard: &mut Shard<'_>) -> bool {
         self.refresh_forecast(shard);
-        if !self.has_expiry_work(shard.context.get_unix_time_ms()) {
+        if !self.has_expiry_work(shard.context.get_expiry_time_ms()) {
             return false;
         }
         self.executor.add_maintenance(Maintenance::Continue);
-        if self.build_expiry_context().confirmed_time_ms.is_some() && std::mem::take(&mut self.expiry.is_sweep_pending)
-        {
+        if self.get_confirmed_time_ms().is_some() && std::mem::take(&mut self.expiry.is_sweep_pending) {
             self.request_erasure(self.get_outcome_expiry(shard));
         }
         true

@@ -92,7 +92,7 @@ impl ServingCopy {
             schema_definition: hint.collections.clone().filter(|_| hint.version >= self.schema.get_adopted_version()),
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
-            schema: self.build_expiry_context(),
+            schema: self.build_expiry_context(shard),
             ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;

@@ -72,6 +72,8 @@ pub struct TestContext {
     pub now: Instant,
     /// Added to the wall clock.
     pub clock_step_ms: i64,
+    /// How far the clocks of a majority are behind the leader's.
+    pub majority_lag_ms: i64,
     pub calls: VecDeque<(CallId, Request)>,
     pub unapplied: Vec<WriteBatch>,
     pub applied_bytes: usize,
@@ -129,6 +131,10 @@ impl LeaderContext for TestContext {
 
     fn get_write_pressure(&self) -> WritePressure {
         self.pressure
+    }
+
+    fn get_expiry_time_ms(&self) -> i64 {
+        self.get_unix_time_ms() - self.majority_lag_ms
     }
 
     fn is_log_exhausted(&self) -> bool {
@@ -230,6 +236,7 @@ impl TestShard {
             remaining_move_window_bytes: u64::MAX,
             now: Instant::default(),
             clock_step_ms: 0,
+            majority_lag_ms: 0,
             calls: VecDeque::new(),
             unapplied: Vec::new(),
             applied_bytes: 0,

@@ -53,6 +53,53 @@ fn hide_a_document_only_once_its_deletion_is_applied() {
 }
 
 #[test]
+fn delete_a_document_only_once_a_majority_has_reached_its_date() {
+    let shard = &mut create_shard(Limits::default());
+    let insert = build_insert([build_expiring_habit(shard, 1, 60_000), build_expiring_habit(shard, 2, 0)]);
+    let mut session = Session::new(1);
+    session.run_write(shard, &insert);
+    (shard.context.clock_step_ms, shard.context.majority_lag_ms) = (86_400_000, 86_400_000);
+    assert_eq!(count_habits(shard), 2);
+    assert_eq!(get_error_code(&session.run_write(shard, &doc! {"compact": "habits"})), None);
+    shard.advance_time(Duration::from_secs(59));
+    assert!(shard.has_stored_bytes(b"secret"));
+    // No request arrives, so the leader must have scheduled a visit by the majority's time.
+    shard.advance_time(Duration::from_secs(11));
+    assert!(!shard.has_stored_bytes(b"secret"));
+}
+
+#[test]
+fn return_no_expired_document_while_its_change_replicates() {
+    let far_date = DateTime::from_millis(i64::MAX / 2);
+    for (change, expected_count) in [
+        (build_update(1, doc! {"$set": {"until": far_date, "text": "renewed"}}), 1),
+        (build_update(1, doc! {"$unset": {"until": ""}, "$set": {"text": "renewed"}}), 1),
+        (build_delete(doc! {"_id": 1}), 0),
+    ] {
+        let shard = &mut create_shard(Limits::default());
+        let insert = build_insert([build_expiring_habit(shard, 1, 100)]);
+        Session::new(1).run_write(shard, &insert);
+        shard.send_operation(Session::new(2).build_write(&change, SchemaHint::default()));
+        let find = build_find(doc! {"_id": 1});
+        let early_caller = shard.send_operation(build_read(&find));
+        assert_eq!(decode_documents(&shard.get_response(early_caller).unwrap())[0].get_str("text").unwrap(), "secret");
+        shard.context.now = shard.context.now + Duration::from_millis(100);
+        let callers = [build_read(&find), Session::new(3).build_begin(&find)].map(|read| shard.send_operation(read));
+        for _ in 0..30 {
+            shard.context.now = shard.context.now + Duration::from_millis(100);
+            shard.run_next_iteration();
+        }
+        assert!(callers.iter().all(|caller| shard.get_response(*caller).is_none()), "{change}");
+        shard.run_until_idle();
+        for caller in callers {
+            let documents = decode_documents(&shard.get_response(caller).unwrap());
+            let texts = Vec::from_iter(documents.iter().map(|document| document.get_str("text").unwrap()));
+            assert_eq!(texts, vec!["renewed"; expected_count], "{change}");
+        }
+    }
+}
+
+#[test]
 fn run_no_expiry_job_in_the_idle_class() {
     let shard = &mut create_shard(Limits::default());
     let insert = build_insert((1..3000).map(|id| build_expiring_habit(shard, id, 500)));

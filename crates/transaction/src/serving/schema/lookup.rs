@@ -85,7 +85,7 @@ impl SchemaLookup {
                 let schema_name = routes.find(|route| route.database == shard.database)?.schema?;
                 // A sequence number beyond the feed asks for no changes.
                 let request = DirectoryRequest::GetProof { history_number: history.number, control_sequence: u64::MAX };
-                let send_time_ms = shard.context.get_unix_time_ms();
+                let send_time_ms = shard.context.get_expiry_time_ms();
                 self.start_call(shard, request, Step::Proof { schema_name, send_time_ms });
                 None
             }
