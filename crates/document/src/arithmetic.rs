@@ -94,6 +94,10 @@ impl Summation {
     }
 
     fn add_double(&mut self, number: f64) {
+        // Of two NaNs MongoDB keeps the first, but the compiler may swap the operands of an addition.
+        if self.double_total.is_nan() {
+            return;
+        }
         let total = self.double_total + number;
         if total.is_finite() {
             let absorbed = total - self.double_total;
@@ -149,5 +153,32 @@ impl Moments {
         self.squared_deviations += other.squared_deviations + self.count * weight * difference * difference;
         self.mean += difference * weight;
         self.count += other.count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The expected signs are those of MongoDB 7.0. The differential tests ignore the sign of a NaN.
+    #[test]
+    fn keep_the_sign_of_the_first_nan() {
+        let [positive, negative] = [1.0, -1.0].map(|sign| Value::Double(f64::NAN.copysign(sign)));
+        let decimal_one = decimal::to_value(Decimal128::ONE);
+        for (values, is_negative) in [
+            ([positive, negative], false),
+            ([negative, positive], true),
+            ([negative, decimal_one], true),
+            ([decimal_one, negative], true),
+            ([positive, decimal_one], false),
+            ([Value::Int32(1), negative], true),
+        ] {
+            let mut summation = Summation::default();
+            values.iter().for_each(|value| summation.add_value(*value));
+            for result in [summation.get_total(), summation.get_mean()] {
+                let number = decimal::from_number(result);
+                assert_eq!((number.is_nan(), number.is_signed()), (true, is_negative), "{values:?}");
+            }
+        }
     }
 }

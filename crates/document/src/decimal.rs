@@ -126,5 +126,8 @@ pub(crate) fn to_value(number: Decimal128) -> Value<'static> {
 
 /// Converts a double with all 34 digits.
 pub(crate) fn from_exact_double(number: f64) -> Decimal128 {
-    parse_decimal(&format!("{number:.33e}")).unwrap_or(Decimal128::NAN)
+    match number.is_nan() {
+        true => from_number(Value::Double(number)),
+        false => parse_decimal(&format!("{number:.33e}")).unwrap_or(Decimal128::NAN),
+    }
 }
