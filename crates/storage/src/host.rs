@@ -9,6 +9,7 @@ mod export;
 mod health;
 mod recovery;
 mod replica;
+mod retention;
 mod scheduler;
 
 use crate::codec::verify_checksum;

@@ -96,8 +96,8 @@ impl ImageShard {
             segments.insert(number, (segment, usage));
         }
         let keyspace_table = Image::decode(&root.keyspace_table, &segments)?;
-        obsolete_paths
-            .extend(unlisted_numbers.iter().map(|number| Segment::new(&directory, *number).get_obsolete_path()));
+        let unlisted_segments = unlisted_numbers.iter().map(|number| Segment::new(&directory, *number));
+        obsolete_paths.extend(unlisted_segments.map(|segment| segment.get_obsolete_path(&SegmentUsage::default())));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
         Ok(Self { directory, segments, keyspace_table, merging_keyspaces: root.merging_keyspaces, erasure, version: 0 })

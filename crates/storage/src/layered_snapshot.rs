@@ -133,6 +133,10 @@ impl Snapshot for LayeredSnapshot {
         Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)
     }
 
+    fn is_revoked(&self) -> bool {
+        self.stored.as_ref().is_some_and(|cached| cached.stored.has_revoked_segment())
+    }
+
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
         let inputs = self.open_merge_inputs(&position.unwrap_or_default());
         self.report_failure(

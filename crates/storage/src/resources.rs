@@ -22,6 +22,8 @@ pub(crate) struct Resources {
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
     /// Set when some `ShardDirectory` has recorded damage.
     pub has_new_damage: AtomicBool,
+    /// Set while a revoked segment has readers.
+    pub has_revoked_segment: AtomicBool,
     pub written_bytes: Counter,
 }
 
@@ -77,6 +79,7 @@ impl Resources {
             cached_result_bytes: AtomicUsize::new(0),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
             has_new_damage: AtomicBool::new(false),
+            has_revoked_segment: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
             options,
         }

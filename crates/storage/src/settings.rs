@@ -8,7 +8,7 @@ use std::time::Duration;
 const MIN_WORKER_BUDGET_BYTES: u64 = 64 << 10;
 const MIN_WORKER_OPEN_FILES: u64 = 4;
 
-/// The settings of a whole node. Its workers get equal shares of the memory and the open files.
+/// The settings of a whole node. Its workers get equal shares of the memory, the open files and the snapshots' disk space.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
@@ -19,6 +19,8 @@ pub struct StorageSettings {
     pub scrub_bytes_per_second: u64,
     /// Below this much free disk space, the engine reports `Pressure::DiskFull`.
     pub min_free_disk_bytes: u64,
+    /// The obsolete files that cursors and transactions may retain. A disk with less free space lowers this limit.
+    pub max_snapshot_disk_bytes: u64,
     /// Deleted and overwritten rows leave all files within this period, without a `WriteBatch::purge_keyspace`.
     pub purge_period_seconds: u64,
     /// Dropped keyspaces, and the dead rows of purged ones, leave all files within this time.
@@ -32,6 +34,7 @@ impl Default for StorageSettings {
             max_open_files: 4096,
             scrub_bytes_per_second: 8 << 20,
             min_free_disk_bytes: 256 << 20,
+            max_snapshot_disk_bytes: 64 << 30,
             purge_period_seconds: 24 * 60 * 60,
             erasure_deadline_seconds: 5 * 60,
         }
@@ -48,6 +51,7 @@ impl StorageSettings {
                 MIN_WORKER_BUDGET_BYTES * worker_count as u64,
             ),
             ("storage.max_open_files", self.max_open_files as u64, MIN_WORKER_OPEN_FILES * worker_count as u64),
+            ("storage.max_snapshot_disk_bytes", self.max_snapshot_disk_bytes, worker_count as u64),
             ("storage.purge_period_seconds", self.purge_period_seconds, 1),
             ("storage.erasure_deadline_seconds", self.erasure_deadline_seconds, 1),
         ] {

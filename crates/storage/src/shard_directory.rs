@@ -39,7 +39,7 @@ pub(crate) enum ManifestState {
 
 /// A file or directory to delete, and what may still read it.
 pub(crate) enum ObsoletePath {
-    Segment { path: String, readers: Weak<Segment> },
+    Segment { path: String, readers: Weak<Segment>, size_bytes: u64 },
     Generation { path: String, readers: Weak<ShardDirectory> },
 }
 

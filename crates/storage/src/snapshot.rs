@@ -57,7 +57,7 @@ pub struct ExportChunk {
     pub next_position: Option<Bytes>,
 }
 
-/// An immutable view of one keyspace. While it exists, it retains only the replaced values that it can see.
+/// An immutable view of one keyspace. It retains the replaced values that it can see, and the segments that hold them.
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError>;
 
@@ -66,6 +66,12 @@ pub trait Snapshot: Send + Sync {
 
     /// Estimates the uncompressed bytes of the live keys and values.
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError>;
+
+    /// Returns whether the owner should drop the snapshot, because it is among the oldest of those that together retain too
+    /// much disk space. It stays readable.
+    fn is_revoked(&self) -> bool {
+        false
+    }
 
     /// Blocks. Ingesting all chunks in order into an empty keyspace reproduces this snapshot.
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;

@@ -37,6 +37,11 @@ pub(crate) trait TableSource: Send + Sync {
     fn prefetch_range(&self, _range: Range<u64>) {}
 
     /// Names the source in error messages.
+    /// Returns whether the engine needs the disk space of this source.
+    fn is_revoked(&self) -> bool {
+        false
+    }
+
     fn get_name(&self) -> &str;
 }
 

@@ -1,5 +1,6 @@
 //! Releases what is no longer needed, outside the worker's thread: memory, generations and files.
 
+use super::retention::{RetainedSegment, compute_retention_limit, revoke_oldest_segments};
 use super::scheduler::FinishedJob;
 use crate::EngineEvent;
 use crate::image::segment::Segment;
@@ -42,6 +43,13 @@ struct Deletion {
     deadline: Option<Instant>,
     /// Those readers share this handle. Closing the last one frees the file's blocks, so a job must do it.
     pinned_file: Option<Arc<dyn File>>,
+}
+
+impl Deletion {
+    fn get_retained_segment(&self) -> Option<RetainedSegment> {
+        let ObsoletePath::Segment { readers, size_bytes, .. } = &self.path else { return None };
+        Some(RetainedSegment { segment: readers.upgrade()?, size_bytes: *size_bytes, unlink_time: self.deadline? })
+    }
 }
 
 pub(super) struct CleanupOutput {
@@ -92,8 +100,9 @@ impl Cleanup {
     /// A generation in `writing_generations` must wait, because its job may still write a manifest.
     pub fn start_job(
         &mut self,
-        resources: &Resources,
+        resources: &Arc<Resources>,
         writing_generations: &BTreeSet<u64>,
+        spare_disk_bytes: i64,
         now: Instant,
     ) -> Option<Job> {
         let is_ready = |retirement: &Retirement| match retirement {
@@ -109,7 +118,7 @@ impl Cleanup {
         }
         (self.is_running, self.should_check_paths) = (true, false);
         let (memory, mut remaining_paths) = (mem::take(&mut self.obsolete_memory), mem::take(&mut self.obsolete_paths));
-        let file_system = resources.options.file_system.clone();
+        let (resources, limit_bytes) = (resources.clone(), compute_retention_limit(resources, spare_disk_bytes));
         let deadline = now + resources.options.settings.get_erasure_step_interval();
         Some(Job::new(JobClass::Background, move || {
             drop(memory);
@@ -118,8 +127,10 @@ impl Cleanup {
             let has_failed = retirements.len() < started_count;
             remaining_paths.retain_mut(|deletion| {
                 let is_late = now >= *deletion.deadline.get_or_insert(deadline);
-                !advance_deletion(&*file_system, deletion, is_late)
+                !advance_deletion(&*resources.options.file_system, deletion, is_late)
             });
+            let retained_segments = remaining_paths.iter().filter_map(Deletion::get_retained_segment).collect();
+            revoke_oldest_segments(&resources, retained_segments, limit_bytes);
             FinishedJob::Cleanup(CleanupOutput { completed_retirements: retirements, has_failed, remaining_paths })
         }))
     }
@@ -152,8 +163,10 @@ fn advance_deletion(file_system: &dyn FileSystem, deletion: &mut Deletion, is_la
     let (path, result) = match &deletion.path {
         ObsoletePath::Generation { readers, .. } if readers.strong_count() > 0 => return false,
         ObsoletePath::Generation { path, .. } => (path, file_system.remove_directory(path)),
-        ObsoletePath::Segment { path, readers } if readers.strong_count() == 0 => (path, file_system.remove_file(path)),
-        ObsoletePath::Segment { path, readers } => {
+        ObsoletePath::Segment { path, readers, .. } if readers.strong_count() == 0 => {
+            (path, file_system.remove_file(path))
+        }
+        ObsoletePath::Segment { path, readers, .. } => {
             if is_late && deletion.pinned_file.is_none() {
                 deletion.pinned_file = unlink_read_segment(file_system, path, readers);
             }

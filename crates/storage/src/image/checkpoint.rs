@@ -156,7 +156,7 @@ impl CheckpointWriter<'_> {
         shard.segments.retain(|number, (segment, usage)| {
             usage.live_bytes = self.live_bytes.get(number).copied().unwrap_or(0);
             let is_live = usage.live_bytes > 0;
-            replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path()));
+            replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path(usage)));
             is_live
         });
         shard.version += 1;

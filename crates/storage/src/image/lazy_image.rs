@@ -4,6 +4,7 @@ use super::ImageShard;
 use super::keyspace::Image;
 use crate::error::Result;
 use crate::resources::Resources;
+use crate::table::TableSource;
 use crate::table::merge::MergeInput;
 use crate::table::reader::RowVisitor;
 use crate::{KeyspaceId, ReadMode, ScanRange};
@@ -33,6 +34,18 @@ impl LazyImage {
     /// Loads the descriptor, unless that fails, in which case the next read reports the error. Blocks.
     pub fn release_shard(&self) {
         let _ = self.load_image(ReadMode::Blocking);
+    }
+
+    /// Returns whether this retains a revoked segment. Until its descriptor is loaded, it retains all of the shard's.
+    pub fn has_revoked_segment(&self) -> bool {
+        if !self.resources.has_revoked_segment.load(Ordering::Relaxed) {
+            return false;
+        }
+        match self.image.get() {
+            Some(image) => image.get_runs().flatten().any(|table| table.source.is_revoked()),
+            None => (self.shard.lock().unwrap_or_else(PoisonError::into_inner).iter())
+                .any(|shard| shard.segments.values().any(|(segment, _)| segment.is_revoked())),
+        }
     }
 
     fn load_image(&self, mode: ReadMode) -> Result<&Image> {

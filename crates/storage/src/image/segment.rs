@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// The bytes that one checksum of the footer covers.
@@ -47,6 +48,8 @@ pub(crate) struct Segment {
     pub number: u64,
     pub path: String,
     pub cache_id: u64,
+    /// It is obsolete, and its readers retain too much disk space.
+    pub is_revoked: AtomicBool,
     directory: Arc<ShardDirectory>,
     /// Set before the file loses its name.
     pinned_file: OnceLock<Arc<dyn File>>,
@@ -59,6 +62,7 @@ impl Segment {
             number,
             path,
             cache_id: directory.resources.block_cache.allocate_id(),
+            is_revoked: AtomicBool::new(false),
             directory: directory.clone(),
             pinned_file: OnceLock::new(),
         })
@@ -79,8 +83,9 @@ impl Segment {
         }
     }
 
-    pub fn get_obsolete_path(self: &Arc<Self>) -> ObsoletePath {
-        ObsoletePath::Segment { path: self.path.clone(), readers: Arc::downgrade(self) }
+    pub(super) fn get_obsolete_path(self: &Arc<Self>, usage: &SegmentUsage) -> ObsoletePath {
+        let size_bytes = usage.data_bytes + usage.footer_bytes;
+        ObsoletePath::Segment { path: self.path.clone(), readers: Arc::downgrade(self), size_bytes }
     }
 
     /// Keeps the file open for the remaining readers, so that its name can be removed. Blocks.
@@ -211,6 +216,10 @@ impl TableSource for Segment {
         if let Ok(file) = self.open_file() {
             file.prefetch_range(range.start, range.end - range.start);
         }
+    }
+
+    fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Relaxed)
     }
 
     fn get_name(&self) -> &str {

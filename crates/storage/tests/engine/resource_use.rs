@@ -85,3 +85,38 @@ fn non_blocking_scan_refuses_to_skip_many_tombstones() {
         driver.write_checkpoint();
     }
 }
+
+/// In each round a small keyspace changes beside 100 kB of another one, and keeps a snapshot unless that is revoked.
+#[test]
+fn revoke_the_oldest_snapshots_that_retain_too_much_disk_space() {
+    const ROUND_COUNT: u8 = 60;
+    for (max_snapshot_disk_bytes, capacity_bytes) in [(1 << 20, 1 << 40), (1 << 40, 3 << 20)] {
+        let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+        disk.set_capacity_bytes(capacity_bytes);
+        let mut options = get_options(&disk, 128 << 20);
+        options.settings.max_snapshot_disk_bytes = max_snapshot_disk_bytes;
+        let mut driver = Driver::open(options);
+        // Its segment never becomes obsolete, so its snapshot retains nothing although it is the oldest.
+        driver.apply_batch(|batch| batch.put(KeyspaceId(3), b"key", &generate_bytes(&mut random, 600_000)));
+        driver.write_checkpoint();
+        let (idle_snapshot, mut snapshots) = (driver.engine.get_snapshot(SHARD, KeyspaceId(3)), Vec::new());
+        assert!(idle_snapshot.get(b"key", ReadMode::Blocking).unwrap().is_some());
+        for round in 0..ROUND_COUNT {
+            driver.apply_batch(|batch| {
+                batch.put(KeyspaceId(1), b"key", &[round]);
+                batch.put(KeyspaceId(2), b"key", &generate_bytes(&mut random, 100_000));
+            });
+            driver.write_checkpoint();
+            snapshots.push((round, driver.engine.get_snapshot(SHARD, KeyspaceId(1))));
+            for (round, snapshot) in &snapshots {
+                assert_eq!(snapshot.get(b"key", ReadMode::Blocking).unwrap().unwrap(), [*round][..]);
+            }
+            snapshots.retain(|(_, snapshot)| !snapshot.is_revoked());
+            assert_eq!(driver.engine.get_pressure(), Pressure::None, "round={round}");
+            assert!(disk.get_used_bytes() < 5 << 19, "round={round} used_bytes={}", disk.get_used_bytes());
+        }
+        let rounds = Vec::from_iter(snapshots.iter().map(|(round, _)| *round));
+        assert!(rounds.len() >= 8 && !idle_snapshot.is_revoked(), "{rounds:?}");
+        assert_eq!(rounds, Vec::from_iter(rounds[0]..ROUND_COUNT));
+    }
+}

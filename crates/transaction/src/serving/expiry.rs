@@ -1,4 +1,4 @@
-//! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory limits.
+//! Reclaims abandoned transactions and cursors, and aborts the oldest snapshots at the memory and disk limits.
 
 use super::read::OpenCursor;
 use super::transaction::{Transaction, build_lost_transaction_response};
@@ -58,10 +58,12 @@ impl ServingCopy {
     pub fn remove_expired(&mut self, shard: &Shard<'_>) {
         let (limits, now) = (&shard.resources.limits, shard.now);
         let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
-        self.remove_cursors(|open| now - open.last_used_at >= cursor_idle_timeout);
+        self.remove_cursors(|open| now - open.last_used_at >= cursor_idle_timeout || open.has_revoked_snapshot());
         self.retry_queues.remove_expired(now);
         let timeout = Duration::from_millis(limits.max_transaction_duration_ms);
-        self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
+        self.abort_transactions(shard, |open| {
+            now - open.timeout_started_at >= timeout || open.view.snapshot.is_revoked()
+        });
     }
 
     /// Called for a large consumer while the worker or the store is above its limit. Spares its transactions if

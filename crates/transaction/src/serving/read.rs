@@ -39,6 +39,10 @@ impl OpenCursor {
         self.next_batch.as_ref().is_some_and(|next_batch| next_batch.pin.is_oldest())
     }
 
+    pub fn has_revoked_snapshot(&self) -> bool {
+        self.next_batch.as_ref().is_some_and(|next_batch| next_batch.view.snapshot.is_revoked())
+    }
+
     /// Releases the pin and the charges, and returns the parts that any thread can free.
     pub fn into_allocations(self) -> impl Send + 'static {
         (self.next_batch.map(|next_batch| (next_batch.view, next_batch.cursor)), self.last_reply)
@@ -57,8 +61,8 @@ fn build_response(reply: Bytes, cursor: Option<CursorPosition>) -> DataResponse 
 
 pub(super) fn build_cursor_not_found_error(cursor_id: i64) -> CommandError {
     let message = format!(
-        "cursor id {cursor_id} not found: it has expired or was closed at a memory limit, \
-         or its database has moved or failed over"
+        "cursor id {cursor_id} not found: it has expired or was closed at a memory limit, its snapshot retained old \
+         versions beyond storage.max_snapshot_disk_bytes or the free disk space, or its database has moved or failed over"
     );
     CommandError::new(ErrorCode::CursorNotFound, message)
 }

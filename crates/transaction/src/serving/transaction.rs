@@ -121,7 +121,8 @@ pub(super) fn build_lost_transaction_response(limits: &Limits) -> DataResponse {
     build_no_such_transaction(&format!(
         "a statement failed, its database moved or failed over, or it exceeded max_transaction_duration_ms={}, \
          max_database_version_bytes={}, \
-         max_worker_transaction_bytes={} or its share of memory_budget_bytes",
+         max_worker_transaction_bytes={}, its share of memory_budget_bytes, \
+         storage.max_snapshot_disk_bytes or the disk space that is free for old versions",
         limits.max_transaction_duration_ms, limits.max_database_version_bytes, limits.max_worker_transaction_bytes
     ))
 }
