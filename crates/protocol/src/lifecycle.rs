@@ -66,6 +66,8 @@ pub enum LifecycleOperation {
     /// From a source that may have lost its decision in a quorum override. The target activates a copy that one of
     /// `attempts` has prepared. It answers with `Moved` if it has served an epoch after `source_epoch`. Otherwise it
     /// rejects the attempts before the end of `attempts` from then on, and answers with `Done`.
+    ///
+    /// The catalog relays each `attempt_bound` as an empty range, which deletes the copy of an abandoned attempt.
     ResolveMove {
         source_epoch: u64,
         attempts: Range<AttemptId>,
@@ -107,6 +109,8 @@ pub enum LifecycleResponse {
     /// The move is undecided; `reason` says what it waits for.
     Moving {
         reason: String,
+        /// No attempt has this id, and none with a lower one will ever be decided.
+        attempt_bound: AttemptId,
     },
     /// Like `Moving`, but the attempts have failed for so long that a client should not wait for more of them.
     MoveBlocked(Refusal),

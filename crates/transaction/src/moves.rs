@@ -14,6 +14,7 @@
 //!   override, that shows whether the target's copy holds every surviving commit.
 //! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
 //! - A database with a partial copy stays active at the target, which deletes that copy once its attempt is silent.
+//! - Otherwise only the source knows that a copy will never serve. The catalog relays that, in case their link has failed.
 
 mod attempt;
 mod intake;

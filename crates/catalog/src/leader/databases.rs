@@ -230,7 +230,10 @@ impl Catalog {
                 self.tasks.repeat_step(call, format!("retrying, because {}", cause.message));
                 self.cancel_waiting_moves(context, &mut database, cause);
             }
-            (_, Moving { reason }) => self.tasks.repeat_step(call, reason.clone()),
+            (_, Moving { reason, attempt_bound }) => {
+                super::moves::relay_attempt_bound(context, &task, *attempt_bound);
+                self.tasks.repeat_step(call, reason.clone());
+            }
             (step, response) => {
                 tracing::warn!(database = ?task.name, ?step, ?response, "unexpected response from a data shard");
                 self.tasks.repeat_step(call, format!("a shard answered {step:?} with {response:?}"));

@@ -19,8 +19,10 @@ use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
-use hearthdb_protocol::lifecycle::MoveId;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
+use hearthdb_protocol::message::Request;
 use hearthdb_protocol::service::LeaderContext;
+use hearthdb_protocol::transfer::AttemptId;
 use std::time::Duration;
 
 const MAX_MOVES_PER_DATABASE: usize = 32;
@@ -28,6 +30,7 @@ const MAX_MOVES_PER_DATABASE: usize = 32;
 const MAX_QUEUE_ROWS_PER_CALL: usize = 1024;
 /// Equals the time after which a running move reports that its target accepts no data.
 const DIRECTORY_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The first route for which a queue has stopped, until a directory outside its home holds it or the queue is empty.
 /// It outlives that route's move, so that the timeouts of the moves in one queue do not add up.
@@ -85,6 +88,19 @@ impl MoveOutcome {
 pub fn build_lost_move_cancellation(name: &str, move_id: MoveId, target: ShardId) -> Step {
     let message = format!("the catalog lost commits, and cancelled the move of {name:?}");
     Step::CancelMove { move_id, target, cause: build_refusal(ErrorCode::Interrupted, message) }
+}
+
+/// Tells the target of `task`'s move to delete the copy of an attempt below `attempt_bound`. That copy may hold documents
+/// that were deleted since, and the source may be unable to reach the target. Each progress report repeats the request.
+pub(super) fn relay_attempt_bound(context: &mut dyn LeaderContext, task: &Task, attempt_bound: AttemptId) {
+    let Some((_, target)) = task.get_move() else { return };
+    let operation =
+        LifecycleOperation::ResolveMove { source_epoch: task.home.epoch, attempts: attempt_bound..attempt_bound };
+    context.start_call(
+        target,
+        Request::Lifecycle(LifecycleRequest { database: task.database, operation }),
+        RELAY_TIMEOUT,
+    );
 }
 
 fn encode_queue_key((source, target): RegionPair, position: u64) -> Vec<u8> {

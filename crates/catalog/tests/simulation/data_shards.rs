@@ -5,6 +5,7 @@ use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
     DatabaseStatus, LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
 };
+use hearthdb_protocol::transfer::AttemptId;
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -109,7 +110,8 @@ impl DataShards {
                 assert!(!database.is_dropped, "a database was dropped while its move was undecided");
                 if !can_finish_copy(target.region) {
                     database.partial_copies.insert(move_id, target);
-                    return LifecycleResponse::Moving { reason: "copying".to_owned() };
+                    let attempt_bound = AttemptId { move_id, source_term: 1, serial: 1 };
+                    return LifecycleResponse::Moving { reason: "copying".to_owned(), attempt_bound };
                 }
                 database.partial_copies.remove(&move_id);
                 database.unreleased_epochs.push(source_epoch);

@@ -37,6 +37,8 @@ pub(crate) struct OutgoingMove {
     caller: Option<Caller>,
     requested_at: Instant,
     attempt: Option<Attempt>,
+    /// Above every attempt that has failed or belongs to an earlier leader, and below every other.
+    attempt_bound: AttemptId,
     /// When the attempt must advance, or the next one may start.
     deadline: Instant,
     backoff: Duration,
@@ -45,6 +47,10 @@ pub(crate) struct OutgoingMove {
     last_failure: Option<String>,
     /// The error for a client that waits for the move, until it has been reported.
     blocking_error: Option<Refusal>,
+}
+
+fn allocate_attempt_id(shard: &mut Shard<'_>, move_id: MoveId) -> AttemptId {
+    AttemptId { move_id, source_term: shard.context.get_term(), serial: shard.allocate_serial() }
 }
 
 impl OutgoingMove {
@@ -89,7 +95,7 @@ impl OutgoingMove {
             (None, Some(_)) => "copying".into(),
             (None, None) => "queued behind other moves at the source".into(),
         };
-        self.send_response(shard, LifecycleResponse::Moving { reason });
+        self.send_response(shard, LifecycleResponse::Moving { reason, attempt_bound: self.attempt_bound });
     }
 }
 
@@ -119,6 +125,7 @@ impl Database {
                 caller: None,
                 requested_at: shard.now,
                 attempt: None,
+                attempt_bound: allocate_attempt_id(shard, move_id),
                 deadline: shard.now,
                 backoff: MIN_BACKOFF,
                 started_at: shard.now,
@@ -195,8 +202,7 @@ impl Database {
                 return;
             }
             attempt @ None => {
-                let (source_term, serial) = (shard.context.get_term(), shard.allocate_serial());
-                let id = AttemptId { move_id: outgoing.move_id, source_term, serial };
+                let id = allocate_attempt_id(shard, outgoing.move_id);
                 attempt.insert(Attempt::start(shard, copy, id, outgoing.target))
             }
         };
@@ -212,6 +218,7 @@ impl Database {
                 tracing::debug!(database = shard.database.0, %failure, "move attempt failed");
                 shard.resources.failed_move_attempts.increment(1);
                 outgoing.record_failure(&failure, shard.now);
+                outgoing.attempt_bound = allocate_attempt_id(shard, outgoing.move_id);
                 outgoing.deadline = shard.now + outgoing.backoff;
                 outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
                 self.abandon_attempt(shard);

@@ -1,9 +1,10 @@
-//! The target deletes the partial copy of an attempt that has ended, without a request from the source.
+//! The target deletes the copy of an attempt that has ended, without a request from the source.
 
 use super::{deliver_response, read_any, start_move, transfer_until_prepared};
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::transfer::TransferResponse;
@@ -98,19 +99,55 @@ fn keep_the_prepared_copy_of_a_silent_source() {
     assert_eq!(decode_documents(&read_any(target)).len(), 1);
 }
 
-/// An open bug: see `journal/deleted-values-in-a-stalled-move.md`.
-#[test]
-#[should_panic(expected = "known issue: the target keeps the prepared copy")]
-fn delete_the_prepared_copy_of_an_abandoned_attempt() {
-    let (source, target) = &mut start_marked_move();
-    transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
-    // The freeze has timed out, and the next attempt has not started.
-    source.advance_time(Duration::from_millis(1200));
-    let mut session = Session::new(2);
-    for command in [doc! {"delete": "habits", "deletes": [{"q": {"_id": 1}, "limit": 1}]}, doc! {"compact": "habits"}] {
-        assert_eq!(get_error_code(&session.run_write(source, &command)), None);
+/// Returns the request that the catalog sends to `target` after the source's next progress report.
+fn build_relayed_operation(source: &mut TestShard, target: &TestShard) -> LifecycleOperation {
+    let (move_id, source_epoch) = (MoveId(1), source.route_epoch);
+    let operation = LifecycleOperation::Move { move_id, source_epoch, target: target.context.shard };
+    let caller = source.send_lifecycle(operation.clone());
+    source.run_until_idle();
+    // A later request ends the earlier one's wait.
+    source.send_lifecycle(operation);
+    source.run_until_idle();
+    match &source.context.responses[&caller].0 {
+        &Response::Lifecycle(LifecycleResponse::Moving { attempt_bound, .. }) => {
+            LifecycleOperation::ResolveMove { source_epoch, attempts: attempt_bound..attempt_bound }
+        }
+        response => panic!("expected a progress report: {response:?}"),
     }
-    assert!(!source.has_stored_bytes(MARKER.as_bytes()));
-    target.advance_time(Duration::from_secs(300));
-    assert!(!target.has_stored_bytes(MARKER.as_bytes()), "known issue: the target keeps the prepared copy");
+}
+
+fn deliver_operation(target: &mut TestShard, operation: LifecycleOperation) {
+    target.send_lifecycle(operation);
+    target.run_until_idle();
+}
+
+#[test]
+fn delete_the_prepared_copy_of_an_abandoned_attempt() {
+    for replaces_leader in [false, true] {
+        let (source, target) = &mut start_marked_move();
+        let mut sent_requests = Vec::new();
+        transfer_until_prepared(source, target, &mut sent_requests, |_| {});
+        deliver_operation(target, build_relayed_operation(source, target));
+        assert!(target.has_stored_bytes(MARKER.as_bytes()), "the attempt can still be decided");
+        match replaces_leader {
+            true => source.replace_leader(),
+            // The freeze has timed out, and the next attempt has not started.
+            false => source.advance_time(Duration::from_millis(1200)),
+        }
+        let operation = build_relayed_operation(source, target);
+        deliver_operation(target, operation.clone());
+        for request in sent_requests {
+            target.send_request(request);
+            target.run_until_idle();
+        }
+        assert!(!target.has_stored_bytes(MARKER.as_bytes()), "replaces_leader={replaces_leader}");
+
+        // A late duplicate does not delete the copy of the next attempt.
+        source.advance_time(Duration::from_millis(500));
+        let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        deliver_response(source, prepared);
+        deliver_operation(target, operation);
+        target.route_epoch = 2;
+        assert_eq!(decode_documents(&read_any(target)).len(), 1);
+    }
 }
