@@ -68,7 +68,7 @@ impl TimeUnit {
         };
         let time = convert_to_local(time_ms, zone)?;
         let time = span.and_then(|span| time.checked_add(span)).map_err(convert_range_error)?;
-        Ok(resolve_local_time(time, zone, Some(get_offset_seconds(time_ms, zone))))
+        Ok(resolve_local_time(time, zone, time_ms))
     }
 }
 

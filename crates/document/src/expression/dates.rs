@@ -1,5 +1,7 @@
 //! Time zones, and the operators that convert between dates and their calendar parts.
 
+use std::ops::Range;
+
 use jiff::civil::{Date, DateTime, ISOWeekDate, Weekday};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
@@ -9,6 +11,19 @@ use super::operator::{Call, Operator, propagate_null};
 use crate::{CommandError, OwnedValue, Result, Value, Writer};
 
 const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
+
+/// The zones whose lower offset is the daylight saving one, with those periods in Unix seconds. The bundled data marks the
+/// higher offset instead.
+const NEGATIVE_DAYLIGHT_SAVING_PERIODS: [(&[&str], Range<i64>); 4] = [
+    // From 1971-10-31.
+    (&["Europe/Dublin", "Eire"], 57_722_400..i64::MAX),
+    // From 2018-10-28.
+    (&["Africa/Casablanca", "Africa/El_Aaiun"], 1_540_692_000..i64::MAX),
+    // From 1994-03-21 to 2017-10-24.
+    (&["Africa/Windhoek"], 764_200_800..1_508_796_000),
+    // From 1946-12-01 to 1947-02-23.
+    (&["Europe/Prague", "Europe/Bratislava"], -728_517_600..-721_260_000),
+];
 
 const PART_NAMES: [&str; 11] = [
     "year",
@@ -74,36 +89,46 @@ pub(super) fn convert_to_local(time_ms: i64, zone: &TimeZone) -> Result<DateTime
 }
 
 pub(super) fn get_offset_seconds(time_ms: i64, zone: &TimeZone) -> i64 {
+    zone.to_offset(convert_to_timestamp(time_ms)).seconds().into()
+}
+
+fn convert_to_timestamp(time_ms: i64) -> Timestamp {
     // A `Timestamp` ends on 9999-12-30, but the last day of that year is a common value for "never".
     let limit = if time_ms < 0 { Timestamp::MIN } else { Timestamp::MAX };
-    zone.to_offset(Timestamp::from_second(time_ms.div_euclid(1000)).unwrap_or(limit)).seconds().into()
+    Timestamp::from_second(time_ms.div_euclid(1000)).unwrap_or(limit)
 }
 
-/// A skipped local time resolves to the instant after the transition, and a repeated one usually to its second
-/// occurrence. MongoDB chooses the first in zones that had daylight saving time at the Unix epoch, and west of UTC
-/// unless daylight saving time ends.
+/// Classifies the offset at `time_ms` as MongoDB's time zone data does.
+fn is_daylight_saving(time_ms: i64, zone: &TimeZone) -> bool {
+    let is_negative = NEGATIVE_DAYLIGHT_SAVING_PERIODS.iter().any(|(names, period_s)| {
+        zone.iana_name().is_some_and(|name| names.contains(&name)) && period_s.contains(&time_ms.div_euclid(1000))
+    });
+    zone.to_offset_info(convert_to_timestamp(time_ms)).dst().is_dst() != is_negative
+}
+
+/// Like `resolve_local_time`, for a time that is not derived from an instant.
 pub(super) fn convert_from_local(time: DateTime, zone: &TimeZone) -> i64 {
-    let local_time = zone.to_ambiguous_timestamp(time);
-    let AmbiguousOffset::Fold { before, after } = local_time.offset() else {
-        return resolve_local_time(time, zone, None);
-    };
-    let is_daylight_saving = |instant| zone.to_offset_info(instant).dst().is_dst();
-    let has_daylight_saving_at_epoch = is_daylight_saving(Timestamp::UNIX_EPOCH);
-    let is_first = match after.is_negative() {
-        true => has_daylight_saving_at_epoch || !local_time.earlier().is_ok_and(is_daylight_saving),
-        false => has_daylight_saving_at_epoch && !local_time.later().is_ok_and(is_daylight_saving),
-    };
-    resolve_local_time(time, zone, is_first.then(|| before.seconds().into()))
+    resolve_local_time(time, zone, 0)
 }
 
-/// Like `convert_from_local`, but chooses the first occurrence exactly if that has `preferred_offset_seconds`.
-pub(super) fn resolve_local_time(time: DateTime, zone: &TimeZone, preferred_offset_seconds: Option<i64>) -> i64 {
-    let offset = match zone.to_ambiguous_timestamp(time).offset() {
-        AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => offset,
-        AmbiguousOffset::Fold { before, .. } if preferred_offset_seconds == Some(before.seconds().into()) => before,
-        AmbiguousOffset::Fold { after, .. } => after,
+/// A skipped local time resolves to the instant after the transition. A repeated one resolves to its first occurrence west
+/// of UTC, and otherwise to its second. But where daylight saving time ends, MongoDB chooses the occurrence that is in
+/// daylight saving time exactly if the instant `origin_ms` is.
+pub(super) fn resolve_local_time(time: DateTime, zone: &TimeZone, origin_ms: i64) -> i64 {
+    let apply_offset = |offset: Offset| {
+        (time.duration_since(UNIX_EPOCH) - SignedDuration::from_secs(offset.seconds().into())).as_millis() as i64
     };
-    (time.duration_since(UNIX_EPOCH) - SignedDuration::from_secs(offset.seconds().into())).as_millis() as i64
+    match zone.to_ambiguous_timestamp(time).offset() {
+        AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => apply_offset(offset),
+        AmbiguousOffset::Fold { before, after } => {
+            let (first_ms, second_ms) = (apply_offset(before), apply_offset(after));
+            let is_first = match after.is_negative() {
+                true => is_daylight_saving(origin_ms, zone) || !is_daylight_saving(first_ms, zone),
+                false => is_daylight_saving(origin_ms, zone) && !is_daylight_saving(second_ms, zone),
+            };
+            if is_first { first_ms } else { second_ms }
+        }
+    }
 }
 
 /// Returns the first day of the month that is `month_count` months after January of the year 0.
