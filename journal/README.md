@@ -53,6 +53,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
+- [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
 
 ## Storage
@@ -60,6 +61,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
+- [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.
 - [Bugs](storage/bugs.md)
 
 ## Catalog

@@ -26,10 +26,12 @@ still open.
 - **Tests:** crates/transaction/tests/leader/moves/abandoned_copies.rs, and `moved_values.compact_during_stalled_move`.
 - **Cost:** a row is written and deleted per move. It has a new key in the sweep's keyspace, which earlier releases never read. The
   target's erasure starts up to about 26 s after `compact`. That is under a tenth of the default deadline, but can exceed a short one.
-- **Open:** the link can also stall after the target has stored the last part, and before its answer arrives. The source then resumes
-  writes after 1 s, and the complete copy stays until the link returns or the move is cancelled. The target cannot delete it on a timer,
-  because it cannot tell this case from a decided move, whose only current copy it holds. A fix needs the catalog to relay the
-  abandoned attempt, and was not tried. `delete_the_prepared_copy_of_an_abandoned_attempt` is the expected failure.
+- **A complete copy:** the link can also stall after the target has stored the last part, and before its answer arrives. The target
+  cannot delete that copy on a timer, because it cannot tell this case from a decided move, whose only current copy it holds. The
+  first design had the catalog relay the record's `last_abandoned_attempt`. That misses an attempt that ended with its leader, which
+  records nothing. So each progress report has a bound: an unused attempt id above every attempt that can no longer be decided. The
+  catalog relays it as a `ResolveMove` with an empty range, which already deletes a lower copy and rejects its late parts. It is as safe
+  as the first part of a new attempt, which has the same effect. It costs one call per second for each move that takes over a second.
 
 ## A waiting move to a full second region never ended
 

@@ -312,3 +312,12 @@ This bug is open. No fix was attempted.
   identifies the same double.
 - **Test.** `crates/query/tests/unusual_values.rs`, `query_results.double_to_string_tie`.
 - **Cost.** Such a number is formatted up to four times. A string that an earlier release computed and stored keeps its last digit.
+
+## A shift into a repeated hour chose the wrong occurrence
+
+- **Found by:** a model-run comparison with MongoDB 7.0, in Dublin and Casablanca.
+- **Cause:** `$dateAdd` kept the start date's offset. MongoDB keeps whether the start date is in daylight saving time. We first blamed
+  only negative daylight saving, but 886 of 43,875 shifts around the transitions of 275 zones differed, also where a standard offset changed.
+- **Fix:** one rule for all operators, and a table of the four negative periods, because the bundled data marks the other half of the year.
+- **Result:** of 50,205 inputs in 293 zones, each with 15 expressions, 6 differ. All are skipped local times of 2007-03-11 in
+  `America/Indiana/Winamac`, whose clocks advanced by two hours. We did not find the cause.

@@ -73,7 +73,6 @@ def overwrite_beside_cursors(cluster: Cluster, are_cursors_kept: bool) -> Verdic
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Idle cursors retain other databases' old versions on disk", is_deterministic=False)
 @define_case(cluster_arguments=ARGUMENTS)
 def check_cursors_beside_overwritten_database(cluster: Cluster) -> Verdict:
     """The cursors of a database with 10 documents do not fill the disk with another database's old versions."""
@@ -85,3 +84,47 @@ def check_cursors_beside_overwritten_database(cluster: Cluster) -> Verdict:
 def check_cursors_beside_overwritten_database_control(cluster: Cluster) -> Verdict:
     """The same if each cursor is closed at once."""
     return overwrite_beside_cursors(cluster, are_cursors_kept=False)
+
+
+@define_case(
+    cluster_arguments=(
+        *("--set", "storage.max_snapshot_disk_bytes=1000000"),
+        *("--set", "storage.erasure_deadline_seconds=10"),
+    )
+)
+def check_snapshots_above_disk_limit(cluster: Cluster) -> Verdict:
+    """A cursor and a transaction that retain more than max_snapshot_disk_bytes end with errors that name that limit."""
+    files = cluster.create_database().files
+
+    def overwrite_files() -> None:
+        for index in range(8):
+            files.replace_one({"_id": index}, {"body": os.urandom(DOCUMENT_BYTES)}, upsert=True)
+        files.database.command("compact", files.name)
+
+    def count_large_segments() -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size > 2_000_000 for path in cluster.directory.rglob("*.segment"))
+        return 0
+
+    overwrite_files()
+    require_condition(wait_until(lambda: count_large_segments() >= 3, 20), "each store has written a checkpoint")
+    # The engine adopts the checkpoint only after its sync.
+    time.sleep(1)
+    cursor = files.find({}, {"body": 0}, batch_size=2)
+    next(cursor)
+    with cluster.client.start_session() as session:
+        session.start_transaction()
+        files.find_one({}, {"body": 0}, session=session)
+        overwrite_files()
+        statuses = []
+
+        def has_transaction_ended() -> bool:
+            statuses[:] = [capture_status(files.find_one, {}, {"body": 0}, session=session)]
+            return statuses != ["ok"]
+
+        wait_until(has_transaction_ended, 20)
+    statuses.append(capture_status(list, cursor))
+    codes = [getattr(status, "code", None) for status in statuses]
+    return codes == [251, 43] and all(
+        "max_snapshot_disk_bytes" in getattr(status, "message", "") for status in statuses
+    ), f"{statuses=}"

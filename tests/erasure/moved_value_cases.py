@@ -1,7 +1,10 @@
 """Checks that deleted values leave the target region of an unfinished move. Needs `unshare` on PATH."""
 
+import contextlib
 import os
 import secrets
+import socket
+import threading
 import time
 from collections.abc import Sequence
 
@@ -118,10 +121,10 @@ def check_compact_during_blocked_move_control(cluster: Cluster) -> Verdict:
     return compact_beside_blocked_move(cluster, cancels_move=True)
 
 
-def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict:
-    """Stall the link from the source's stores to the target's. The catalog and the third region still reach both."""
+def create_linked_deployment(cluster: Cluster, link: RateLimitedLink) -> Deployment:
+    """Route the source's stores to the target's through `link`. The other nodes reach both directly."""
     deployment = create_deployment(cluster, region_count=3, extra_configuration=CONFIGURATION)
-    link, overrides = RateLimitedLink(2_500_000), []
+    overrides = []
     for name in deployment.founding_stores[TARGET_REGION]:
         port = deployment.ports[name]
         link.forward_port(cluster, port + 100, port)
@@ -130,6 +133,12 @@ def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict
     for name in deployment.founding_stores[SOURCE_REGION]:
         deployment.start_node(name, *overrides)
     require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
+    return deployment
+
+
+def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict:
+    link = RateLimitedLink(2_500_000)
+    deployment = create_linked_deployment(cluster, link)
     database, marker = create_marked_database(deployment, size_mb=8)
     start_move(deployment, database, marker)
     with link.lock:
@@ -151,3 +160,38 @@ def check_compact_during_stalled_move(cluster: Cluster) -> Verdict:
 def check_compact_during_stalled_move_control(cluster: Cluster) -> Verdict:
     """The same holds if the move is cancelled first."""
     return compact_beside_stalled_link(cluster, cancels_move=True)
+
+
+class TriggeredLink(RateLimitedLink):
+    """Forwards the first data that contains `trigger`, and nothing afterwards in either direction."""
+
+    def __init__(self, bytes_per_second: float, trigger: bytes) -> None:
+        super().__init__(bytes_per_second)
+        self.trigger, self.stall_event = trigger, threading.Event()
+
+    def copy_stream(self, source: socket.socket, destination: socket.socket) -> None:
+        with contextlib.suppress(OSError), source:
+            while data := source.recv(1 << 16):
+                if self.stall_event.is_set():
+                    continue
+                if self.trigger in data:
+                    self.stall_event.set()
+                time.sleep(len(data) / self.bytes_per_second)
+                destination.sendall(data)
+
+
+@pytest.mark.slow
+@define_case()
+def check_compact_after_unanswered_last_part(cluster: Cluster) -> Verdict:
+    """A deleted and compacted document leaves a target whose copy is complete, but whose answer is lost."""
+    trigger = secrets.token_urlsafe(16)
+    link = TriggeredLink(2_500_000, trigger.encode())
+    deployment = create_linked_deployment(cluster, link)
+    database, marker = create_marked_database(deployment, size_mb=8)
+    start_move(deployment, database, marker)
+    # The last part has the few changes that the snapshot lacks.
+    database.entries.insert_one({"text": trigger})
+    require_condition(link.stall_event.wait(30), "the source has sent the last part")
+    has_arrived = wait_until(lambda: count_marked_files(deployment, trigger, [TARGET_REGION])[TARGET_REGION], 5, 0.02)
+    require_condition(has_arrived and count_moves(database) == 1, "the target has the last part of an unfinished move")
+    return erase_marked_document(deployment, database, marker)

@@ -26,8 +26,6 @@ def sum_with_negative_nan(cluster: Cluster, addend: float | Decimal128) -> Verdi
     return type(total) is type(addend) and math.isnan(value) and is_negative, f"{total=}, {is_negative=}"
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("$sum of a negative NaN and a decimal loses the sign")
 @define_case()
 def check_sum_of_negative_nan_and_decimal(cluster: Cluster) -> Verdict:
     """$sum of a negative double NaN and a decimal is a negative NaN, as in MongoDB 7.0.34."""

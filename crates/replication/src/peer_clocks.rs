@@ -143,7 +143,7 @@ mod tests {
     #[test]
     fn follow_the_majority_of_the_clocks() {
         // The voter count, the error of the leader's clock, those of the followers that have reported, and the result.
-        let cases: &[(u64, i64, &[i64], (i64, i64))] = &[
+        let cases: &[(u64, i64, &[i64], _)] = &[
             (1, YEAR_MS, &[], (YEAR_MS, YEAR_MS)),
             (3, YEAR_MS, &[0, 0], (0, 0)),
             (3, -YEAR_MS, &[0, 0], (0, 0)),
