@@ -66,7 +66,10 @@ impl Replication {
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
         self.host.update_time(context.get_time());
-        self.peer_clocks.add_reading(from, batch.unix_time_ms, self.host.get_node_time(), self.host.now);
+        // On a slow link, a bulk batch can wait so long that its reading would look like a step of the clock.
+        if !batch.is_bulk {
+            self.peer_clocks.add_reading(from, batch.unix_time_ms, self.host.get_node_time(), self.host.now);
+        }
         for message in batch.messages {
             self.update_group(message.shard, |group, host| {
                 group.handle_message(host, from, message.term, message.body)
