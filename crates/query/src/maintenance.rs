@@ -43,7 +43,7 @@ impl Statement<'_> {
         }
         self.advance_statistics()?;
         let index_damage = self.advance_index_check()?;
-        let (time_ms, expiry_forecast) = (self.context.now_ms, self.delete_obsolete_rows()?);
+        let (time_ms, expiry_forecast) = (self.get_expiry_time_ms(), self.delete_obsolete_rows()?);
         if self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
@@ -110,7 +110,7 @@ impl Statement<'_> {
     }
 
     fn has_expiry_backlog(&self, forecast: &ExpiryForecast) -> bool {
-        forecast.has_deletable_document(self.context.now_ms, self.context.schema.confirmed_time_ms)
+        forecast.has_deletable_document(self.get_expiry_time_ms(), self.context.schema.confirmed_time_ms)
     }
 
     /// A repair repeats a statement at its original time, which can precede a running build.
