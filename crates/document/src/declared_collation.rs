@@ -17,7 +17,7 @@ fn has_same_collation(left: Document<'_>, right: Document<'_>) -> bool {
     left == right
 }
 
-fn has_collation(index: &Document<'_>) -> bool {
+pub(crate) fn has_collation(index: &Document<'_>) -> bool {
     !index.get("collation").is_missing()
 }
 
@@ -51,16 +51,17 @@ pub fn resolve_declared_collation<'a>(
         .get("collation")
 }
 
-fn has_inheriting_index(declaration: Value<'_>, index: Document<'_>) -> bool {
-    iter_declared_indexes(declaration).any(|other| !has_collation(&other) && has_same_key_and_filter(other, index))
+/// Returns the position of an index of `declaration` that has the key and filter of `index`, and names no collation.
+pub(crate) fn find_inheriting_index(declaration: Value<'_>, index: Document<'_>) -> Option<usize> {
+    iter_declared_indexes(declaration).position(|other| !has_collation(&other) && has_same_key_and_filter(other, index))
 }
 
 /// Fails if `declaration` omits a collation that the `previous` one names. Existing databases would keep that
 /// collation, and new ones would not get it.
 pub(crate) fn check_omitted_collations(name: &str, previous: Value<'_>, declaration: Value<'_>) -> Result<()> {
     let is_omitted = |index: &Document<'_>| {
-        has_inheriting_index(declaration, *index)
-            && !has_inheriting_index(previous, *index)
+        find_inheriting_index(declaration, *index).is_some()
+            && find_inheriting_index(previous, *index).is_none()
             && !is_collation_declared(declaration.as_document().unwrap_or_default(), *index)
     };
     if let Some(index) = iter_declared_indexes(previous).filter(has_collation).find(is_omitted) {

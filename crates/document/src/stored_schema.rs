@@ -1,18 +1,21 @@
 //! The definition of a schema, as the catalog stores it and databases adopt it.
 //!
 //! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
-//! version after the first has added or changed a TTL:
+//! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index that names no collation.
 //!
 //! ```text
 //! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]}}
 //! ```
 //!
-//! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a TTL
-//! has changed since the version that it has adopted. No collection's name contains `$`.
+//! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a rule
+//! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL.
+//! No collection's name contains `$`.
 
 use std::collections::BTreeMap;
 
-use crate::declared_collation::{check_omitted_collations, iter_declared_indexes};
+use crate::declared_collation::{
+    check_omitted_collations, find_inheriting_index, has_collation, iter_declared_indexes,
+};
 use crate::{Document, ExpiryScope, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
 
 const FORMAT_FIELD: &str = "$format";
@@ -22,8 +25,8 @@ const FORMAT_VERSION: i32 = 2;
 pub struct StoredSchema<'a> {
     /// The `collections` document of `applySchema`.
     pub collections: &'a [u8],
-    /// For each index of a collection, the last version that added or changed its TTL. 0 or absent if none is known.
-    pub ttl_versions: Document<'a>,
+    /// For each index of a collection, the version that added its rule. 0 or absent if none is known.
+    pub rule_versions: Document<'a>,
 }
 
 /// The catalog treats a definition that is not BSON as opaque.
@@ -51,12 +54,12 @@ impl<'a> StoredSchema<'a> {
     pub fn decode_bytes(bytes: &'a [u8]) -> Self {
         let fields = parse_document(bytes);
         match (fields.get(FORMAT_FIELD), fields.get("collections"), fields.get("ttlVersions")) {
-            (format, Value::Document(collections), Value::Document(ttl_versions))
+            (format, Value::Document(collections), Value::Document(rule_versions))
                 if format == FORMAT_VERSION.into() =>
             {
-                Self { collections: collections.as_bytes(), ttl_versions }
+                Self { collections: collections.as_bytes(), rule_versions }
             }
-            _ => Self { collections: bytes, ttl_versions: Document::EMPTY },
+            _ => Self { collections: bytes, rule_versions: Document::EMPTY },
         }
     }
 
@@ -71,32 +74,34 @@ impl<'a> StoredSchema<'a> {
     /// Returns the stored form of `collections`, which replaces this definition as `version`.
     pub fn encode_successor(self, collections: &[u8], version: u64) -> Vec<u8> {
         let previous_declarations: BTreeMap<_, _> = parse_document(self.collections).iter().collect();
-        let previous_versions: BTreeMap<_, _> = self.ttl_versions.iter().collect();
-        let mut ttl_versions = Writer::default();
+        let previous_versions: BTreeMap<_, _> = self.rule_versions.iter().collect();
+        let mut rule_versions = Writer::default();
         for (name, declaration) in parse_document(collections).iter() {
-            let previous_indexes = iter_declared_indexes(previous_declarations.get(name).copied().unwrap_or_default());
-            let previous_rules: Vec<_> = previous_indexes.map(ExpiryRule::from_index).collect();
+            let previous = previous_declarations.get(name).copied().unwrap_or_default();
+            let previous_rules: Vec<_> = iter_declared_indexes(previous).map(ExpiryRule::from_index).collect();
             let get_previous_version =
                 |position| previous_versions.get(name)?.as_array()?.iter_values().nth(position)?.as_integer();
-            let find_version = |rule| match previous_rules.iter().position(|other| other.as_ref() == Some(&rule)) {
-                Some(position) => get_previous_version(position).unwrap_or(0),
-                None => version as i64,
+            let find_version = |index| {
+                let previous_position = match ExpiryRule::from_index(index) {
+                    Some(rule) => previous_rules.iter().position(|other| other.as_ref() == Some(&rule)),
+                    None if has_collation(&index) => return 0,
+                    None => find_inheriting_index(previous, index),
+                };
+                previous_position.map_or(version as i64, |position| get_previous_version(position).unwrap_or(0))
             };
-            let versions: Vec<_> = iter_declared_indexes(declaration)
-                .map(|index| ExpiryRule::from_index(index).map_or(0, find_version))
-                .collect();
+            let versions: Vec<_> = iter_declared_indexes(declaration).map(find_version).collect();
             if versions.iter().any(|version| *version != 0) {
-                ttl_versions.append_array(name, versions.into_iter().map(Value::from));
+                rule_versions.append_array(name, versions.into_iter().map(Value::from));
             }
         }
-        let ttl_versions = ttl_versions.into_value();
-        if ttl_versions.as_document().is_empty() {
+        let rule_versions = rule_versions.into_value();
+        if rule_versions.as_document().is_empty() {
             return collections.to_vec();
         }
         let mut stored = Writer::default();
         stored.append(FORMAT_FIELD, FORMAT_VERSION);
         stored.append("collections", Document::new(collections));
-        stored.append("ttlVersions", ttl_versions.as_value());
+        stored.append("ttlVersions", rule_versions.as_value());
         stored.into_bytes()
     }
 }

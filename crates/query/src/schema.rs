@@ -36,8 +36,8 @@ enum Step {
     Everything,
 }
 
-/// Tells whether a version since the adopted one is known to have set the TTL of the index at a position of a declaration.
-type TtlChanges<'a> = &'a dyn Fn(usize) -> bool;
+/// Tells whether a version since the adopted one is known to have added the index at a position of a declaration, or set its TTL.
+type NewRules<'a> = &'a dyn Fn(usize) -> bool;
 
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
@@ -119,18 +119,18 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     let schema = StoredSchema::decode_bytes(wrapped_schema.or(probed_schema).unwrap_or(input).as_bytes());
     let (metadata, collections) = (statement.get_metadata(), Document::new(schema.collections));
     let declarations: BTreeMap<_, _> = collections.iter_named().collect();
-    let ttl_versions: BTreeMap<_, _> = schema.ttl_versions.iter_named().collect();
+    let rule_versions: BTreeMap<_, _> = schema.rule_versions.iter_named().collect();
     let apply = |record: CollectionRecord, declaration, step| {
-        let versions = ttl_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
-        let get_ttl_version = |position| versions?.iter_values().nth(position)?.as_integer();
+        let versions = rule_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
+        let get_rule_version = |position| versions?.iter_values().nth(position)?.as_integer();
         let base_version =
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
-        let has_ttl_changed = &|position| base_version > 0 && get_ttl_version(position) > Some(base_version as i64);
+        let is_new_rule = &|position| base_version > 0 && get_rule_version(position) > Some(base_version as i64);
         match step {
-            Step::LongerTtls => extend_ttls(record, declaration, has_ttl_changed),
-            Step::Validators => apply_validator(extend_ttls(record, declaration, has_ttl_changed)?, declaration),
-            Step::Everything => apply_declaration(record, declaration, has_ttl_changed),
+            Step::LongerTtls => extend_ttls(record, declaration, is_new_rule),
+            Step::Validators => apply_validator(extend_ttls(record, declaration, is_new_rule)?, declaration),
+            Step::Everything => apply_declaration(record, declaration, is_new_rule),
         }
     };
     let step = if wrapped_schema.is_some() { Step::Validators } else { Step::Everything };
@@ -177,13 +177,13 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
 fn extend_ttls(
     mut record: CollectionRecord,
     declaration: Option<Document<'_>>,
-    has_ttl_changed: TtlChanges<'_>,
+    is_new_rule: NewRules<'_>,
 ) -> Result<CollectionRecord> {
     let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some_and(|seconds| seconds < UNLIMITED_TTL_SECONDS);
     if !record.indexes.iter().any(has_ttl) {
         return Ok(record);
     }
-    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default(), has_ttl_changed)?;
+    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default(), is_new_rule)?;
     for index in record.indexes.iter_mut().filter(|index| has_ttl(index)) {
         let declared = declared.iter().map(|(_, other)| other);
         let is_replacement = |other: &IndexRecord| {
@@ -204,14 +204,14 @@ fn extend_ttls(
 fn parse_declared_indexes(
     record: &CollectionRecord,
     declaration: Document<'_>,
-    has_ttl_changed: TtlChanges<'_>,
+    is_new_rule: NewRules<'_>,
 ) -> Result<Vec<(usize, IndexRecord)>> {
     let specifications = declaration.get("indexes").replace_missing(Value::Array(Document::EMPTY));
     let (mut declared, mut positions) = (CollectionRecord::new(&record.name), Vec::new());
     for (position, specification) in specifications.require_array("indexes")?.iter_values().enumerate() {
         let specification = specification.require_document("indexes")?;
-        // A changed TTL is a new rule. The database may have skipped the version that removed the old rule's collation.
-        let existing = record.indexes.iter().filter(|index| index.is_from_schema && !has_ttl_changed(position));
+        // The database may have skipped the version that removed an older rule, or its collation.
+        let existing = record.indexes.iter().filter(|index| index.is_from_schema && !is_new_rule(position));
         let existing = existing.map(|index| Document::new(&index.specification));
         let collation =
             resolve_declared_collation(declaration, specification, Document::new(&record.options), existing);
@@ -246,7 +246,7 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
 fn apply_declaration(
     mut record: CollectionRecord,
     declaration: Option<Document<'_>>,
-    has_ttl_changed: TtlChanges<'_>,
+    is_new_rule: NewRules<'_>,
 ) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
     if let Some((name, _)) =
@@ -255,13 +255,13 @@ fn apply_declaration(
         fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {VALIDATION_OPTIONS:?}");
     }
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
-    let mut declared = parse_declared_indexes(&record, fields, has_ttl_changed)?;
+    let mut declared = parse_declared_indexes(&record, fields, is_new_rule)?;
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
     let previous = record.indexes.iter().filter(|other| other.is_from_schema);
     let has_successor = |other: &IndexRecord| other.find_scope_ttl(declared.iter().map(|(_, index)| index)).is_some();
     let unmatched: Vec<_> =
         previous.clone().filter(|other| other.get_ttl_seconds().is_some() && !has_successor(other)).collect();
-    for (_, index) in declared.iter_mut().filter(|(position, _)| !has_ttl_changed(*position)) {
+    for (_, index) in declared.iter_mut().filter(|(position, _)| !is_new_rule(*position)) {
         // A declaration that names another collation changes the scope, which release 6d89d5c did not record.
         let related = unmatched.iter().filter(|other| index.is_related_ttl(other));
         let previous_seconds = index

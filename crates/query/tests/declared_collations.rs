@@ -155,6 +155,31 @@ fn follow_a_ttl_that_a_skipped_version_has_removed_with_its_collation() {
 }
 
 #[test]
+fn follow_a_unique_index_that_skipped_versions_have_replaced() {
+    let (collated, uncollated) = (format!("{{{UNIQUE_INDEX}, {COLLATION}}}"), format!("{{{UNIQUE_INDEX}}}"));
+    for skipped_indexes in [String::new(), format!("{}, {uncollated}", collated.replace("'code'", "'collated'"))] {
+        let (mut database, mut schema) = (Database::default(), encode_indexes(&collated));
+        database.adopt_schema(&schema).unwrap();
+        database.context.schema.adopted_version = 1;
+        for (version, indexes) in (2..).zip([&skipped_indexes, &uncollated]) {
+            schema = StoredSchema::decode_bytes(&schema).encode_successor(&encode_indexes(indexes), version);
+        }
+        database.adopt_schema(&schema).unwrap();
+        database.run_command("{insert: 'notes', documents: [{code: 'a'}, {code: 'A'}]}");
+    }
+}
+
+#[test]
+fn keep_the_collation_of_indexes_that_a_later_version_repeats() {
+    let mut database = restore_collated_indexes(TTL_INDEX, 1);
+    database.adopt_schema(&build_schema("")).unwrap();
+    database.context.schema.adopted_version = 1;
+    let version_2 = StoredSchema::decode_bytes(&build_schema("")).encode_successor(&build_schema("v: 2"), 2);
+    database.adopt_schema(&version_2).unwrap();
+    check_indexes(&mut database, true);
+}
+
+#[test]
 fn refuse_a_version_that_omits_a_collation() {
     let both = format!("{{{UNIQUE_INDEX}}}, {{key: {{code: 1}}, {COLLATION}}}");
     let build_index = |options| format!("{{{UNIQUE_INDEX}, {options}}}");
