@@ -16,8 +16,9 @@ survives an upgrade. Nothing told an operator which database needed a restore.
 The check is part of the maintenance step that the sweep already requests. The report uses the durable queue and the catalog's list of schema failures, which
 `status --check` reads and which a drop or a replacement of the database clears.
 
-## Cost and limit
+## Cost
 
 Each database of an earlier release that has a secondary index is read once, with one lookup per entry. A new database costs one comparison per maintenance step.
 
-If a duplicate has taken a document's entry, and that document is deleted while a check of several steps is between the two, the duplicate loses the entry unnoticed.
+If a duplicate has taken a document's entry, a deletion of that document used to remove the duplicate's entry, which a check that had already passed the
+duplicate did not notice. Until the check has passed, a write therefore reads an entry of a unique index before it removes it.

@@ -6,6 +6,7 @@
 //!
 //! # Invariants
 //! - Only definitions of format version 1 or 2 start a check, so a new or restored database never has one.
+//! - Until a check has passed, no write removes the entry of another document, so a checked document keeps its entries.
 //! - Only maintenance steps advance it, and no document makes such a step fail.
 
 use hearthdb_document::{Document, Result};

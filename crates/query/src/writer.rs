@@ -120,9 +120,11 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 environment.encode_stored_keys(|| self.generate_keys(index, previous, &document_key, key_memory))?;
             let Some(document) = document else {
                 // A deletion must need less memory than the insertion did, so it does not collect the keys.
-                previous_keys
-                    .iter()
-                    .try_for_each(|key| self.remove_index_entry(Bytes::copy_from_slice(key), &document_key))?;
+                for key in &previous_keys {
+                    if self.owns_entry(index, key, &document_key)? {
+                        self.remove_index_entry(Bytes::copy_from_slice(key), &document_key)?;
+                    }
+                }
                 continue;
             };
             let keys = self.generate_keys(index, Some(document), &document_key, key_memory)?;
@@ -136,7 +138,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 if is_present && !was_present {
                     self.check_new_key(index, lowest_key, document)?;
                 }
-                if is_present != was_present {
+                if is_present != was_present && (is_present || self.owns_entry(index, lowest_key, &document_key)?) {
                     memory.grow(size_of::<Bytes>() + lowest_key.len())?;
                     if is_present { &mut added_keys } else { &mut removed_keys }
                         .push(Bytes::copy_from_slice(lowest_key));
@@ -153,6 +155,14 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             Some(stored) => keyspace.put(document_key, stored.clone()),
             None => keyspace.delete(document_key),
         }
+    }
+
+    /// A unique index that has not passed its `IndexCheck` may lack the document, and hold a duplicate of it under `key`.
+    #[inline]
+    fn owns_entry(&self, index: &Index<'_>, key: &[u8], document_key: &[u8]) -> Result<bool> {
+        Ok(!index.is_unique
+            || self.statement.borrow_metadata().borrow_owner().index_check.is_none()
+            || self.statement.keyspace.get(key)?.as_deref() == Some(document_key))
     }
 
     fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {

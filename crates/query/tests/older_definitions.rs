@@ -20,7 +20,11 @@ fn downgrade_definitions(database: &mut Database, version: u8, suffix: &[u8]) {
 
 fn count_after_expiry(database: &mut Database) -> i32 {
     database.context.now_ms = 1_800_000_000_000;
-    database.context.schema = SchemaContext { adopted_version: 1, confirmed_time_ms: Some(database.context.now_ms) };
+    database.context.schema = SchemaContext {
+        adopted_version: 1,
+        confirmed_time_ms: Some(database.context.now_ms),
+        max_expiry_time_ms: None,
+    };
     database.run_command("{compact: 'notes'}");
     database.run_command("{count: 'notes'}").get_i32("n").unwrap()
 }
@@ -113,13 +117,32 @@ fn report_each_missing_entry_in_every_later_sweep() {
     }
 }
 
-#[test]
-fn report_a_document_whose_unique_entry_a_duplicate_has_taken() {
+/// Returns an older database in which the document 0 of `b` lacks its unique entry, and a duplicate has taken that.
+fn create_database_with_duplicate() -> Database {
     let mut database = create_indexed_database();
     let rows = &mut database.keyspace.rows;
     let key = rows.iter().find(|(_, value)| rows.contains_key(*value)).unwrap().0.clone();
     rows.remove(&key);
     database.run_command("{insert: 'b', documents: [{code: 0}]}");
     downgrade_definitions(&mut database, 1, &[]);
-    assert!(run_sweep(&mut database).1.unwrap().starts_with("index \"code_1\" of collection \"b\""));
+    database
+}
+
+#[test]
+fn report_a_document_whose_unique_entry_a_duplicate_has_taken() {
+    let damage = run_sweep(&mut create_database_with_duplicate()).1.unwrap();
+    assert!(damage.starts_with("index \"code_1\" of collection \"b\""));
+}
+
+#[test]
+fn keep_the_entry_of_a_duplicate_in_a_write_to_the_unindexed_document() {
+    for command in [
+        "{delete: 'b', deletes: [{q: {_id: 0}, limit: 1}]}",
+        "{update: 'b', updates: [{q: {_id: 0}, u: {$set: {code: -1}}}]}",
+    ] {
+        let mut database = create_database_with_duplicate();
+        database.run_command(command);
+        database.check_error("{insert: 'b', documents: [{code: 0}]}", 11000, "code_1");
+        assert_eq!(run_sweep(&mut database).1, None, "{command}");
+    }
 }
