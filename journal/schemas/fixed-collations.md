@@ -21,7 +21,8 @@ The chosen rule needs `applySchema` to refuse a version that only omits a collat
 
 - **Skipped versions.** A database can skip the version that removed an index, or adopt an omission that an earlier release accepted. Its TTL would keep a
   case-insensitive collation, and delete documents that the current version keeps. The stored schema already records which version last changed each
-  TTL, so a changed TTL gets its collation anew. A unique index keeps the old one in that case, which shows as error 11000.
+  TTL, so a changed TTL gets its collation anew. A unique index at first kept the old one, and refused valid documents in exactly the idle databases. The same list
+  now also has the version that added each other index without a declared collation.
 - **"A suspended TTL becomes no TTL."** The next adoption would add the declared TTL again, which is the hazard that the change was meant to remove. A stored
   suspension, and a hold of `mongorestore`, instead become the maximum duration. The existing rule for longer TTLs keeps that until a version changes the index's TTL,
   and listings, dumps and backups carry it without a field of their own.

@@ -14,7 +14,7 @@ pub struct RestoredCollection<'a> {
     pub name: &'a str,
     pub options: &'a RawDocument,
     pub indexes: Vec<RawDocumentBuf>,
-    /// The backup's version of the schema, if a later one has shortened a TTL of the collection or removed its collation.
+    /// The backup's version of the schema, if a later one has shortened a TTL of the collection or removed an index's collation.
     pub schema_version: Option<i64>,
     /// The copy will adopt a schema, so its own TTLs must delete nothing before that.
     pub awaits_schema: bool,
@@ -241,6 +241,20 @@ pub fn convert_suspended_ttls(header: &mut DatabaseHeader) -> Vec<String> {
     descriptions
 }
 
+/// Describes a TTL index of a database without a schema that `attach_schema` would replace with a longer TTL, or with none.
+/// It may have deleted documents that the schema keeps.
+pub fn find_shorter_ttl(header: &DatabaseHeader, collections: &RawDocument) -> Option<String> {
+    list_collections(header, Some(collections)).iter().find_map(|view| {
+        let is_shorter = |index: &Document<'_>| {
+            let declared_seconds = view.find_declared_ttl(*index).unwrap_or(UNLIMITED_TTL_SECONDS);
+            get_ttl_seconds(*index).is_some_and(|seconds| seconds < declared_seconds)
+                && view.declares_counterpart(*index)
+        };
+        let index = view.iter_indexes().find(is_shorter)?;
+        Some(format!("index {} of {:?}", index.get("name"), view.effective.name))
+    })
+}
+
 /// Gives the existing schema `name` to a database without one. The schema takes over each index that it declares, and
 /// each validator that it replaces. Nothing shows that it is newer than the database, so its copy has no version.
 pub fn attach_schema(header: &mut DatabaseHeader, name: &str, collections: &RawDocument) {
@@ -307,12 +321,11 @@ pub fn list_restored_collections<'a>(
     let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
     let mut collections = Vec::new();
     for (view, target_view) in views.into_iter().zip(list_collections(header, target)) {
-        let has_changed_ttl = |index: Document<'_>| {
+        let has_changed_rule = |index: Document<'_>| {
             let shorter_ttl = target_view
                 .find_declared_ttl(index)
                 .filter(|seconds| view.is_schema_index(index) && Some(*seconds) < get_ttl_seconds(index));
-            let has_lost_collation = get_ttl_seconds(index).is_some()
-                && is_collation_declared(view.declaration, index)
+            let has_lost_collation = is_collation_declared(view.declaration, index)
                 && !is_collation_declared(target_view.declaration, index);
             is_target_newer
                 && (has_lost_collation || (shorter_ttl.is_some() && shorter_ttl != view.find_declared_ttl(index)))
@@ -322,7 +335,7 @@ pub fn list_restored_collections<'a>(
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
             rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own}
         };
-        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(has_changed_ttl));
+        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(has_changed_rule));
         collections.push(RestoredCollection {
             name: &view.own.name,
             options: &view.own.options,

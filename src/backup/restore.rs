@@ -9,7 +9,7 @@
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
 use super::definitions::{
-    SchemaMismatch, attach_schema, convert_suspended_ttls, detach_schema, find_schema_mismatch,
+    SchemaMismatch, attach_schema, convert_suspended_ttls, detach_schema, find_schema_mismatch, find_shorter_ttl,
     list_restored_collections,
 };
 use super::disk_space::{CopyScheduler, is_full_disk_error};
@@ -94,6 +94,14 @@ enum MissingChoice {
          newest definition first, or restore without the schema with --without-schemas"
     )]
     Definitions(String),
+    #[error(
+        "{index} has a shorter TTL than schema {schema:?}, so the backup can lack documents that the schema keeps; to \
+         get those of a dump, repeat mongorestore with --drop --noIndexRestore and create the dump's other indexes; \
+         in any case, continue with --accept-ttl"
+    )]
+    ShorterTtl { index: String, schema: String },
+    #[error("the live database has schema {0:?}, and the backup has none; pass --schema {0}, or --without-schemas")]
+    Schema(String),
 }
 
 /// A schema of the cluster.
@@ -167,7 +175,7 @@ pub struct RestoreArgs {
     /// Give the databases this existing schema, instead of the one that they had
     #[arg(long, conflicts_with = "without_schemas")]
     schema: Option<String>,
-    /// Let a TTL index that only the schema has delete restored documents
+    /// Let a TTL index that only the schema has delete restored documents, and let --schema replace a shorter one
     #[arg(long, conflicts_with = "without_schemas")]
     accept_ttl: bool,
     /// Also create the missing users, even those that were dropped on purpose after the backup
@@ -479,6 +487,7 @@ impl Restorer<'_> {
             )
         };
         let mut warnings: Vec<_> = convert_suspended_ttls(header).into_iter().map(describe_suspension).collect();
+        let had_schema = header.schema.is_some();
         let is_removed =
             |name: &String| self.args.without_schemas || self.args.schema.as_ref().is_some_and(|chosen| chosen != name);
         if let Some(copy) = header.schema.as_ref().filter(|copy| is_removed(&copy.name)) {
@@ -491,7 +500,17 @@ impl Restorer<'_> {
         }
         if let Some(name) = self.args.schema.as_ref().filter(|_| header.schema.is_none()) {
             let target = self.find_schema(name).await?.with_context(|| format!("there is no schema {name:?}"))?;
+            // The temporary database of a dump has expired its documents by the dump's indexes.
+            if let Some(index) = find_shorter_ttl(header, &target.collections) {
+                ensure!(had_schema || self.args.accept_ttl, MissingChoice::ShorterTtl { index, schema: name.clone() });
+            }
             attach_schema(header, name, &target.collections);
+        }
+        if header.schema.is_none() && self.args.drop && !self.args.without_schemas {
+            let live = self.connection.find_database(self.args.new_name.as_ref().unwrap_or(&header.name)).await?;
+            if let Some(name) = live.as_ref().and_then(|description| description.get_str("schema").ok()) {
+                bail!(MissingChoice::Schema(name.to_owned()));
+            }
         }
         Ok(warnings)
     }

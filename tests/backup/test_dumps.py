@@ -8,7 +8,7 @@ import pytest
 from backup.test_backup import read_contents
 from control import expect_error
 from dumps import restore_dump, run_dump_tool, write_dump
-from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb
+from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
 from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 
 DOCUMENT_COUNT = 100
@@ -115,7 +115,7 @@ def test_ttl_that_the_dump_lacks_needs_the_consent_of_the_operator(
     ("old_index", "new_index"),
     [
         (build_ttl_index(YEAR_S), build_ttl_index(YEAR_S)),
-        (build_ttl_index(YEAR_S), build_ttl_index(2 * YEAR_S) | {"name": "renamed"}),
+        (build_ttl_index(YEAR_S), build_ttl_index(YEAR_S) | {"name": "renamed"}),
         (DAY_INDEX, DAY_INDEX | {"key": {"day": 1, "hour": 1}}),
         (CODE_INDEX, CODE_INDEX | {"name": "renamed"}),
         (CODE_INDEX, {"key": {"code": 1}, "name": "by_code"}),
@@ -133,6 +133,52 @@ def test_schema_takes_over_the_dumped_definitions_that_it_declares(
     apply_indexes(database.client, schema)
     assert (database.entries.options(), set(database.entries.index_information())) == ({}, {"_id_", "serial_1"})
     assert count_entries(database) == DOCUMENT_COUNT
+
+
+@pytest.mark.parametrize(
+    "new_index", [build_ttl_index(YEAR_S) | {"name": "renamed"}, {"key": {"created_at": 1}, "name": "retention"}]
+)
+def test_shorter_ttl_of_a_dump_loses_no_document_that_the_schema_keeps(
+    cluster: Cluster, tmp_path: Path, new_index: Document
+) -> None:
+    admin, schema, uri = cluster.connect_client().admin, generate_name("schema"), cluster.get_uri()
+    apply_indexes(admin.client, schema, build_ttl_index(3))
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one(build_entry(0))
+    path = write_dump(uri, tmp_path, database.name)
+    wait_until(lambda: not count_entries(database), "the dumped document expires")
+    apply_indexes(admin.client, schema, new_index)
+    database.entries.insert_many([build_entry(0), build_entry(0)])
+    result = restore_dump(uri, path, database.name, "--drop")
+    assert (result.returncode, count_entries(database), "--noIndexRestore" in result.stderr) == (1, 2, True)
+    result = restore_dump(uri, path, database.name, "--drop", "--noIndexRestore", restore_options=("--accept-ttl",))
+    assert (result.returncode, count_entries(database)) == (0, 1)
+    assert set(database.entries.index_information()) == {"_id_", new_index["name"]}
+
+
+def test_backup_without_a_schema_removes_no_schema_without_an_option(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema, path = cluster.connect_client(), generate_name("schema"), tmp_path / "backup"
+    apply_indexes(client, schema, CODE_INDEX)
+    source, target = cluster.create_database(), cluster.create_database(schema=schema)
+    run_hearthdb("backup", source.name, "-o", path, "--dir", cluster.directory)
+    arguments = ["restore", "-i", path, "--as", target.name, "--drop", "--dir", cluster.directory]
+    result = run_hearthdb(*arguments, check=False)
+    assert (result.returncode, f"--schema {schema}" in result.stderr) == (1, True)
+    assert client.admin.command("describeDatabase", target.name)["schema"] == schema
+    run_hearthdb(*arguments, "--without-schemas")
+    assert client.admin.command("describeDatabase", target.name).get("schema") is None
+
+
+def test_restore_follows_a_unique_index_that_has_lost_its_collation(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema, CODE_INDEX | {"collation": CASE_INSENSITIVE})
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_one({"code": "a"})
+    run_hearthdb("backup", database.name, "-o", tmp_path / "backup", "--dir", cluster.directory)
+    apply_indexes(client, schema)
+    apply_indexes(client, schema, CODE_INDEX)
+    run_hearthdb("restore", "-i", tmp_path / "backup", "--drop", "--dir", cluster.directory)
+    assert database.entries.insert_one({"code": "A"}).acknowledged
 
 
 def test_one_collection_is_restored_beside_the_others(cluster: Cluster, tmp_path: Path) -> None:
