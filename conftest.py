@@ -6,7 +6,7 @@ import pytest
 
 from harness import Cluster, Database, run_cluster
 
-pytest_plugins = ["markers", "faults.plugin"]
+pytest_plugins = ["faults.plugin", "markers", "scheduling", "temporary_directories"]
 
 
 @pytest.fixture(scope="module")

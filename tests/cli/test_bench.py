@@ -94,6 +94,7 @@ def test_create_databases_and_users(cluster: Cluster) -> None:
 
 
 @pytest.mark.exclusive
+@pytest.mark.real_disk
 def test_run_demo() -> None:
     with reserve_ports() as base_port:
         output = run_hearthdb("demo", "--base-port", base_port, "--seconds", 1).stdout

@@ -12,6 +12,8 @@ from pymongo.errors import PyMongoError
 from harness import REGIONS, Cluster, Database, Node, run_cluster
 from journal_writers import check_entries, run_writers, write_entry
 
+pytestmark = pytest.mark.real_disk
+
 REGION = "us-east"
 # Several election timeouts, in which replicas that trusted their disks would elect a leader and answer.
 STALE_READ_TIMEOUT_S = 4

@@ -23,6 +23,8 @@ from region_helpers import (
     wait_until_ready,
 )
 
+pytestmark = pytest.mark.real_disk
+
 # Makes stores checkpoint and truncate after a few documents.
 SHORT_LOG_SETTINGS = [
     f"raft_log.{key}={256 << 10}" for key in ("checkpoint_log_bytes", "max_segment_bytes", "max_retained_log_bytes")

@@ -14,6 +14,8 @@ from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_servi
 from recovery.test_second_founding import restart_nodes
 from region_helpers import REGION, add_store, run_region, wait_for_members, wait_until_ready
 
+pytestmark = pytest.mark.real_disk
+
 FIRST_SEGMENT_BYTES = 256 << 10
 # A sole voter reports its position within 100 ms, and again after 1 s.
 REPORT_DELAY_S = 2

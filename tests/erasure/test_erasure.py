@@ -15,6 +15,8 @@ from pymongo.errors import OperationFailure
 from harness import Cluster, Database, Node, run_cluster, wait_until
 from region_helpers import REGION, list_stores, run_region
 
+pytestmark = pytest.mark.real_disk
+
 OTHER_REGION = "eu-west"
 SHORT_DEADLINE = "storage.erasure_deadline_seconds=8"
 

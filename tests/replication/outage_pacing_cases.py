@@ -395,6 +395,7 @@ def run_outage_after_restart(cluster: Cluster, processes_per_cpu: int) -> Verdic
 
 
 @pytest.mark.slow
+@pytest.mark.exclusive
 @define_case(cluster_arguments=[*TWO_THREADS, "--tls"])
 def check_outage_after_start_on_busy_cpus(cluster: Cluster) -> Verdict:
     """On loopback, commits of 15 MB take under 3 s with one store down, although the stores started on busy CPUs."""

@@ -1,7 +1,11 @@
 """Acknowledged commits survive SIGKILL under load, exactly once, and `with_transaction` callers see no error."""
 
+import pytest
+
 from harness import Cluster
 from journal_writers import run_writers
+
+pytestmark = pytest.mark.real_disk
 
 
 def test_kill_each_store(private_cluster: Cluster) -> None:

@@ -31,11 +31,12 @@ REGIONS = ("us-east", "eu-west", "ap-south")
 # A cluster of at most 50 nodes uses three blocks above its base port, so four clusters fit into 1,000 ports.
 PORT_OFFSETS = [block_offset + index for block_offset in (0, 100, 600) for index in range(50)]
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-FIRST_PORT = 20000 if FIRST_EPHEMERAL_PORT >= 32000 else max(FIRST_EPHEMERAL_PORT - 12000, 2000)
+END_PORT = min(max(FIRST_EPHEMERAL_PORT, 14000), 32000)
 # These lie below Linux's ephemeral ports, so an outgoing connection cannot take the port of a stopped node.
-PORT_RANGE_STARTS = range(FIRST_PORT, FIRST_PORT + 12000, 1000)
+PORT_RANGE_STARTS = range(max(END_PORT - 22000, 2000), END_PORT - 999, 1000)
 CLUSTER_OFFSETS = [0, 50, 200, 250]
-BASE_PORTS = [port + offset for offset in CLUSTER_OFFSETS for port in PORT_RANGE_STARTS]
+# Clusters fill the first ranges, so that the last ones remain whole for fault cases.
+BASE_PORTS = [port + offset for port in PORT_RANGE_STARTS for offset in CLUSTER_OFFSETS]
 
 
 class BrokenPromiseError(Exception):

@@ -25,6 +25,7 @@ def pytest_itemcollected(item: pytest.Item) -> None:
         item.add_marker(build_expected_failure(*issue.args, **issue.kwargs))
     if item.path == PROMISE_CHECK_PATH:
         item.add_marker(pytest.mark.exclusive)
+        item.add_marker(pytest.mark.real_disk)
 
 
 def list_named_tests(config: pytest.Config) -> set[tuple[Path, str]]:
