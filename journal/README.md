@@ -116,6 +116,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The promise check](testing/promise-check.md): a check that was written from the manual alone.
 - [The differential test](testing/differential-test.md): comparing with MongoDB without running it.
 - [Fuzzing](testing/fuzzing.md): fuzz targets as ordinary tests.
+- [One test runner, and a parallel CI](testing/parallel-ci.md): tests wait for timeouts, so the disk and the ports were the limit.
 - [A generator of expensive operations](testing/expensive-tenants.md): finding the inputs that stall other tenants.
 - [Review of the checks' allowances](testing/review-of-allowances.md): which exceptions in the checks hid bugs.
 - [Bugs that small transactions and short faults do not reach](testing/review.md): large values, long statements and long outages.

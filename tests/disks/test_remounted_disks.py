@@ -3,14 +3,10 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from harness import run_hearthdb, wait_until
 from node_status import get_unreadiness, read_log, wait_until_serving
 from recovery.test_second_founding import restart_nodes
 from region_helpers import create_databases, run_region, wait_until_ready
-
-pytestmark = pytest.mark.real_disk
 
 
 def test_catalog_node_with_a_disk_from_before_the_recovery_exits(tmp_path: Path) -> None:
