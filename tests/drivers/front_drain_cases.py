@@ -10,8 +10,8 @@ import pytest
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
+from faults.fronts import build_uri, signal_nodes, start_second_front
 from faults.harness import Cluster, Verdict, define_case
-from transactions.history_cases import build_uri, signal_nodes, start_second_front
 
 WRITER_COUNT = 20
 

@@ -6,6 +6,7 @@ import threading
 import pytest
 from pymongo import MongoClient, monitoring
 
+from faults.fronts import build_uri, connect_to_port, signal_nodes, start_second_front
 from faults.harness import (
     Cluster,
     Verdict,
@@ -16,7 +17,6 @@ from faults.harness import (
     wait_until,
 )
 from recovery.lost_first_region_cases import FIRST_REGION
-from transactions.history_cases import build_uri, connect_to_port, signal_nodes, start_second_front
 
 SETUP_TIMEOUT_S = 60
 

@@ -25,6 +25,7 @@ import pytest
 from bson import Int64
 
 from faults.disk_faults import wait_until_ready
+from faults.fronts import read_root_password
 from faults.harness import Cluster, Verdict, define_case, require_condition, wait_until
 from faults.mixed_fault_load import FAULT_CODES, UNKNOWN_CODES, Document, DriverConnection, LoadSettings, build_update
 from faults.wire_client import Reply, build_transaction_fields, create_session_id, get_code
@@ -36,7 +37,6 @@ from histories.mixed_fault_cases import (
     PROCESS_FAULTS,
     FaultInjector,
 )
-from transactions.history_cases import read_root_password
 
 # The rank, the total and the checksum of the body, by _id.
 Rows = dict[int, tuple[int, int, int]]

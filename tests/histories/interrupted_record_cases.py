@@ -25,10 +25,10 @@ import pytest
 from bson import Int64
 
 from faults.disk_faults import wait_until_ready
+from faults.fronts import read_root_password
 from faults.harness import Cluster, Verdict, define_case, require_condition
 from faults.wire_client import Connection, Reply, build_transaction_fields, create_session_id, get_code
 from histories.mixed_fault_cases import ALL_FAULTS, CLUSTER_ARGUMENTS, FaultInjector
-from transactions.history_cases import read_root_password
 
 DATABASE_NAMES = [f"user_{index}" for index in range(4)]
 KEY_COUNT = 8

@@ -6,13 +6,11 @@ completes or is refused. A timeout of the client, or an error that reports an ou
 """
 
 import base64
-import contextlib
 import hashlib
 import hmac
 import itertools
 import json
 import os
-import re
 import socket
 import struct
 import subprocess
@@ -31,6 +29,7 @@ from pymongo import MongoClient, UpdateOne
 from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
+from faults.elections import count_elections
 from faults.harness import (
     PROGRAM_DIRECTORY,
     Cluster,
@@ -42,21 +41,10 @@ from faults.harness import (
     require_condition,
     wait_until,
 )
+from faults.tcp_proxy import OP_MSG
 
 MAX_LATENCY_MS = 250
-OP_MSG = 2013
 Statuses = Iterable[str | Failure]
-
-
-def count_elections(cluster: Cluster) -> Counter[str]:
-    """Return elections_won_total of each store and catalog node that answers."""
-    counts: Counter[str] = Counter()
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for node in cluster.list_nodes():
-        with contextlib.suppress(OSError), opener.open(node["metrics_url"], timeout=3) as response:
-            values = re.findall(r"^hearthdb_elections_won_total\S* (\d+)", response.read().decode(), re.MULTILINE)
-            counts[node["name"]] = sum(map(int, values))
-    return counts
 
 
 def count_statuses(statuses: Statuses) -> dict[str, int]:

@@ -1,4 +1,4 @@
-// Access to the cluster that tests/test_node.py starts.
+// Access to the cluster that tests/drivers/test_node.py starts.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";

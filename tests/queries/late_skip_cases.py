@@ -3,7 +3,7 @@
 import pytest
 
 from faults.harness import Cluster, Verdict, capture_outcome, define_case
-from queries.query_result_cases import LARGE_DOCUMENT_BYTES, LARGE_DOCUMENT_COUNT, Stages, run_large_export
+from faults.large_exports import LARGE_DOCUMENT_BYTES, LARGE_DOCUMENT_COUNT, Stages, run_large_export
 
 
 def run_skipped_conversion(cluster: Cluster, leading_stages: Stages) -> Verdict:

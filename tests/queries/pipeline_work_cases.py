@@ -16,7 +16,7 @@ from faults.harness import (
     define_case,
     require_condition,
 )
-from queries.query_result_cases import Stages
+from faults.large_exports import Stages
 
 ORDER_COUNT = 2000
 # 2,000 orders expand to 180 million documents.

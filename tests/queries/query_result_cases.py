@@ -1,20 +1,15 @@
 """Checks generated ids, conversions and pipelines against the results of MongoDB 7.0.34. No case has a fault."""
 
 from itertools import pairwise
-from typing import Any
 
 import pytest
 from bson import ObjectId
 from pymongo.client_session import ClientSession
 
 from faults.harness import Cluster, Verdict, capture_outcome, define_case, require_condition
-
-Stages = list[dict[str, Any]]
+from faults.large_exports import Stages, run_large_export
 
 UPSERT_COUNT = 2000
-# Together they exceed the 100 MiB of one statement.
-LARGE_DOCUMENT_COUNT = 1200
-LARGE_DOCUMENT_BYTES = 100_000
 
 
 def run_consecutive_upserts(cluster: Cluster, has_client_ids: bool) -> Verdict:
@@ -100,13 +95,6 @@ def check_match_with_expression(cluster: Cluster) -> Verdict:
     pipeline: Stages = [{"$set": {"value": {"$toInt": "$text"}}}, {"$match": {"$expr": {"$eq": ["$kind", "number"]}}}]
     values = capture_outcome(lambda: [answer["value"] for answer in answers.aggregate(pipeline)])
     return values == [1], f"{values=}"
-
-
-def run_large_export(cluster: Cluster, pipeline: Stages) -> Verdict:
-    entries = cluster.create_database().entries
-    entries.insert_many({"_id": index, "body": bytes(LARGE_DOCUMENT_BYTES)} for index in range(LARGE_DOCUMENT_COUNT))
-    result_count = capture_outcome(lambda: sum(1 for _ in entries.aggregate(pipeline)))
-    return result_count == LARGE_DOCUMENT_COUNT - 1, f"{result_count=}"
 
 
 @pytest.mark.slow

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 import pytest
 
 from faults.disk_faults import describe_region
+from faults.fronts import list_front_ports, read_root_password
 from faults.harness import Cluster, Verdict, define_case, require_condition, wait_until
 from faults.mixed_fault_load import DriverConnection, build_update
 from faults.wire_client import build_transaction_fields, create_session_id, get_code
 from histories.mixed_fault_cases import CLUSTER_ARGUMENTS, FaultInjector
-from transactions.history_cases import list_front_ports, read_root_password
 
 DRIVER_NAMES = ("PyMongo", "PyMongo|async", "nodejs", "nodejs|Mongoose", "mongo-rust-driver", "mongo-java-driver")
 NAMES = [f"user_{index}" for index in range(16)]

@@ -10,10 +10,10 @@ import pytest
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
+from faults.fronts import build_uri, find_leader, list_front_ports, signal_nodes
 from faults.harness import Cluster, Verdict, define_case, require_condition
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from sessions.async_write_cases import judge_counts, send_equal_writes
-from transactions.history_cases import build_uri, find_leader, list_front_ports, signal_nodes
 
 ELECTION_COUNT = 4
 

@@ -14,8 +14,8 @@ from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.errors import NotPrimaryError
 
 from faults.disk_faults import Node, wait_until_ready
+from faults.fronts import Proxy, build_uri, connect_to_port, find_leader, list_front_ports, signal_nodes
 from faults.harness import Cluster, Verdict, capture_outcome, capture_status, define_case, require_condition
-from transactions.history_cases import Proxy, build_uri, connect_to_port, find_leader, list_front_ports, signal_nodes
 
 DATABASE_COUNT = 10
 SESSION_COUNT = 10

@@ -13,9 +13,9 @@ import pytest
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
+from faults.fronts import Proxy, build_uri, list_front_ports, signal_nodes, start_second_front
 from faults.harness import Cluster, Verdict, define_case
 from sessions.async_write_cases import judge_counts, send_equal_writes
-from transactions.history_cases import Proxy, build_uri, list_front_ports, signal_nodes, start_second_front
 
 SESSION_COUNT = 20
 

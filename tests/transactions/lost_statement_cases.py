@@ -8,8 +8,8 @@ import pytest
 from pymongo.client_session import ClientSession
 from pymongo.errors import ConnectionFailure
 
+from faults.fronts import Proxy, connect_to_port, list_front_ports
 from faults.harness import Cluster, Verdict, capture_status, define_case, require_condition
-from transactions.history_cases import Proxy, connect_to_port, list_front_ports
 
 
 class RequestDroppingProxy(Proxy):

@@ -10,9 +10,7 @@ from collections.abc import Callable
 
 import pytest
 
-from faults.harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, Verdict, define_case, require_condition
-from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from transactions.history_cases import (
+from faults.fronts import (
     Proxy,
     build_uri,
     connect_to_port,
@@ -21,6 +19,8 @@ from transactions.history_cases import (
     signal_nodes,
     start_second_front,
 )
+from faults.harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, Verdict, define_case, require_condition
+from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
 
 SIDES = ("debit", "credit")
 

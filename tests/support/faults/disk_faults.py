@@ -35,7 +35,7 @@ def mount_small_disk(cluster: Cluster, name: str, size_mib: int) -> Path:
     child = cluster.cleanup.enter_context(
         subprocess.Popen([*UNSHARE_COMMAND, "sh", "-c", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     )
-    require_condition(child.stdout.readline(), "a user namespace can mount a tmpfs")
+    require_condition(child.stdout and child.stdout.readline(), "a user namespace can mount a tmpfs")
     return Path(f"/proc/{child.pid}/root{path}")
 
 

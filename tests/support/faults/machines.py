@@ -39,7 +39,7 @@ class Machine(Node):
     def __init__(self, cluster: Cluster, name: str) -> None:
         state = cluster.get_node(name)
         self.cluster, self.name, self.role, self.region = cluster, name, state["role"], state["region"]
-        self.data_directory = Path(state["data_dir"]) if self.role != "front" else None
+        self.data_directory = Path(state["data_dir"]) if self.role != "front" else None  # type: ignore[assignment]
         self.log_path = Path(state["log_file"])
         self.base_url = state["metrics_url"].removesuffix("/metrics")
         self.process = None
@@ -165,6 +165,8 @@ def start_machines(cluster: Cluster, roles: Sequence[str] = ("store", "catalog",
 
 def kill_machines(machines: list[Machine]) -> None:
     for machine in machines:
+        assert machine.process, f"machine {machine.name} has never started"
         machine.process.kill()
     for machine in machines:
+        assert machine.process
         machine.process.wait()

@@ -6,6 +6,7 @@ import itertools
 import math
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -74,7 +75,7 @@ class Checker:
     def check_events(self) -> None:
         for event in self.events["expectation", None]:
             self.record_check(event["promise"], event["violation"] is None, event["end"], event["violation"])
-        checks = {
+        checks: dict[str, Callable[[Any], None]] = {
             "list": self.check_lists,
             "table": self.check_table,
             "name_read": self.check_name,
@@ -135,7 +136,8 @@ class Checker:
 
     def check_lists(self, database: str) -> None:
         final = defaultdict(list, {row["_id"]: row["values"] for row in self.events["final", database][0]["rows"]})
-        events, graph = self.events["list", database], graphlib.TopologicalSorter()
+        events = self.events["list", database]
+        graph: graphlib.TopologicalSorter[Any] = graphlib.TopologicalSorter()
         end_times = [event["end"] for event in events]
         for values in final.values():
             for earlier, later in itertools.pairwise(values):
@@ -159,8 +161,10 @@ class Checker:
 
     def check_table(self, database: str) -> None:
         final, events = self.events["final", database][0], self.events["table", database]
-        events_by_id, counts = {event["id"]: event for event in events}, Counter(final["order"])
-        commits, states, latest_start_time = [events_by_id[value] for value in final["order"]], [{}], 0
+        events_by_id = {event["id"]: event for event in events}
+        counts: Counter[int] = Counter(final["order"])
+        commits, latest_start_time = [events_by_id[value] for value in final["order"]], 0
+        states: list[dict[int, Event]] = [{}]
         for event in commits:
             states.append(dict(states[-1]))
             self.record_check("TXN-13", replay_steps(states[-1], event["steps"]), event, states[-2])

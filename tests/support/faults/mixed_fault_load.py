@@ -6,6 +6,7 @@ import os
 import pickle
 import random
 import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -74,7 +75,7 @@ class Client:
     def __init__(self, load: "Load", user: str = "root", password: str = "", driver_name: str = "PyMongo") -> None:
         self.load, self.user, self.password = load, user, password or load.settings.root_password
         self.driver_name, self.session_id, self.number = driver_name, create_session_id(), 0
-        self.pools: dict[int, list[Connection]] = {port: [] for port in load.ports}
+        self.pools: dict[int, list[DriverConnection]] = {port: [] for port in load.ports}
 
     def close_connections(self) -> None:
         for connection in itertools.chain(*self.pools.values()):
@@ -242,7 +243,8 @@ class Load:
             database, value, start_time = random.choice(self.list_names), next(self.ids), time.monotonic()
             first_key = int(start_time - self.start_time) // 2
             keys = random.sample(range(first_key, first_key + 5), random.randint(1, 4))
-            reads, push = {}, {"$push": {"values": value}}
+            reads: dict[int, list[int]] = {}
+            push = {"$push": {"values": value}}
             mode = random.choice(["serial", "serial", "concurrent", "split", "modify", "update", "find"])
             if mode == "find":
                 reply = await client.send_command(database, {"find": "rows", "filter": {"_id": {"$in": keys}}})
@@ -251,7 +253,7 @@ class Load:
                     reads = {key: [] for key in keys} | {row["_id"]: row["values"] for row in get_batch(reply)}
             elif mode in ("modify", "update"):
                 written_keys = keys[:1] if mode == "modify" else keys
-                command = {
+                command: Document = {
                     "update": "rows",
                     "updates": [{"q": {"_id": key}, "u": push, "upsert": True} for key in keys],
                 }
@@ -294,7 +296,7 @@ class Load:
         query, order = {"rank": {"$gte": rank, "$lte": rank + 2}}, {"rank": 1, "_id": 1}
         row = {"rank": rank, "token": token, "total": transaction_id}
         pipeline = [{"$match": query}, {"$group": {"_id": None, "total": {"$sum": "$total"}}}]
-        commands = {
+        commands: dict[str, Document] = {
             "range": {"find": "rows", "filter": query, "batchSize": random.choice([1, 100])},
             "sum": {"aggregate": "rows", "pipeline": pipeline, "cursor": {}},
             "first": {"find": "rows", "filter": query, "sort": order, "limit": 1},
@@ -333,20 +335,18 @@ class Load:
             field, database = random.choice(fields), random.choice(self.table_names)
             index = {"key": {field: -1, "_id": -1}, "name": f"own_{field}"}
             static_update = build_update("rows", {"_id": {"$gte": 1000}}, {"$inc": {"total": 1}}, multi=True)
-            target, command = random.choice(
-                [
-                    (database, {"createIndexes": "rows", "indexes": [index]}),
-                    (database, {"dropIndexes": "rows", "index": index["name"]}),
-                    (database, static_update),
-                    (random.choice(self.list_names + self.table_names), {"compact": "rows"}),
-                    ("admin", self.build_table_schema(random.sample(fields, random.randint(0, 2)))),
-                ]
-            )
-            await client.send_command(target, command)
+            requests: list[tuple[str, Document]] = [
+                (database, {"createIndexes": "rows", "indexes": [index]}),
+                (database, {"dropIndexes": "rows", "index": index["name"]}),
+                (database, static_update),
+                (random.choice(self.list_names + self.table_names), {"compact": "rows"}),
+                ("admin", self.build_table_schema(random.sample(fields, random.randint(0, 2)))),
+            ]
+            await client.send_command(*random.choice(requests))
             await asyncio.sleep(0.4)
 
     def build_table_schema(self, fields: list[str]) -> Document:
-        indexes = [{"key": {field: 1}, "name": field} for field in fields]
+        indexes: list[Document] = [{"key": {field: 1}, "name": field} for field in fields]
         indexes.append({"key": {"token": 1}, "name": "token", "unique": True})
         return {"applySchema": "table", "collections": {"rows": {"indexes": indexes}}}
 
@@ -368,7 +368,8 @@ class Load:
 
     async def run_backup_client(self) -> None:
         """Restore backups of the tables as the database `copy`, and record its contents."""
-        client, path, previous = Client(self), self.settings.directory / "table.backup", []
+        client, path = Client(self), self.settings.directory / "table.backup"
+        previous: list[Any] = []
         while self.is_running():
             database, start_time = random.choice(self.table_names), time.monotonic()
             path.unlink(missing_ok=True)
@@ -433,7 +434,8 @@ class Load:
             command = {"moveDatabase": database, "toRegion": random.choice(self.regions), "wait": random.random() < 0.4}
             await client.send_command("admin", command)
             await asyncio.sleep(random.random() * 0.2)
-        target, settled = random.choice(self.regions), {"ok": 0}
+        target = random.choice(self.regions)
+        settled: Document = {"ok": 0}
         if random.random() < 0.5:
             settled = await client.send_command("admin", {"moveDatabase": database, "toRegion": target}, timeout_s=8)
             if settled["ok"]:
@@ -510,7 +512,7 @@ class Load:
                     outcome = "ok" if code == 0 else "unknown" if code in UNKNOWN_CODES else "failed"
             self.record_event("name_write", database=database, start=start_time, id=value, outcome=outcome)
             if (reply := await client.send_command(database, {"find": "rows"}))["ok"]:
-                fields = {"generation": None, "values": []}
+                fields: Document = {"generation": None, "values": []}
                 for row in get_batch(reply):
                     fields |= row
                 self.record_event("name_read", database=database, start=reply["start"], **fields)
@@ -525,13 +527,13 @@ class Load:
                 password = f"password-{version}"
             # Each version has a role on another missing database: code 26 shows that the role was accepted.
             fields = {"roles": [build_role("read", "static_a"), build_role("read", f"missing_{version}")]}
-            command = {
+            commands: dict[str, Document] = {
                 "create": {"createUser": user, "pwd": password} | fields,
                 "password": {"updateUser": user, "pwd": password} | fields,
                 "roles": {"updateUser": user} | fields,
                 "drop": {"dropUser": user},
-            }[action]
-            reply = await client.repeat_command("admin", command)
+            }
+            reply = await client.repeat_command("admin", commands[action])
             self.expect_codes("NAME-5", reply, 0, *([11, 51003] if reply["was_unknown"] else []))
             exists = action != "drop"
             self.record_event("user", user=user, version=version, password=exists and password, start=reply["start"])
@@ -650,7 +652,7 @@ class Load:
         await self.create_databases(client)
         extra_clients = await create_extra_clients(self) if "rules" in self.settings.workloads else []
         names = [f"name_{index}" for index in range(3)]
-        factories = {
+        factories: dict[str, Callable[[], Iterable[Any]]] = {
             "lists": lambda: map(self.run_list_client, ["PyMongo", "nodejs", "mongo-rust-driver"] * 4),
             "tables": lambda: [self.run_table_client() for _ in range(8)],
             "definitions": lambda: [self.run_definition_client(), self.run_kill_client()],

@@ -6,7 +6,7 @@ from collections.abc import Coroutine
 
 from bson import Int64
 
-from faults.mixed_fault_load import FAULT_CODES, Client, Load, build_role, build_update, get_batch
+from faults.mixed_fault_load import FAULT_CODES, Client, Document, Load, build_role, build_update, get_batch
 from faults.wire_client import get_code
 
 PASSWORD = "rule-password"
@@ -77,7 +77,7 @@ class RuleClient:
         self.load.expect_codes("NAME-9", reply | {"code": reply.get("loginCode", reply.get("code"))}, 0)
         if "recoveryToken" in reply:
             commit = {"commitTransaction": 1, "recoveryToken": reply["recoveryToken"]} | client.build_fields()
-            command = random.choice([{"dropUser": name}, {"updateUser": name, "roles": []}])
+            command: Document = random.choice([{"dropUser": name}, {"updateUser": name, "roles": []}])
             revocation = asyncio.create_task(self.root.repeat_command("admin", command))
             await asyncio.sleep(random.random() * 0.15)
             code = get_code(await client.send_command("admin", commit, port))
@@ -96,7 +96,8 @@ class RuleClient:
             return self.load.expect_codes("NAME-6", reply, 0)
         codes = {names[error["index"]]: error["code"] for error in reply["errors"]}
         self.load.expect_condition("NAME-10", invalid_name in codes, reply)
-        listed_names, page = [], {"next": ""}
+        listed_names = []
+        page: Document = {"next": ""}
         while "next" in page:
             command = {"listDatabases": 1, "prefix": prefix, "limit": 2, "after": page["next"]}
             page = await self.root.repeat_command("admin", command)

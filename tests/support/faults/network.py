@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import subprocess
 import threading
 import time
@@ -41,7 +42,7 @@ class ProxiedNetwork:
         for region in cluster.read_state()["regions"]:
             admin = cluster.create_client(region).admin
             is_serving = wait_until(
-                lambda admin=admin, region=region: (
+                lambda admin=admin, region=region: (  # type: ignore[misc]
                     capture_status(admin.command, "createDatabase", f"probe_{region}", region=region) == "ok"
                 ),
                 60,
@@ -74,7 +75,7 @@ class ProxiedNetwork:
         for name, port in self.peer_ports.items():
             servers.append(
                 await asyncio.start_server(
-                    lambda reader, writer, name=name: self.forward_connection(name, reader, writer),
+                    functools.partial(self.forward_connection, name),
                     "127.0.0.1",
                     port + PROXY_PORT_OFFSET,
                 )

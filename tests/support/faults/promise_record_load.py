@@ -17,7 +17,7 @@ from faults.wire_client import get_code
 
 MAX_DATABASE_BYTES = 12_000_000
 QUERY_ROW_COUNT = 400
-QUERY_INDEXES = [
+QUERY_INDEXES: list[Document] = [
     {"key": {"rank": 1}},
     {"key": {"tags": 1, "rank": -1}},
     {"key": {"rank": -1, "label": 1}},
@@ -145,7 +145,10 @@ class RecordLoad(Load):
         while self.is_running():
             number = random.randrange(len(QUERY_INDEXES))
             index = QUERY_INDEXES[number] | {"name": f"index_{number}"}
-            commands = [{"createIndexes": "rows", "indexes": [index]}, {"dropIndexes": "rows", "index": index["name"]}]
+            commands: list[Document] = [
+                {"createIndexes": "rows", "indexes": [index]},
+                {"dropIndexes": "rows", "index": index["name"]},
+            ]
             await client.send_command(database, random.choice([*commands, commands[0], {"compact": "rows"}]))
             totals = {"$group": {"_id": 0, "count": {"$sum": 1}, "size": {"$sum": {"$bsonSize": "$$ROOT"}}}}
             lookup = {"$lookup": {"from": "rows", "pipeline": [totals], "as": "totals"}}
@@ -158,7 +161,8 @@ class RecordLoad(Load):
             await asyncio.sleep(0.2)
 
     async def run_limit_client(self) -> None:
-        client, nested = Client(self), {}
+        client = Client(self)
+        nested: Document = {}
         for _ in range(105):
             nested = {"level": nested}
         while self.is_running():
@@ -189,7 +193,7 @@ class RecordLoad(Load):
             for kind in ("large", "commit")
         }
         modify = {"findAndModify": "rows", "query": {"_id": 1}, "upsert": True, "new": True}
-        commands = [
+        commands: list[Document] = [
             {"createIndexes": "rows", "indexes": [{"key": {"key": 1}, "name": "key"}]},
             {"insert": "rows", "documents": [{"_id": markers["id"], "key": markers["key"]}]},
             modify | {"update": {"key": markers["reply"]}},
@@ -213,12 +217,13 @@ class RecordLoad(Load):
             await client.repeat_command("admin", {"createDatabase": database, "region": random.choice(self.regions)})
             markers = await self.write_markers(client, database)
             await asyncio.sleep(random.choice([0, 0, 3]))
-            commands = {
+            commands_by_action: dict[str, list[Document]] = {
                 "drop": [{"dropDatabase": 1}],
                 "move": [{"moveDatabase": database, "toRegion": random.choice(self.regions)}],
                 "delete": [{"delete": "rows", "deletes": [{"q": {}, "limit": 0}]}, {"compact": "rows"}],
                 "drop_collection": [{"drop": "rows"}, {"compact": "rows"}],
-            }[action]
+            }
+            commands = commands_by_action[action]
             if "purges" in self.settings.workloads and len(commands) == 2:
                 # Without `compact`, stored replies keep their values for 35 minutes.
                 markers = {marker: kind for marker, kind in markers.items() if kind not in ("reply", "error", "upsert")}

@@ -24,6 +24,7 @@ from typing import Any
 import bson
 from pymongo import MongoClient
 
+from faults.elections import count_elections
 from faults.harness import (
     PASSWORD,
     PROGRAM_DIRECTORY,
@@ -34,7 +35,7 @@ from faults.harness import (
     require_condition,
     wait_until,
 )
-from load.tenant_isolation_cases import OP_MSG, count_elections
+from faults.tcp_proxy import OP_MSG
 
 
 class WireConnection:
@@ -167,7 +168,7 @@ def limit_bandwidth(cluster: Cluster, rates: dict[str, float]) -> Callable[[str]
     # The launcher rewrites a node's configuration at each restart, so these nodes become children of this process.
     pids: dict[str, int] = {}
     list_launched_nodes = cluster.list_nodes
-    cluster.list_nodes = lambda: [
+    cluster.list_nodes = lambda: [  # type: ignore[method-assign]
         {**node, "pid": pids.get(node["name"], node["pid"])} for node in list_launched_nodes()
     ]
 
