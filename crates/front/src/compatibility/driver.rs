@@ -43,6 +43,11 @@ const C_DRIVER_MAPPER_NAMES: [&str; 2] = ["doctrine", "laravel"];
 /// With this as its `driverInfo`, an application declares that its callbacks load every document that they save.
 pub const STATELESS_CALLBACKS_NAME: &str = "stateless-callbacks";
 
+/// The PHP driver separates the names of its libraries with slashes, and pads some with spaces.
+fn iterate_libraries(driver_name: &str) -> impl Iterator<Item = &str> {
+    driver_name.split(['|', '/']).skip(1).map(str::trim)
+}
+
 /// A library that may remember which changes of a document it has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectMapper {
@@ -52,11 +57,7 @@ pub enum ObjectMapper {
 
 impl ObjectMapper {
     fn from_driver_name(name: &str) -> Option<Self> {
-        // The PHP driver separates names with slashes, and pads some with spaces.
-        let mut libraries = name.split(['|', '/']).skip(1).map(str::trim);
-        if libraries.clone().any(|library| library == STATELESS_CALLBACKS_NAME) {
-            return None;
-        }
+        let mut libraries = iterate_libraries(name).filter(|library| *library != STATELESS_CALLBACKS_NAME);
         // Mongoose omits its name if the application sets `driverInfo`, so any Node.js library may stand for it.
         let is_nodejs = name.starts_with("nodejs|");
         let library = libraries.find(|library| {
@@ -81,6 +82,8 @@ pub struct DriverProperties {
     pub resends_after_reauthentication: bool,
     /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
     pub mapper: Option<ObjectMapper>,
+    /// A library of the connection mishandles a failed commit, so conflicts should be reported at a statement.
+    pub needs_early_conflicts: bool,
     /// Concurrent writes of one session can have the same `txnNumber`.
     pub reuses_numbers: bool,
     /// Writes share a `txnNumber` only after an unused one. PyMongo increments it once for all writes that begin a session.
@@ -101,13 +104,16 @@ impl DriverProperties {
         let driver = hello.get_document("client").ok()?.get_document("driver").ok()?;
         let name = driver.get_str("name").ok()?;
         let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
+        let has_library = |library_name| iterate_libraries(name).any(|library| library == library_name);
+        let mapper = ObjectMapper::from_driver_name(name);
         Some(Self {
             resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
             has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
             reuses_numbers,
             increments_for_each_write: name.split('|').next() == Some("nodejs"),
-            mapper: ObjectMapper::from_driver_name(name),
+            mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),
+            needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_refusal: reports_retry_refusal(name, driver.get_str("version").unwrap_or_default()),
         })
     }
@@ -130,29 +136,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn take_no_stateless_library_for_a_mapper() {
-        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|Flask-PyMongo"), None);
-        assert_eq!(ObjectMapper::from_driver_name("PyMongo|c|async|Beanie"), Some(ObjectMapper::Other));
-    }
-
-    #[test]
-    fn recognize_the_libraries_of_the_php_driver() {
-        for (suffix, expected) in [
-            ("", None),
-            ("/laravel-mongodb", Some(ObjectMapper::Other)),
-            ("/doctrine-odm", Some(ObjectMapper::Other)),
-            ("/doctrine-odm/stateless-callbacks", None),
+    fn classify_the_libraries_of_a_handshake() {
+        for (name, is_mapper, needs_early_conflicts) in [
+            ("PyMongo|c", false, false),
+            ("PyMongo|c|Flask-PyMongo", false, false),
+            ("PyMongo|c|Motor", false, true),
+            ("PyMongo|c|async|Beanie", true, true),
+            ("PyMongo|c|async|stateless-callbacks|Beanie", false, true),
+            ("PyMongo|c|django-mongodb-backend", true, true),
+            ("mongoc / ext-mongodb:PHP / PHPLIB ", false, false),
+            ("mongoc / ext-mongodb:PHP / PHPLIB/laravel-mongodb ", true, true),
+            ("mongoc / ext-mongodb:PHP / PHPLIB/doctrine-odm ", true, true),
+            ("mongoc / ext-mongodb:PHP / PHPLIB/doctrine-odm/stateless-callbacks ", false, true),
+            ("nodejs", false, false),
+            ("nodejs|mongosh", false, false),
+            ("nodejs|stateless-callbacks", false, false),
+            ("nodejs|Mongoose", true, true),
+            ("nodejs|journal-service", true, true),
         ] {
-            let name = format!("mongoc / ext-mongodb:PHP / PHPLIB{suffix} ");
-            assert_eq!(ObjectMapper::from_driver_name(&name), expected, "name={name}");
-        }
-    }
-
-    #[test]
-    fn take_an_unknown_nodejs_library_for_a_mapper() {
-        assert_eq!(ObjectMapper::from_driver_name("nodejs|journal-service"), Some(ObjectMapper::Other));
-        for name in ["nodejs", "nodejs|mongosh", "nodejs|stateless-callbacks"] {
-            assert_eq!(ObjectMapper::from_driver_name(name), None, "name={name}");
+            let hello = bson::rawdoc! { "client": { "driver": { "name": name } } };
+            let driver = DriverProperties::from_handshake(&hello).unwrap();
+            let actual = (driver.mapper.is_some(), driver.needs_early_conflicts);
+            assert_eq!(actual, (is_mapper, needs_early_conflicts), "name={name}");
         }
     }
 
