@@ -1,16 +1,14 @@
 //! Client connections: cuts their input into messages, in bounded memory.
 //!
 //! # Invariants
-//! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket. The exception is
-//!   input behind a write with `w: 0`, which is read ahead because it may be a statement that others must not overtake.
-//! - A complete write with `w: 0` runs although its client has closed the connection. A TCP reset discards the input that
-//!   is neither running nor in `queued_messages`.
+//! - A connection has at most one request in progress. Pipelined input waits, and pauses the socket.
+//! - A complete write with `w: 0` runs although its client has closed the connection, because the end of the stream is
+//!   read after it. A TCP reset discards the input that is not running.
 //! - Buffered input is charged to the connection's user until its request ends. Only a small message that arrives in
 //!   one piece is not. A connection whose incomplete message exceeds the user's share is paused.
 //! - A closed connection keeps its entry and charges until its request ends, so disconnecting frees no capacity
 //!   for more work.
 
-pub mod arrival_order;
 pub mod dispatch;
 pub mod eviction;
 pub mod handshake;
@@ -28,7 +26,6 @@ use crate::quota::Reservation;
 use crate::session::duplicate_writes::WriteAttempt;
 use crate::worker::FrontWorker;
 use crate::worker::continuation::{RequestJob, TimerId};
-use arrival_order::{ArrivalTicket, may_include_statement};
 use bson::raw::RawDocumentBuf;
 use handshake::Conversation;
 use hearthdb_base::Instant;
@@ -38,19 +35,16 @@ use hearthdb_protocol::worker::{ConnectionId, Context};
 use input_buffer::{BufferedMessage, InputBuffer};
 use reply::ClientRequest;
 use reply_memory::UnsentReply;
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
-use wire::ReplyFormat;
-use wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
+use wire::{
+    HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyFormat, ReplyHeader, read_u32,
+    split_length_prefixed,
+};
 
 const MAX_UNCHARGED_MESSAGE_BYTES: usize = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
 /// Bounds the replies that pipelined requests can queue for a client that does not read.
 const MAX_PIPELINED_REPLY_BYTES: usize = 4 << 20;
-/// Bounds the writes with `w: 0` that one connection reads ahead.
-const MAX_QUEUED_WRITE_BYTES: usize = 64 << 10;
-/// `poll_memory_waiters` inspects no further message once it has copied this many unread bytes.
-const MAX_PEEKED_BYTES_PER_POLL: usize = 8 << 20;
 
 pub enum Login {
     None,
@@ -67,15 +61,6 @@ pub struct ActiveRequest {
     pub job: Option<RequestJob>,
     /// The request's `afterClusterTime`.
     pub session_time: Option<bson::Timestamp>,
-}
-
-/// A message that was read behind a write with `w: 0`.
-struct QueuedMessage {
-    message: BufferedMessage,
-    length: usize,
-    is_unacknowledged: bool,
-    /// Holds the position in the session's queue until the request has its own ticket.
-    _ticket: Option<ArrivalTicket>,
 }
 
 pub struct Connection {
@@ -98,21 +83,6 @@ pub struct Connection {
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
     pub input: InputBuffer,
-    /// `Context::get_receive_time_ns` for the first bytes of the latest message.
-    pub receive_time_ns: u64,
-    /// `Context::get_end_receive_time_ns` for the latest bytes in `input`.
-    end_receive_time_ns: u64,
-    /// The messages between `request` and `input`. Only the last one can expect a reply.
-    queued_messages: VecDeque<QueuedMessage>,
-    queued_bytes: usize,
-    /// The message before `input` was a write with `w: 0`, from a driver that can send concurrent statements.
-    pub follows_unacknowledged_write: bool,
-    /// Set while the kernel holds the remainder of the message in `input`.
-    pub input_ticket: Option<ArrivalTicket>,
-    /// Every message of the user that had arrived before the start of the one in `input` has been read.
-    pub is_first_unread_message: bool,
-    /// Whether the message in `input` is known to belong to no transaction. `None` before `inspect_unread_message`.
-    pub is_outside_transaction: Option<bool>,
     /// Whether the connection is in `FrontWorker::memory_waiters`.
     pub is_waiting_for_memory: bool,
     pub unsent_reply: Option<UnsentReply>,
@@ -155,22 +125,6 @@ impl Connection {
         users.filter(|user| user.id == updated_user.id).for_each(|user| *user = updated_user.clone());
     }
 
-    fn is_idle(&self) -> bool {
-        self.request.is_none() && self.queued_messages.is_empty()
-    }
-
-    /// Returns whether the first message in `input`, or the next one to arrive, may be read and removed from `input`.
-    pub fn can_read_message(&self) -> bool {
-        let can_queue = |length| {
-            self.check_message_length(length).is_ok()
-                && (self.queued_bytes + length <= MAX_QUEUED_WRITE_BYTES
-                    || !is_unacknowledged(self.input.get_first_block()))
-        };
-        !self.is_closed
-            && (self.is_idle()
-                || (self.follows_unacknowledged_write && self.input.get_message_length().is_none_or(can_queue)))
-    }
-
     /// Returns false if the connection must be closed, because its user is a large consumer of an exhausted `pool`.
     fn charge_input(&mut self, pool: &Arc<FairPool>) -> bool {
         self.input.update_charge(pool, if let Login::Active(user) = &self.login { Some(user.id) } else { None })
@@ -191,10 +145,12 @@ impl Connection {
     }
 }
 
-/// Returns whether the message that starts with `prefix` is known to expect no reply.
-pub fn is_unacknowledged(prefix: &[u8]) -> bool {
-    prefix.len() >= HEADER_BYTES
-        && ReplyHeader::from_request(prefix).is_some_and(|header| header.format == ReplyFormat::Suppressed)
+/// Returns whether the message that starts with `prefix` may be a statement of a transaction. Most drivers send a write's
+/// command before its documents.
+fn may_be_statement(prefix: &[u8]) -> bool {
+    let Some([0, body @ ..]) = prefix.get(HEADER_BYTES + size_of::<u32>()..) else { return true };
+    split_length_prefixed(body).is_err()
+        || find_transaction_role(&[prefix]).is_none_or(|role| role.get_transaction().is_some())
 }
 
 impl FrontWorker {
@@ -217,14 +173,6 @@ impl FrontWorker {
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
-            receive_time_ns: 0,
-            end_receive_time_ns: 0,
-            queued_messages: VecDeque::new(),
-            queued_bytes: 0,
-            follows_unacknowledged_write: false,
-            input_ticket: None,
-            is_first_unread_message: false,
-            is_outside_transaction: None,
             is_waiting_for_memory: false,
             unsent_reply: None,
             login_charge: None,
@@ -247,114 +195,51 @@ impl FrontWorker {
             Some(_) => context.abort_client(id),
             None => context.close_client(id),
         }
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.queued_messages.clear();
-        }
         self.release_connection(id);
     }
 
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
         self.report_disconnect(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.queued_messages.retain(|queued| queued.is_unacknowledged);
-        (connection.is_closed, connection.input, connection.input_ticket) = (true, InputBuffer::default(), None);
-        if connection.is_idle() {
+        (connection.is_closed, connection.input) = (true, InputBuffer::default());
+        if connection.request.is_none() {
             self.connections.remove(&id);
         }
     }
 
     pub(crate) fn handle_client_data(&mut self, context: &mut dyn Context, id: ConnectionId, data: &[u8]) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if data.is_empty() {
-            return self.update_input_ticket(context, id);
-        }
         connection.recent_reply_bytes = 0;
         if connection.input.is_empty() {
-            if connection.driver.has_concurrent_requests() {
-                // The first request has named the driver, and no login ends before the second.
-                if connection.request_count > 0 && matches!(connection.login, Login::None) {
-                    context.enable_receive_times(id);
-                }
-                connection.receive_time_ns = context.get_receive_time_ns(id);
-            }
             let is_one_small_message = (HEADER_BYTES..=MAX_UNCHARGED_MESSAGE_BYTES).contains(&data.len())
                 && read_u32(data) == Some(data.len() as u32);
-            if is_one_small_message && connection.is_idle() {
-                connection.follows_unacknowledged_write =
-                    connection.driver.has_concurrent_requests() && is_unacknowledged(data);
-                let affects_ticket = connection.follows_unacknowledged_write || connection.input_ticket.is_some();
-                self.start_request(context, id, data);
-                if affects_ticket {
-                    self.update_input_ticket(context, id);
-                }
-                return;
+            if is_one_small_message && connection.request.is_none() {
+                return self.start_request(context, id, data);
             }
             connection.last_progress_time = self.now;
         }
-        connection.end_receive_time_ns = context.get_end_receive_time_ns(id);
         connection.input.append_data(data);
         self.process_buffered_input(context, id);
     }
 
     /// Starts at most one request, so that a pipelining client gets one turn per flush.
     pub(crate) fn process_buffered_input(&mut self, context: &mut dyn Context, id: ConnectionId) {
-        self.start_next_request(context, id);
-        self.update_input_ticket(context, id);
-    }
-
-    fn start_next_request(&mut self, context: &mut dyn Context, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        let mut may_start = true;
-        if connection.request.is_none()
-            && let Some(queued) = connection.queued_messages.pop_front()
-        {
-            connection.queued_bytes -= queued.length;
-            self.start_buffered_request(context, id, queued.message);
-            may_start = false;
-        }
-        while let Some((message, length)) = self.take_next_message(context, id, may_start) {
-            self.accept_message(context, id, message, length, std::mem::take(&mut may_start));
-        }
-    }
-
-    /// Starts `message` if `may_start` and the connection is idle, and otherwise queues it.
-    fn accept_message(
-        &mut self,
-        context: &mut dyn Context,
-        id: ConnectionId,
-        message: BufferedMessage,
-        length: usize,
-        may_start: bool,
-    ) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_unacknowledged = connection.driver.has_concurrent_requests() && is_unacknowledged(&message.blocks[0]);
-        connection.follows_unacknowledged_write = is_unacknowledged;
-        if may_start && connection.is_idle() {
+        if let Some(message) = self.take_next_message(context, id, true) {
             self.start_buffered_request(context, id, message);
-        } else {
-            let _ticket = if is_unacknowledged { None } else { self.record_queued_arrival(id, &message) };
-            let Some(connection) = self.connections.get_mut(&id) else { return };
-            connection.queued_bytes += length;
-            connection.queued_messages.push_back(QueuedMessage { message, length, is_unacknowledged, _ticket });
-        }
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_first_unread_message, connection.is_outside_transaction) = (false, None);
-        if is_unacknowledged {
-            // The next message starts within the latest read, or after it.
-            connection.receive_time_ns = connection.end_receive_time_ns;
+            self.take_next_message(context, id, false);
         }
     }
 
-    /// Removes the first message from the connection's input if it is complete and can be started or queued. Returns it
-    /// with its length. Otherwise pauses or resumes the socket.
+    /// Removes the first message from the connection's input if it is complete and can be started. Otherwise pauses or
+    /// resumes the socket.
     fn take_next_message(
         &mut self,
         context: &mut dyn Context,
         id: ConnectionId,
         may_start: bool,
-    ) -> Option<(BufferedMessage, usize)> {
+    ) -> Option<BufferedMessage> {
         let connection = self.connections.get_mut(&id).filter(|connection| !connection.is_closed)?;
-        let can_read = connection.can_read_message() && (may_start || connection.follows_unacknowledged_write);
+        let can_read = may_start && connection.request.is_none();
         let length = connection.input.get_message_length().filter(|_| can_read);
         if let Some(Err(error)) = length.map(|length| connection.check_message_length(length)) {
             self.reject_input(context, id, &error, "message_length");
@@ -393,7 +278,7 @@ impl FrontWorker {
         let message = connection.input.take_message(length);
         connection.charge_input(&self.shared.request_memory);
         connection.is_waiting_for_memory = false;
-        Some((message, length))
+        Some(message)
     }
 
     /// Closes the connection, after answering its next message with `error` if that is possible. A statement gets no reply
@@ -413,7 +298,7 @@ impl FrontWorker {
             // The session fields may be in the unread remainder. No driver sends a message of an invalid length.
             let may_be_statement = error.code == ErrorCode::ExceededMemoryLimit
                 && connection.get_session_user().is_some()
-                && may_include_statement(blocks[0]);
+                && may_be_statement(blocks[0]);
             if let Some(role) = find_transaction_role(&blocks).filter(|role| role.get_transaction().is_some()) {
                 let input = std::mem::take(&mut connection.input);
                 if let Some(request) = self.register_request(context, id, input.get_first_block(), None) {
@@ -437,15 +322,9 @@ impl FrontWorker {
                 .get(&id)
                 .is_some_and(|connection| connection.is_waiting_for_memory && !connection.is_closed)
         };
-        let mut peeked_bytes = 0;
         for id in std::mem::take(&mut self.memory_waiters) {
             if is_waiting(self, id) {
-                if peeked_bytes < MAX_PEEKED_BYTES_PER_POLL {
-                    peeked_bytes += self.inspect_unread_message(context, id);
-                }
-                self.prioritize_first_unread_message(context, id);
-                // The unread length of a paused connection changes only with a `ClientData` event.
-                self.start_next_request(context, id);
+                self.process_buffered_input(context, id);
                 if is_waiting(self, id) {
                     self.memory_waiters.push(id);
                 }
@@ -465,9 +344,9 @@ impl FrontWorker {
             request.job.into_iter().for_each(|job| self.continuations.cancel_job(job));
         }
         connection.last_progress_time = self.now;
-        if connection.is_closed && connection.is_idle() {
+        if connection.is_closed {
             self.connections.remove(&id);
-        } else if !connection.input.is_empty() || !connection.is_idle() {
+        } else if !connection.input.is_empty() {
             self.resumable_connections.push(id);
         }
     }

@@ -38,7 +38,6 @@ pub enum Account {
 struct AccountState {
     usage: usize,
     has_overdraft: bool,
-    has_priority: bool,
 }
 
 #[derive(Default)]
@@ -69,8 +68,6 @@ pub struct Charge {
     amount: usize,
     /// Whether this is the one charge of its account that may exceed the account's share.
     has_overdraft: bool,
-    /// Whether this is the one further such charge, which `request_priority` grants.
-    has_priority: bool,
 }
 
 impl FairPool {
@@ -87,7 +84,7 @@ impl FairPool {
     }
 
     pub fn create_empty_charge(self: &Arc<Self>, account: Account) -> Charge {
-        Charge { pool: self.clone(), account, amount: 0, has_overdraft: false, has_priority: false }
+        Charge { pool: self.clone(), account, amount: 0, has_overdraft: false }
     }
 
     pub fn try_reserve(self: &Arc<Self>, now: Instant, account: Account, amount: usize) -> Option<Charge> {
@@ -98,7 +95,7 @@ impl FairPool {
             return None;
         }
         state.update_account(account, |account| account.usage += amount);
-        Some(Charge { pool: self.clone(), account, amount, has_overdraft: false, has_priority: false })
+        Some(Charge { pool: self.clone(), account, amount, has_overdraft: false })
     }
 
     /// Returns `None` unless the pool has recently refused something.
@@ -142,7 +139,7 @@ impl State {
         self.usage -= entry.usage;
         update(entry);
         self.usage += entry.usage;
-        if entry.usage == 0 && !entry.has_overdraft && !entry.has_priority {
+        if entry.usage == 0 && !entry.has_overdraft {
             self.accounts.remove(&account);
         }
     }
@@ -166,14 +163,6 @@ impl Charge {
         state.usage <= self.pool.limit || state.get_account_usage(self.account) * state.accounts.len() < state.usage
     }
 
-    /// Lets the charge exceed its account's share, unless another one has that priority. The holder of the ordinary
-    /// overdraft may be stalled, or may wait for this charge.
-    pub fn request_priority(&mut self) {
-        self.pool.state.lock().update_account(self.account, |account| {
-            self.has_priority |= !std::mem::replace(&mut account.has_priority, true);
-        });
-    }
-
     /// Returns whether the charge may grow toward `final_amount`. It reserves nothing, so it must be called before
     /// each step. One charge per account may exceed the share: otherwise incomplete ones could block each other.
     pub fn can_grow_to(&mut self, now: Instant, final_amount: usize) -> bool {
@@ -188,7 +177,7 @@ impl Charge {
             }
             _ => other_usage,
         };
-        if self.pool.is_admissible(total_usage, if self.has_priority { 0 } else { shared_usage }, final_amount) {
+        if self.pool.is_admissible(total_usage, shared_usage, final_amount) {
             return true;
         }
         if self.pool.is_admissible(total_usage, 0, final_amount) {
@@ -209,7 +198,6 @@ impl Drop for Charge {
         self.pool.state.lock().update_account(self.account, |account| {
             account.usage -= self.amount;
             account.has_overdraft &= !self.has_overdraft;
-            account.has_priority &= !self.has_priority;
         });
     }
 }

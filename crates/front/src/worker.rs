@@ -10,7 +10,6 @@ use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
-use crate::connection::arrival_order::ArrivalQueues;
 use crate::connection::reply::ReplyEncoder;
 use crate::connection::wire::MAX_MESSAGE_BYTES;
 use crate::data::cursors::CursorTable;
@@ -53,7 +52,6 @@ pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories o
 pub struct SharedState {
     pub(crate) settings: FrontSettings,
     pub(crate) sessions: Arc<SessionMap>,
-    pub(crate) arrival_queues: ArrivalQueues,
     pub(crate) cursors: CursorTable,
     pub(crate) connection_quota: Quota,
     pub(crate) created_connection_count: AtomicI32,
@@ -73,7 +71,6 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
-            arrival_queues: ArrivalQueues::default(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),

@@ -16,9 +16,6 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// The receive time of input that may precede or follow any other. It is below all known times.
-pub const UNKNOWN_RECEIVE_TIME_NS: u64 = 1;
-
 #[allow(clippy::large_enum_variant, reason = "most events are messages, and a box would cost each an allocation")]
 pub enum Event<'a> {
     Message {
@@ -133,37 +130,6 @@ pub trait Context: Environment {
     /// Returns whether the client has closed its connection, and `Event::ClientDisconnected` is still to come.
     fn has_pending_disconnect(&self, _connection: ConnectionId) -> bool {
         false
-    }
-
-    /// Makes `get_receive_time_ns` available for later input, at the cost of a system call per read. From then on a
-    /// `ClientData` without data reports a change of `get_max_unread_length`, also while the client is paused.
-    fn enable_receive_times(&mut self, _connection: ConnectionId) {}
-
-    /// Returns when the kernel has received the start of the latest `ClientData`, on a clock that the node's workers
-    /// share. Returns 0 if the kernel reports no time, and `UNKNOWN_RECEIVE_TIME_NS` if its clock has stepped back.
-    fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
-        0
-    }
-
-    /// Like `get_receive_time_ns`, for the end of the latest `ClientData`.
-    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
-        self.get_receive_time_ns(connection)
-    }
-
-    /// Returns a copy of the next `length` bytes of unread input. Returns `None` if fewer have arrived, or with TLS.
-    fn peek_client_input(&self, _connection: ConnectionId, _length: usize) -> Option<Vec<u8>> {
-        None
-    }
-
-    /// Returns an upper bound of the input that has arrived and awaits a `ClientData` event.
-    fn get_max_unread_length(&self, _connection: ConnectionId) -> usize {
-        0
-    }
-
-    /// Returns whether every worker of the node has handled a `ClientData` of each connection that was readable at
-    /// `time`. Wakes the workers that may not have.
-    fn poll_input_barrier(&mut self, _time: Instant) -> bool {
-        true
     }
 
     /// Returns the number of client connections above which the driver itself rejects new ones.

@@ -7,7 +7,6 @@
 //! - Every removed client is reported by `pop_disconnected_client`, unless the worker closed it.
 
 use crate::clock;
-use crate::receive_clock::ReceiveClock;
 use crate::stream::{Stream, Token};
 use bytes::{Buf, Bytes};
 use hearthdb_base::Instant;
@@ -27,8 +26,6 @@ const PART_BYTES_PER_ITERATION: usize = 512 << 10;
 const MIN_WRITE_BYTES: usize = 16 << 10;
 /// The low bits of a `ConnectionId` are the client's index; the high bits are a serial number.
 const INDEX_BITS: u32 = 24;
-/// An iteration with more events of clients than this may have left readable sockets to the next one.
-const MAX_COMPLETE_POLL_EVENTS: usize = 128;
 
 /// Counts a connection toward the node's limit and its worker's load until it is dropped.
 pub struct ClientPermit {
@@ -51,8 +48,6 @@ struct Client {
     /// waits for its reply costs no system call.
     has_deferred_input: bool,
     stalled_since: Option<Instant>,
-    /// `None` unless the worker has enabled it.
-    receive_clock: Option<ReceiveClock>,
     _permit: ClientPermit,
 }
 
@@ -67,27 +62,11 @@ impl Client {
 
     fn update_interest(&mut self, poller: &OwnedFd, token: Token) -> io::Result<()> {
         self.has_deferred_input &= !self.is_readable();
-        let has_output = self.stream.has_unsent_output() || !self.parts.is_empty();
-        if self.has_deferred_input && self.receive_clock.is_some() && !has_output {
-            return self.stream.watch_arrivals(poller, token);
-        }
         self.stream.update_interest(poller, token, !self.has_deferred_input, !self.parts.is_empty())
     }
 
     fn get_buffered_length(&self) -> usize {
         self.stream.get_buffered_length() + self.copied_part_bytes
-    }
-
-    fn read_input(&mut self, input: &mut Vec<u8>, buffer: &mut Vec<u8>, poll_time: Instant) -> io::Result<()> {
-        let Some(receive_clock) = &mut self.receive_clock else { return self.stream.read_input(input) };
-        let start_time_ns = self.stream.peek_receive_time_ns();
-        let mut end_time_ns = self.stream.read_timestamped_input(input, buffer)?;
-        // A short read can end within a TLS record, and `InputProgress` requires that the worker sees the message.
-        if input.is_empty() {
-            end_time_ns = self.stream.read_timestamped_input(input, buffer)?;
-        }
-        receive_clock.record_timestamps([start_time_ns, end_time_ns], poll_time);
-        Ok(())
     }
 
     fn write_output(&mut self, mut max_part_bytes: usize) -> io::Result<()> {
@@ -116,13 +95,6 @@ pub struct Clients {
     max_output_bytes: usize,
     /// The clients with parts in `pending_indexes`, or slightly more.
     part_writer_count: usize,
-    /// Each client that was readable at this time has been read since.
-    poll_time: Instant,
-    /// The latest call of `write_clients`, and the events since then.
-    last_write_time: Instant,
-    event_count: usize,
-    /// For `Stream::read_timestamped_input`.
-    read_buffer: Vec<u8>,
 }
 
 impl Clients {
@@ -135,10 +107,6 @@ impl Clients {
             output_bytes: 0,
             max_output_bytes,
             part_writer_count: 0,
-            poll_time: Instant::default(),
-            last_write_time: Instant::default(),
-            event_count: 0,
-            read_buffer: Vec::new(),
         }
     }
 
@@ -157,7 +125,6 @@ impl Clients {
             is_pending: false,
             has_deferred_input: false,
             stalled_since: None,
-            receive_clock: None,
             _permit: permit,
         });
         self.next_serial += 1;
@@ -165,19 +132,14 @@ impl Clients {
         (index, id)
     }
 
-    /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`, or if the
-    /// client has receive times and its unread length may have changed.
+    /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`.
     pub fn handle_readiness(&mut self, index: usize, flags: EventFlags, input: &mut Vec<u8>) -> Option<ConnectionId> {
-        self.event_count += 1;
         let client = self.clients.get_mut(index)?;
         let id = client.id;
-        let reports_unread_length =
-            flags.contains(EventFlags::IN) && client.receive_clock.is_some() && !client.is_closing;
         let mut is_broken = flags.intersects(EventFlags::ERR | EventFlags::HUP);
         if flags.contains(EventFlags::IN) && !is_broken {
             client.has_deferred_input = !client.is_readable();
-            is_broken =
-                client.is_readable() && client.read_input(input, &mut self.read_buffer, self.poll_time).is_err();
+            is_broken = client.is_readable() && client.stream.read_input(input).is_err();
         }
         if is_broken {
             self.remove_client(index);
@@ -186,7 +148,7 @@ impl Clients {
         if client.has_deferred_input || flags.contains(EventFlags::OUT) {
             self.mark_pending(index);
         }
-        (!input.is_empty() || reports_unread_length).then_some(id)
+        (!input.is_empty()).then_some(id)
     }
 
     pub fn send_data(&mut self, id: ConnectionId, data: &[u8]) {
@@ -233,31 +195,6 @@ impl Clients {
         }
     }
 
-    pub fn enable_receive_times(&mut self, id: ConnectionId) {
-        if let Some(client) = self.find_open_client(id).map(|index| &mut self.clients[index]) {
-            client.receive_clock = client.stream.enable_receive_times().ok().map(|()| ReceiveClock::new());
-        }
-    }
-
-    pub fn get_receive_times_ns(&self, id: ConnectionId) -> Option<[u64; 2]> {
-        Some(self.clients[self.find_open_client(id)?].receive_clock.as_ref()?.receive_times_ns)
-    }
-
-    pub fn peek_input(&self, id: ConnectionId, length: usize) -> Option<Vec<u8>> {
-        self.clients[self.find_open_client(id)?].stream.peek_input(length)
-    }
-
-    pub fn get_max_unread_length(&self, id: ConnectionId) -> usize {
-        let client = self.find_open_client(id).map(|index| &self.clients[index]);
-        client
-            .filter(|client| client.receive_clock.is_some() && !client.is_blocked_by_output())
-            .map_or(0, |client| client.stream.get_max_unread_length())
-    }
-
-    pub fn get_client_count(&self) -> usize {
-        self.clients.len()
-    }
-
     pub fn has_client_closed(&self, id: ConnectionId) -> bool {
         self.find_open_client(id).is_none_or(|index| self.clients[index].stream.has_peer_closed())
     }
@@ -272,10 +209,6 @@ impl Clients {
 
     /// Writes once to each client that has new output or has become writable.
     pub fn write_clients(&mut self, poller: &OwnedFd) {
-        let previous_write_time = mem::replace(&mut self.last_write_time, clock::get_time());
-        if mem::take(&mut self.event_count) <= MAX_COMPLETE_POLL_EVENTS {
-            self.poll_time = previous_write_time;
-        }
         let mut indexes = mem::take(&mut self.pending_indexes);
         let max_part_bytes =
             (PART_BYTES_PER_ITERATION / mem::take(&mut self.part_writer_count).max(1)).max(MIN_WRITE_BYTES);
@@ -325,43 +258,5 @@ impl Clients {
         if !client.is_closing {
             self.disconnected_ids.push(client.id);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use rustix::buffer::spare_capacity;
-    use rustix::event::{Timespec, epoll};
-    use std::io::Write;
-    use tokio::sync::Semaphore;
-
-    #[tokio::test]
-    async fn report_each_arrival_at_a_paused_client_once() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let stream = Stream::from_tcp(listener.accept().await.unwrap().0).unwrap();
-        let node_permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let (mut clients, poller) = (Clients::new(0), epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
-        let permit = ClientPermit { _node_permit: node_permit, _worker_reference: Arc::default() };
-        let (index, id) = clients.add_client(stream, permit);
-        clients.enable_receive_times(id);
-        clients.set_paused(id, true);
-        let run_iteration = |clients: &mut Clients, timeout_s| {
-            clients.write_clients(&poller);
-            let (mut events, mut input) = (Vec::with_capacity(1), Vec::with_capacity(100));
-            epoll::wait(&poller, spare_capacity(&mut events), Some(&Timespec { tv_sec: timeout_s, tv_nsec: 0 }))
-                .unwrap();
-            clients.handle_readiness(index, events.pop()?.flags, &mut input)?;
-            Some((input.len(), clients.get_max_unread_length(id)))
-        };
-        for unread_length in [3, 6] {
-            peer.write_all(b"abc").unwrap();
-            assert_eq!(run_iteration(&mut clients, 10), Some((0, unread_length)));
-            assert!((0..2).any(|_| run_iteration(&mut clients, 0).is_none()));
-        }
-        assert_eq!([4, 7].map(|length| clients.peek_input(id, length)), [Some(b"abca".to_vec()), None]);
-        clients.set_paused(id, false);
-        assert_eq!(run_iteration(&mut clients, 10), Some((6, 0)));
     }
 }

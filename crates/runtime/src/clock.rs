@@ -13,10 +13,6 @@ pub fn get_unix_time_ms() -> i64 {
     read_clock_us(ClockId::Realtime) / 1000
 }
 
-pub fn get_unix_time_ns() -> i64 {
-    read_clock_us(ClockId::Realtime) * 1000
-}
-
 pub fn get_process_cpu_time_us() -> u64 {
     read_clock_us(ClockId::ProcessCPUTime) as u64
 }

@@ -113,37 +113,6 @@ impl Context for LoopContext {
         self.clients.has_client_closed(connection)
     }
 
-    fn enable_receive_times(&mut self, connection: ConnectionId) {
-        self.clients.enable_receive_times(connection);
-    }
-
-    fn get_receive_time_ns(&self, connection: ConnectionId) -> u64 {
-        self.clients.get_receive_times_ns(connection).map_or(0, |[start_time_ns, _]| start_time_ns)
-    }
-
-    fn get_end_receive_time_ns(&self, connection: ConnectionId) -> u64 {
-        self.clients.get_receive_times_ns(connection).map_or(0, |[_, end_time_ns]| end_time_ns)
-    }
-
-    fn peek_client_input(&self, connection: ConnectionId, length: usize) -> Option<Vec<u8>> {
-        self.clients.peek_input(connection, length)
-    }
-
-    fn get_max_unread_length(&self, connection: ConnectionId) -> usize {
-        self.clients.get_max_unread_length(connection)
-    }
-
-    fn poll_input_barrier(&mut self, time: Instant) -> bool {
-        let mut has_passed = true;
-        for inbox in self.inboxes.iter().filter(|inbox| !inbox.input_progress.has_passed_time(time)) {
-            has_passed = false;
-            if inbox.input_progress.request_time(time) {
-                inbox.send_command(Command::PollSockets);
-            }
-        }
-        has_passed
-    }
-
     fn get_max_client_count(&self) -> usize {
         self.max_client_count
     }

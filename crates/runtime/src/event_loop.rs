@@ -39,9 +39,6 @@ pub struct EventLoop {
     short_input: Vec<u8>,
     uses_short_reads: bool,
     pacer: Pacer,
-    /// When the current pass over the ready sockets began, and its events so far.
-    pass_start_time: Instant,
-    pass_event_count: usize,
     is_shutting_down: bool,
 }
 
@@ -57,8 +54,6 @@ impl EventLoop {
             short_input: Vec::with_capacity(SHORT_READ_BYTES),
             uses_short_reads: false,
             pacer,
-            pass_start_time: clock::get_time(),
-            pass_event_count: 0,
             is_shutting_down: false,
         })
     }
@@ -74,13 +69,11 @@ impl EventLoop {
         loop {
             let start_time = clock::get_time();
             self.context.get_inbox().take_commands(&mut commands);
-            let event_count = events.len();
-            self.uses_short_reads = event_count > MAX_EVENTS_FOR_FULL_READS;
+            self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
             for epoll::Event { data, flags, .. } in events.drain(..) {
                 self.handle_readiness(data.into(), flags);
             }
-            self.update_input_progress(event_count);
             for command in commands.drain(..) {
                 self.handle_command(command);
             }
@@ -98,10 +91,7 @@ impl EventLoop {
             if self.is_shutting_down || start_time >= next_status_time {
                 next_status_time = start_time + STATUS_INTERVAL;
                 match self.worker.get_status() {
-                    WorkerStatus::Stopped => {
-                        self.context.get_inbox().input_progress.set_read_time(Instant::from_micros(u64::MAX));
-                        return Ok(());
-                    }
+                    WorkerStatus::Stopped => return Ok(()),
                     WorkerStatus::Failed { reason } => bail!(reason),
                     WorkerStatus::Superseded { reason } => bail!(SupersededError(reason)),
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
@@ -112,31 +102,14 @@ impl EventLoop {
             iteration_counter.increment(1);
             busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
             std::thread::sleep(self.pacer.finish_iteration(start_time, end_time));
-            let now = clock::get_time();
-            if self.pass_event_count == 0 {
-                self.pass_start_time = now;
-            }
-            self.wait_for_events(&mut events, now, deadline)?;
-        }
-    }
-
-    /// If more sockets are ready than an iteration takes, successive iterations get them in round-robin order.
-    fn update_input_progress(&mut self, event_count: usize) {
-        self.pass_event_count += event_count;
-        if event_count < MAX_EVENTS_PER_ITERATION
-            || self.pass_event_count >= self.context.clients.get_client_count() + MAX_EVENTS_PER_ITERATION
-        {
-            self.context.get_inbox().input_progress.set_read_time(self.pass_start_time);
-            self.pass_event_count = 0;
+            self.wait_for_events(&mut events, clock::get_time(), deadline)?;
         }
     }
 
     fn wait_for_events(&self, events: &mut Vec<epoll::Event>, now: Instant, deadline: Instant) -> anyhow::Result<()> {
         let deadline = self.context.peers.deliveries.get_deadline().map_or(deadline, |time| time.min(deadline));
-        let may_block = deadline > now
-            && !self.context.clients.has_disconnected_clients()
-            && !self.context.get_inbox().input_progress.has_pending_request()
-            && self.context.get_inbox().begin_wait();
+        let may_block =
+            deadline > now && !self.context.clients.has_disconnected_clients() && self.context.get_inbox().begin_wait();
         let timeout = if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO };
         match epoll::wait(&self.poller, spare_capacity(events), Some(&timeout.try_into()?)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
@@ -192,7 +165,6 @@ impl EventLoop {
                 // The HTTP request may have timed out.
                 let _ = reply.send(self.worker.get_status());
             }
-            Command::PollSockets => {}
             Command::StartShutdown => {
                 self.is_shutting_down = true;
                 self.deliver_event(Event::ShutdownRequested);

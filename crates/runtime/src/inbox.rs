@@ -5,7 +5,6 @@
 
 use crate::clients::ClientPermit;
 use crate::handshake::Hello;
-use crate::input_progress::InputProgress;
 use crate::peers::LinkKey;
 use crate::stream::Stream;
 use hearthdb_base::{Address, JobId, JobOutput, NodeId};
@@ -45,8 +44,6 @@ pub enum Command {
         start_id: Option<u64>,
     },
     GetStatus(oneshot::Sender<WorkerStatus>),
-    /// Wakes the loop after a request to its `InputProgress`.
-    PollSockets,
     StartShutdown,
 }
 
@@ -60,13 +57,12 @@ struct State {
 pub struct Inbox {
     state: Mutex<State>,
     event_descriptor: OwnedFd,
-    pub input_progress: InputProgress,
 }
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
         let event_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self { state: Mutex::default(), event_descriptor, input_progress: InputProgress::default() })
+        Ok(Self { state: Mutex::default(), event_descriptor })
     }
 
     pub fn send_command(&self, command: Command) {

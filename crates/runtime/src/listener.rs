@@ -4,7 +4,6 @@ use crate::clients::ClientPermit;
 use crate::inbox::{Command, Inbox};
 use crate::stream::Stream;
 use anyhow::Context;
-use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use rustix::net::sockopt;
 use std::io;
 use std::net::SocketAddr;
@@ -87,11 +86,6 @@ pub async fn accept_clients(
     tls_acceptor: Option<TlsAcceptor>,
     inboxes: Arc<[Arc<Inbox>]>,
 ) {
-    // Linux starts to timestamp packets several milliseconds after the machine's first socket has asked for that, which
-    // can be later than a client's first statements. The listener keeps timestamping active.
-    if let Err(error) = setsockopt(&listener, ReceiveTimestampns, &true) {
-        tracing::warn!(%error, "cannot set SO_TIMESTAMPNS on the client listener");
-    }
     let workers: Vec<_> = inboxes.iter().map(|inbox| (inbox.clone(), Arc::new(()))).collect();
     accept_connections(
         listener,

@@ -1,21 +1,18 @@
 //! An established non-blocking TCP connection, with or without TLS, and its unsent output.
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use nix::sys::time::{TimeSpec, TimeValLike};
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
-use std::io::{self, BufRead, ErrorKind, IoSliceMut, Write};
+use std::io::{self, BufRead, ErrorKind, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use tokio_rustls::TlsStream;
 
 /// The most ciphertext that one read takes.
 const MAX_TLS_READ_BYTES: usize = 64 << 10;
-const MAX_TLS_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// Identifies the source of an epoll event.
 #[derive(Clone, Copy)]
@@ -105,15 +102,6 @@ impl Stream {
         let mut interest = EventFlags::empty();
         interest.set(EventFlags::IN, should_read);
         interest.set(EventFlags::OUT, has_more_output || self.has_unsent_output());
-        self.set_interest(poller, token, interest)
-    }
-
-    /// Requests one event for each arrival of input, although earlier input remains unread.
-    pub fn watch_arrivals(&mut self, poller: &OwnedFd, token: Token) -> io::Result<()> {
-        self.set_interest(poller, token, EventFlags::IN | EventFlags::ET)
-    }
-
-    fn set_interest(&mut self, poller: &OwnedFd, token: Token, interest: EventFlags) -> io::Result<()> {
         match self.interest.replace(interest) {
             None => epoll::add(poller, &self.socket, token.into(), interest)?,
             Some(previous) if previous != interest => epoll::modify(poller, &self.socket, token.into(), interest)?,
@@ -128,47 +116,6 @@ impl Stream {
         match &mut self.tls {
             None => get_received_data(recv(&self.socket, spare_capacity(input), RecvFlags::empty())).map(drop),
             Some(tls) => read_tls_input(&self.socket, tls, input),
-        }
-    }
-
-    pub fn enable_receive_times(&self) -> io::Result<()> {
-        Ok(setsockopt(&self.socket, sockopt::ReceiveTimestampns, &true)?)
-    }
-
-    /// Returns the Unix time at which the kernel has received the first unread segment.
-    pub fn peek_receive_time_ns(&self) -> Option<u64> {
-        receive_with_timestamp(&self.socket, &mut [0], MsgFlags::MSG_PEEK).ok()?.0
-    }
-
-    /// Like `read_input`, but returns the Unix time at which the kernel has received the last segment that was read.
-    /// `buffer` is scratch space, because `recvmsg` requires initialized memory.
-    pub fn read_timestamped_input(&mut self, input: &mut Vec<u8>, buffer: &mut Vec<u8>) -> io::Result<Option<u64>> {
-        let max_length = if self.tls.is_some() { MAX_TLS_READ_BYTES } else { usize::MAX };
-        let max_length = input.spare_capacity_mut().len().min(max_length);
-        buffer.resize(buffer.len().max(max_length), 0);
-        let result = receive_with_timestamp(&self.socket, &mut buffer[..max_length], MsgFlags::empty());
-        let length = result.map_or(0, |(_, length)| length);
-        let time_ns = get_received_data(result)?.flatten();
-        match &mut self.tls {
-            None => input.extend_from_slice(&buffer[..length]),
-            Some(tls) => decrypt_input(tls, &buffer[..length], input)?,
-        }
-        Ok(time_ns)
-    }
-
-    /// Implements `Context::peek_client_input`. `length` must not be zero.
-    pub fn peek_input(&self, length: usize) -> Option<Vec<u8>> {
-        let mut input = self.tls.is_none().then(|| Vec::with_capacity(length))?;
-        recv(&self.socket, spare_capacity(&mut input), RecvFlags::PEEK).ok()?;
-        input.truncate(length);
-        (input.len() == length).then_some(input)
-    }
-
-    /// Returns an upper bound of the plaintext that reads yield without further input from the peer.
-    pub fn get_max_unread_length(&self) -> usize {
-        match rustix::io::ioctl_fionread(&self.socket) {
-            Ok(0) | Err(_) => 0,
-            Ok(length) => length as usize + self.tls.as_ref().map_or(0, |_| MAX_TLS_RECORD_PLAINTEXT_BYTES),
         }
     }
 
@@ -220,22 +167,6 @@ fn send_data(mut socket: &TcpStream, tls: Option<&mut rustls::Connection>, data:
         Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
         _ => Ok(length),
     }
-}
-
-/// Returns the timestamp of the last segment in `buffer`, and the number of bytes received.
-fn receive_with_timestamp(
-    socket: &TcpStream,
-    buffer: &mut [u8],
-    flags: MsgFlags,
-) -> Result<(Option<u64>, usize), Errno> {
-    let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
-    let message = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control), flags)
-        .map_err(|error| Errno::from_raw_os_error(error as i32))?;
-    let time_ns = message.cmsgs().into_iter().flatten().find_map(|message| match message {
-        ControlMessageOwned::ScmTimestampns(time) => time.num_nanoseconds().try_into().ok(),
-        _ => None,
-    });
-    Ok((time_ns, message.bytes))
 }
 
 /// Interprets the result of `recv`: `None` if the socket has no input.

@@ -94,11 +94,6 @@ pub struct DriverProperties {
 }
 
 impl DriverProperties {
-    /// Returns whether one transaction may have requests in flight on several connections.
-    pub fn has_concurrent_requests(&self) -> bool {
-        !self.is_sequential && !self.has_single_first_statement
-    }
-
     /// Returns `None` unless `hello` is a connection's first one, which has the driver's metadata.
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
         let driver = hello.get_document("client").ok()?.get_document("driver").ok()?;

@@ -1,6 +1,5 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
-use super::arrival_order::RequestArrival;
 use super::input_buffer::BufferedMessage;
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::wire::ReplyHeader;
@@ -166,29 +165,8 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(crate) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_small_message(context, request, message);
+            self.dispatch_parsed_command(context, request, parse_command(message));
         }
-    }
-
-    fn dispatch_small_message(&mut self, context: &mut dyn Context, request: ClientRequest, message: &[u8]) {
-        let result = parse_command(message);
-        match result.as_ref().ok().and_then(|command| self.record_arrival(&request, command.role, false)) {
-            None => self.dispatch_parsed_command(context, request, result),
-            arrival => self.dispatch_detached_command(context, request, arrival, result.map(Command::detach)),
-        }
-    }
-
-    fn dispatch_detached_command(
-        &mut self,
-        context: &mut dyn Context,
-        request: ClientRequest,
-        arrival: Option<RequestArrival>,
-        result: Result<DetachedCommand, ParseFailure>,
-    ) {
-        self.dispatch_in_order(context, request, arrival, move |worker, context| match result {
-            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
-            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
-        });
     }
 
     pub(crate) fn start_buffered_request(
@@ -202,9 +180,8 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_small_message(context, request, message);
+            return self.dispatch_parsed_command(context, request, parse_command(message));
         }
-        let arrival = find_transaction_role(&blocks).and_then(|role| self.record_arrival(&request, role, true));
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
@@ -212,9 +189,15 @@ impl FrontWorker {
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
             parse_command(&message).map(Command::detach)
         };
-        self.continuations.await_job_of_class(context, class, parse_message, move |worker, context, result| {
-            worker.dispatch_detached_command(context, request, arrival, result)
-        });
+        self.continuations.await_job_of_class(
+            context,
+            class,
+            parse_message,
+            move |worker, context, result| match result {
+                Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+                Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+            },
+        );
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.

@@ -76,10 +76,6 @@ impl InputBuffer {
         self.charge.get_or_insert_with(|| pool.create_empty_charge(account)).set_amount(length)
     }
 
-    pub fn request_priority(&mut self) {
-        self.charge.iter_mut().for_each(Charge::request_priority);
-    }
-
     /// Returns whether more of the incomplete first message, of `length` bytes, may be read.
     pub fn can_grow_to(&mut self, now: Instant, length: usize) -> bool {
         self.charge.as_mut().is_none_or(|charge| charge.can_grow_to(now, length))

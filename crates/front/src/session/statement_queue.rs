@@ -65,6 +65,6 @@ impl StatementQueue {
     }
 }
 
-pub fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
+fn compute_poll_interval(index: usize, elapsed: Duration) -> Duration {
     (POLL_INTERVAL_PER_POSITION * (index as u32 + 1) + elapsed / BACKOFF_DIVISOR).min(MAX_POLL_INTERVAL)
 }

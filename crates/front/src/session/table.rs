@@ -7,7 +7,7 @@
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
 
 pub use super::document_writes::{is_repeated_statement, list_requirements};
-pub use super::statement_queue::{Ticket, Wait, compute_poll_interval};
+pub use super::statement_queue::{Ticket, Wait};
 
 use super::document_writes::DocumentWrites;
 use super::statement_queue::StatementQueue;

@@ -39,11 +39,6 @@ pub struct MockContext {
     /// Closed by their clients, without an event so far.
     pub pending_disconnects: BTreeSet<ConnectionId>,
     pub queue_delay: Duration,
-    /// The input of each connection that the kernel holds.
-    pub unread_lengths: BTreeMap<ConnectionId, usize>,
-    /// That input itself, for the connections without TLS.
-    pub unread_inputs: BTreeMap<ConnectionId, Vec<u8>>,
-    pub receive_time_ns: u64,
 }
 
 impl Environment for MockContext {
@@ -98,18 +93,6 @@ impl Context for MockContext {
 
     fn has_pending_disconnect(&self, connection: ConnectionId) -> bool {
         self.pending_disconnects.contains(&connection)
-    }
-
-    fn get_receive_time_ns(&self, _connection: ConnectionId) -> u64 {
-        self.receive_time_ns
-    }
-
-    fn peek_client_input(&self, connection: ConnectionId, length: usize) -> Option<Vec<u8>> {
-        Some(self.unread_inputs.get(&connection)?.get(..length)?.to_vec())
-    }
-
-    fn get_max_unread_length(&self, connection: ConnectionId) -> usize {
-        self.unread_lengths.get(&connection).copied().unwrap_or(0)
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -234,9 +217,6 @@ impl Fixture {
             closed_connections: BTreeSet::new(),
             pending_disconnects: BTreeSet::new(),
             queue_delay: Duration::ZERO,
-            unread_lengths: BTreeMap::new(),
-            unread_inputs: BTreeMap::new(),
-            receive_time_ns: 0,
         };
         let mut fixture = Self {
             worker: FrontWorker::new(shared.clone(), &mut context),
