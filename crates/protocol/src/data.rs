@@ -48,6 +48,9 @@ pub struct Statement {
     pub is_from_owner: bool,
     /// The connection's handshake names `mongorestore` as its application.
     pub is_from_mongorestore: bool,
+    /// The connection's handshake names a library that mishandles a failed commit. If a transaction's first statement
+    /// has this, the leader reports its conflicts at its statements, and gives it priority from its first write.
+    pub needs_early_conflicts: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -75,6 +78,7 @@ impl Statement {
             user,
             is_from_owner: false,
             is_from_mongorestore: false,
+            needs_early_conflicts: false,
             origin,
             uses_staged_name: false,
             copy_token: 0,
