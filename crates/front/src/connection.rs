@@ -39,8 +39,8 @@ use input_buffer::{BufferedMessage, InputBuffer};
 use reply::ClientRequest;
 use reply_memory::UnsentReply;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex};
 use wire::ReplyFormat;
 use wire::{HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyHeader, read_u32};
 
@@ -92,8 +92,6 @@ pub struct Connection {
     pub driver: DriverProperties,
     /// The latest request, if the registry must learn of its failure.
     pub last_write: Option<WriteAttempt>,
-    /// The serial of the latest statement that any rerun of an object mapper's transaction sends again.
-    pub repeated_statement_serial: Option<u64>,
     pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
@@ -120,8 +118,6 @@ pub struct Connection {
     pub open_time: Instant,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
-    /// When the latest answered request arrived. Tracked from the first statement of an object mapper's transaction.
-    pub answered_request_time: Option<Arc<Mutex<Instant>>>,
     /// When the last request ended, or the first bytes of the next one arrived.
     pub last_progress_time: Instant,
     /// When the last wait for memory ended.
@@ -213,7 +209,6 @@ impl FrontWorker {
             application_name: None,
             driver: DriverProperties::default(),
             last_write: None,
-            repeated_statement_serial: None,
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
@@ -230,7 +225,6 @@ impl FrontWorker {
             login_charge: None,
             open_time: self.now,
             last_reply_time: self.now,
-            answered_request_time: None,
             last_progress_time: self.now,
             last_resume_time: self.now,
             _connection_reservation: reservation,

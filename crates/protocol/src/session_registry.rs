@@ -32,7 +32,7 @@ pub enum SessionFact {
     HasUntrackedWrites,
     /// The transaction of the previous `txnNumber` was aborted. `split_count` counts the consecutive transactions, up to
     /// that one, which two fronts had started. `allows_rerun` means that its writes are listed as `RequiresWrite`.
-    FollowsAbort { split_count: u8, allows_rerun: bool },
+    FollowsAbort { split_count: u8 },
     /// The transaction must make the write with this `hash` at least `count` times.
     RequiresWrite { hash: u64, count: u32 },
     /// The transaction has made that write.
@@ -125,27 +125,9 @@ pub struct CopyPage {
     pub ages: TableAges,
 }
 
-/// Returns whether the transaction with `facts` must make the writes that they list as `RequiresWrite`.
-pub fn is_rerun(facts: &[SessionFact]) -> bool {
-    facts.contains(&SessionFact::MayBeRerun) && allows_rerun(facts)
-}
-
-fn allows_rerun(facts: &[SessionFact]) -> bool {
-    let get_permission = |fact: &SessionFact| match *fact {
-        SessionFact::FollowsAbort { allows_rerun, .. } => Some(allows_rerun),
-        SessionFact::FollowsEnd => Some(false),
-        _ => None,
-    };
-    // After a network error, no front has registered how the previous transaction ended.
-    facts.iter().filter_map(get_permission).max().unwrap_or(true)
-}
-
 impl SessionRecord {
     /// Returns what this record implies for the next `txnNumber` that reaches a front.
     fn list_inherited_facts(&self) -> impl Iterator<Item = SessionFact> {
-        // The first statement of a rerun may have been lost.
-        let has_started = self.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }));
-        let is_rerun = if has_started { is_rerun(&self.facts) } else { allows_rerun(&self.facts) };
         let is_used = self.facts.contains(&SessionFact::UsedNumber);
         let has_ended = self.facts.contains(&SessionFact::Ended);
         self.facts.iter().filter_map(move |fact| match *fact {
@@ -158,7 +140,6 @@ impl SessionRecord {
             SessionFact::FollowsAllNumbers if is_used => Some(*fact),
             _ if has_ended => None,
             SessionFact::Wrote { hash, count } => Some(SessionFact::RequiresWrite { hash, count }),
-            SessionFact::RequiresWrite { .. } if is_rerun => Some(*fact),
             SessionFact::HasUntrackedWrites => Some(UNKNOWN_REQUIREMENT),
             _ => None,
         })
@@ -194,24 +175,5 @@ impl SessionRecord {
             }
             is_superseded
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::data::SessionKey;
-
-    #[test]
-    fn ignore_the_end_of_an_older_transaction() {
-        let build_record = |number, facts: &[SessionFact]| SessionRecord {
-            id: TransactionId { session: SessionKey([0; 16]), number },
-            facts: facts.to_vec(),
-        };
-        for (ended_number, is_rerun_expected) in [(1, true), (2, false)] {
-            let mut record = build_record(3, &[SessionFact::MayBeRerun]);
-            record.merge_record(build_record(ended_number, &[SessionFact::Ended]));
-            assert_eq!(is_rerun(&record.facts), is_rerun_expected, "ended_number={ended_number}");
-        }
     }
 }

@@ -298,7 +298,7 @@ mod tests {
     #[test]
     fn report_the_time_since_an_abort_may_have_been_lost() {
         let get_time = |seconds| Instant::default() + Duration::from_secs(seconds);
-        let follows_abort = SessionFact::FollowsAbort { split_count: 0, allows_rerun: false };
+        let follows_abort = SessionFact::FollowsAbort { split_count: 0 };
         for (fact, expected_age_s) in [(SessionFact::Ended, 20), (SessionFact::Aborted, 15), (follows_abort, 15)] {
             let mut registry = SessionRegistry::new(get_time(10));
             registry.add_record(SessionRecord { facts: vec![fact], ..build_record(0, 1, 1) }, get_time(15));

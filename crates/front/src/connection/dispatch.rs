@@ -378,7 +378,7 @@ impl FrontWorker {
                 require_admin_database(command.database, command.name)?;
                 return match is_commit {
                     true => self.start_commit(context, *request, user, command),
-                    false => self.start_abort(context, *request, user, command),
+                    false => self.end_transaction(context, *request, user, command, false, None),
                 };
             }
             AuthenticatedHandler::Activity(start_command) => {

@@ -139,12 +139,6 @@ pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
     Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
 }
 
-/// Returns whether the session object that sent `read_concern` was last used in a transaction. Drivers pool an `lsid`,
-/// but each session object sends back only the latest `operationTime` that it has received itself.
-pub fn follows_transaction(read_concern: &RawDocument) -> bool {
-    get_session_time(read_concern).is_some_and(|time| time.increment == TRANSACTION_TIME_INCREMENT)
-}
-
 pub fn get_session_time(read_concern: &RawDocument) -> Option<Timestamp> {
     read_concern.get_timestamp("afterClusterTime").ok()
 }
@@ -201,9 +195,6 @@ impl FrontWorker {
         {
             connection.recent_reply_bytes += document.len();
             self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
-            if let Some(mut time) = connection.answered_request_time.as_ref().and_then(|time| time.lock().ok()) {
-                *time = request.arrival_time;
-            }
             // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
             let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
             let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;
@@ -262,8 +253,7 @@ impl FrontWorker {
         if let Some((user, transaction)) = request.transaction {
             self.sessions.abort_transaction(user, transaction);
         }
-        let failed_commit = request.commit_number.filter(|_| request.driver.mapper.is_some() && failure.is_transient());
-        match (user, request.transaction.map(|(_, number)| number).or(failed_commit)) {
+        match (user, request.transaction.map(|(_, number)| number)) {
             (Some(user), Some(number)) if !request.driver.is_sequential => {
                 self.register_abort(context, request, &user, number, failure);
             }

@@ -12,8 +12,7 @@
 use super::quarantine::{Quarantine, Verdict};
 use super::write_deliveries::WriteDeliveries;
 use crate::commands::parser::{GenericFields, SessionId};
-use crate::compatibility::driver::ObjectMapper;
-use crate::connection::reply::{ClientRequest, follows_transaction};
+use crate::connection::reply::ClientRequest;
 use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
@@ -63,10 +62,6 @@ pub struct Operation {
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
     pub duplicate_check: Option<DuplicateCheck>,
-    /// A first statement whose session object has just run a transaction.
-    pub may_be_rerun: bool,
-    /// The client's object mapper, until the statement's writes are registered.
-    pub mapper: Option<ObjectMapper>,
     /// The `owner` of a first statement, until the database's home region has it too.
     pub local_owner: Option<u64>,
     /// The first statement was registered while the directory of the front's region was silent.
@@ -114,8 +109,6 @@ impl Operation {
             may_have_applied: false,
             is_name_confirmed: false,
             duplicate_check: None,
-            may_be_rerun: generic.read_concern.is_some_and(follows_transaction),
-            mapper: request.driver.mapper,
             local_owner: None,
             has_substitute_registration: false,
             comment: generic.comment.clone(),

@@ -68,19 +68,6 @@ impl FrontWorker {
                 worker.fail_operation(context, &operation, failure);
             });
         }
-        if let DataResponse::Executed { transaction: TransactionState::Open { .. }, reply, .. } = &response
-            && let Some(mapper) = operation.mapper.take()
-        {
-            if let Some(((user, number), statement)) =
-                operation.request.transaction.zip(operation.action.get_statement())
-            {
-                self.sessions
-                    .update_attempt(user, number, |attempt| attempt.writes.record_reply(&statement.command, reply));
-            }
-            return self.register_document_writes(context, operation, mapper, |worker, context, operation| {
-                worker.finish_operation(context, operation, route, response);
-            });
-        }
         let kind = operation.request.kind;
         let result = match response {
             DataResponse::Executed { reply, cursor, transaction, .. } => {

@@ -11,7 +11,7 @@ use crate::failure::Failure;
 use crate::origin::Origin;
 use crate::session::table::{
     EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
-    derive_version_1_key, is_repeated_statement,
+    derive_version_1_key,
 };
 use crate::worker::{FrontWorker, generate_random_bytes};
 use bson::raw::RawDocumentBuf;
@@ -75,12 +75,6 @@ impl FrontWorker {
         class: CommandClass,
         driver_id: Option<TransactionId>,
     ) -> Result<(), Failure> {
-        if let (Some(mapper), TransactionRole::Later(_)) = (request.driver.mapper, command.role)
-            && is_repeated_statement(command.body.as_bytes(), mapper)
-            && let Some(connection) = self.find_connection(&request)
-        {
-            connection.repeated_statement_serial = Some(request.serial);
-        }
         match command.role {
             TransactionRole::Later(_) => self.continue_transaction(context, request, user, command, class, None),
             _ => self.run_statement(context, request, user, command, class, SessionUse::New(driver_id)),

@@ -2,14 +2,12 @@
 //!
 //! # Invariants
 //! - A transaction does not commit after another front has answered one of its statements.
-//! - The rerun of an object mapper's transaction knows the writes of the aborted attempts, or the driver starts none.
 //! - The retry of a write whose database was dropped creates no new one. A later database of the name refuses it by itself.
 
 use super::duplicate_writes::{WriteAttempt, get_command_hash};
 use super::registry::{RegistryError, RequiredMemory};
-use super::table::{Attempt, derive_transaction_id, derive_write_id, list_requirements};
+use super::table::{Attempt, derive_transaction_id, derive_write_id};
 use crate::commands::parser::{Command, SessionNumber};
-use crate::compatibility::driver::ObjectMapper;
 use crate::connection::reply::ClientRequest;
 use crate::data::forwarding::Operation;
 use crate::failure::Failure;
@@ -23,7 +21,7 @@ use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::session_registry::{SessionFact, SessionRecord};
 use hearthdb_protocol::worker::Context;
 use std::collections::btree_map::Entry;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// After this many consecutive transactions of a session were started on two fronts, a retry is unlikely to help.
@@ -55,7 +53,6 @@ fn judge_start(attempt: &mut Attempt, id: TransactionId, owner: u64, record: &Se
     attempt.owner = None;
     attempt.split_count = if record.id.number == id.number {
         attempt.split_count = attempt.split_count.max(split_count.unwrap_or(0));
-        attempt.writes.load_requirements(&record.facts);
         if is_sole_owner(id, owner, record) {
             attempt.owner = Some(owner);
             return Ok(());
@@ -92,11 +89,6 @@ fn is_sole_owner(id: TransactionId, own: u64, record: &SessionRecord) -> bool {
         && !record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { owner } if *owner != own))
 }
 
-/// Returns whether `failure` makes an object mapper's driver start a rerun.
-fn needs_requirements(request: &ClientRequest, failure: &Failure) -> bool {
-    request.driver.mapper.is_some() && failure.is_transient()
-}
-
 impl FrontWorker {
     /// Calls `resume` if no other front has seen the transaction, of which `operation` is the first statement.
     pub(crate) fn register_transaction(
@@ -112,24 +104,17 @@ impl FrontWorker {
         };
         let shard = ShardId::for_directory(self.shared.settings.region);
         let owner = *operation.local_owner.insert(context.generate_random());
-        self.ensure_rerun_requirements(context, operation, id, move |worker, context, operation| {
-            worker.register_start(
-                context,
-                operation,
-                shard,
-                id,
-                owner,
-                move |worker, context, mut operation, result| match result {
-                    Ok(()) => {
-                        operation.has_substitute_registration = worker.is_own_registry_silent();
-                        if let Some((user, number)) = operation.request.transaction {
-                            worker.schedule_record_refresh(user, number, id, None);
-                        }
-                        resume(worker, context, operation);
+        self.register_start(context, operation, shard, id, owner, move |worker, context, mut operation, result| {
+            match result {
+                Ok(()) => {
+                    operation.has_substitute_registration = worker.is_own_registry_silent();
+                    if let Some((user, number)) = operation.request.transaction {
+                        worker.schedule_record_refresh(user, number, id, None);
                     }
-                    Err(failure) => worker.fail_operation(context, &operation, failure),
-                },
-            );
+                    resume(worker, context, operation);
+                }
+                Err(failure) => worker.fail_operation(context, &operation, failure),
+            }
         });
     }
 
@@ -144,8 +129,7 @@ impl FrontWorker {
         owner: u64,
         resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>, Result<(), Failure>) + 'static,
     ) {
-        let mut start = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
-        start.facts.extend(operation.may_be_rerun.then_some(SessionFact::MayBeRerun));
+        let start = SessionRecord { id, facts: vec![SessionFact::Started { owner }] };
         let ClientRequest { transaction, driver, .. } = operation.request;
         let judge_record = move |worker: &mut Self, record: &SessionRecord| {
             let (user, number) = transaction.expect("a first statement belongs to a transaction");
@@ -208,49 +192,8 @@ impl FrontWorker {
             || (!request.driver.has_single_first_statement && self.now - request.arrival_time > START_RENEWAL_AGE)
     }
 
-    /// Registers the writes of an object mapper's successful statement. Aborts the transaction if another front has
-    /// reported its abort without knowing them, so that `resume` fails the statement.
-    pub(crate) fn register_document_writes(
-        &mut self,
-        context: &mut dyn Context,
-        operation: Box<Operation>,
-        mapper: ObjectMapper,
-        resume: impl FnOnce(&mut Self, &mut dyn Context, Box<Operation>) + 'static,
-    ) {
-        let (Some((user, number)), Some(statement)) = (operation.request.transaction, operation.action.get_statement())
-        else {
-            return resume(self, context, operation);
-        };
-        let answered_request_time = self.find_connection(&operation.request).map(|connection| {
-            let create_time = || Arc::new(Mutex::new(operation.request.arrival_time));
-            Arc::downgrade(connection.answered_request_time.get_or_insert_with(create_time))
-        });
-        let facts = self.sessions.update_attempt(user, number, |attempt| {
-            attempt.mapper = Some(mapper);
-            attempt.answered_request_time = answered_request_time.unwrap_or_default();
-            attempt.writes.record_statement(&operation.database_name, &statement.command, mapper)
-        });
-        let Some(facts) = facts.flatten() else { return resume(self, context, operation) };
-        let id = derive_transaction_id(&operation.user.name, number);
-        self.register_session(
-            context,
-            SessionRecord { id, facts },
-            self.get_deadline(&operation),
-            move |worker, context, record| {
-                if record.is_none_or(|record| record.id != id || record.facts.contains(&SessionFact::Aborted)) {
-                    worker.sessions.abort_transaction(user, number);
-                }
-                resume(worker, context, operation);
-            },
-        );
-    }
-
-    /// Returns `request` with the mapper of its transaction. A pool's older connections may lack the mapper's name.
-    fn inherit_mapper(&mut self, mut request: ClientRequest, user: &User, command: &Command<'_>) -> ClientRequest {
-        request.driver.mapper = request.driver.mapper.or_else(|| {
-            self.sessions.update_attempt(user.id, command.role.get_transaction()?, |attempt| attempt.mapper)?
-        });
-        request
+    fn is_own_registry_silent(&self) -> bool {
+        self.registry.is_region_silent(self.shared.settings.region)
     }
 
     /// Returns a shard of each region in which a transaction on a database at `home` has registered its start.
@@ -312,7 +255,6 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
     ) -> Result<(), Failure> {
-        let request = self.inherit_mapper(request, &user, &command);
         let number = command.role.get_transaction();
         let Some((number, (owner, start_time, home))) =
             number.and_then(|number| Some((number, self.sessions.get_open_owner(user.id, number)?)))
@@ -340,36 +282,11 @@ impl FrontWorker {
             });
         });
         for (shard, part) in shards.into_iter().zip(parts) {
-            let record = SessionRecord { id, facts: Vec::from_iter(request.driver.mapper.map(|_| SessionFact::Ended)) };
+            let record = SessionRecord { id, facts: Vec::new() };
             let memory =
                 RequiredMemory::SinceFact { fact: SessionFact::Started { owner }, time: start_time, allows_eviction };
             self.register_with_memory(context, shard, record, memory, self.get_request_deadline(&request), part);
         }
-        Ok(())
-    }
-
-    /// Runs `abortTransaction`. If an object mapper's application has asked for it, first registers that no rerun follows.
-    pub(crate) fn start_abort(
-        &mut self,
-        context: &mut dyn Context,
-        request: ClientRequest,
-        user: Arc<User>,
-        command: Command<'_>,
-    ) -> Result<(), Failure> {
-        let request = self.inherit_mapper(request, &user, &command);
-        let open_time = self.find_connection(&request).map(|connection| connection.open_time);
-        // A network error clears the driver's pool, so the abort that precedes its rerun arrives on a new connection.
-        // If the latest statement's connection was reused after that one had opened, the pool has only grown.
-        let Some(number) = command.role.get_transaction().filter(|number| {
-            request.driver.mapper.is_some() && open_time <= self.sessions.get_last_use_time(user.id, *number)
-        }) else {
-            return self.end_transaction(context, request, user, command, false, None);
-        };
-        let record = SessionRecord { id: derive_transaction_id(&user.name, number), facts: vec![SessionFact::Ended] };
-        let command = command.detach();
-        self.register_session(context, record, self.now + ABORT_REGISTRATION_TIMEOUT, move |worker, context, _| {
-            command.attach(|command| worker.resume_transaction_end(context, request, user, command, false));
-        });
         Ok(())
     }
 
@@ -432,13 +349,10 @@ impl FrontWorker {
         let attempt = self.sessions.update_attempt(user.id, number, |attempt| (attempt.owner, attempt.split_count));
         let (owner, split_count) = attempt.unwrap_or_default();
         // No other front can commit a transaction that this one has registered.
-        if owner.is_some() && !needs_requirements(&request, &failure) {
+        if owner.is_some() {
             return self.send_error_reply(context, &request, failure);
         }
         let id = derive_transaction_id(&user.name, number);
-        if owner.is_some() {
-            return self.register_local_abort(context, request, id, split_count, failure);
-        }
         let record = SessionRecord { id, facts: vec![SessionFact::Aborted] };
         self.notify_regions(context, record, 0, move |worker, context, _| {
             if attempt.is_none() && request.transaction.is_some() && failure.error.code == ErrorCode::NoSuchTransaction
@@ -486,53 +400,16 @@ impl FrontWorker {
         split_count: u8,
         failure: Failure,
     ) {
-        let needs_requirements = needs_requirements(&request, &failure);
-        let deadline = self.now + ABORT_REGISTRATION_TIMEOUT;
-        let next_id = TransactionId { number: id.number + 1, ..id };
-        let is_shutdown_refusal = failure.error.code == ErrorCode::ShutdownInProgress;
-        let register_next = move |worker: &mut Self, context: &mut dyn Context, record: Option<SessionRecord>| {
-            let has_other_start = record.as_ref().is_some_and(|record| {
-                record.id != id || record.facts.iter().any(|fact| matches!(fact, SessionFact::Started { .. }))
-            });
-            // The rerun of a transaction that no front has started inherits its requirements in the registry.
-            if is_shutdown_refusal && !(needs_requirements && has_other_start) {
-                return worker.send_error_reply(context, &request, failure);
-            }
-            // A concurrent statement's refusal or network error may start a rerun, and `FollowsAbort` would void the
-            // requirements that it inherits.
-            let is_requirement = |fact: &SessionFact| matches!(fact, SessionFact::RequiresWrite { .. });
-            if !has_other_start && record.iter().flat_map(|record| &record.facts).any(is_requirement) {
-                return worker.send_error_reply(context, &request, failure.forbid_rerun());
-            }
-            let requirements = record
-                .filter(|record| record.id == id && !worker.is_own_registry_silent())
-                .and_then(|record| list_requirements(&record.facts));
-            let mut facts = vec![SessionFact::FollowsAbort { split_count, allows_rerun: requirements.is_some() }];
-            facts.extend(requirements.into_iter().flatten());
-            worker.register_session(
-                context,
-                SessionRecord { id: next_id, facts },
-                deadline,
-                move |worker, context, record| {
-                    let mut facts =
-                        record.into_iter().filter(|record| record.id == next_id).flat_map(|record| record.facts);
-                    let is_rerun_safe = !needs_requirements
-                        || facts.any(|fact| matches!(fact, SessionFact::FollowsAbort { allows_rerun: true, .. }));
-                    worker.send_error_reply(
-                        context,
-                        &request,
-                        if is_rerun_safe { failure } else { failure.forbid_rerun() },
-                    );
-                },
-            );
+        let record = match failure.error.code {
+            ErrorCode::ShutdownInProgress => SessionRecord { id, facts: vec![SessionFact::Aborted] },
+            _ => SessionRecord {
+                id: TransactionId { number: id.number + 1, ..id },
+                facts: vec![SessionFact::FollowsAbort { split_count }],
+            },
         };
-        let mut facts = vec![SessionFact::Aborted];
-        let serial = self.find_connection(&request).and_then(|connection| connection.repeated_statement_serial);
-        facts.extend((serial == Some(request.serial)).then_some(SessionFact::HasRepeatedStatement));
-        match needs_requirements || is_shutdown_refusal {
-            true => self.register_session(context, SessionRecord { id, facts }, deadline, register_next),
-            false => register_next(self, context, None),
-        }
+        self.register_session(context, record, self.now + ABORT_REGISTRATION_TIMEOUT, move |worker, context, _| {
+            worker.send_error_reply(context, &request, failure);
+        });
     }
 
     /// Registers that a retryable write is about to take `route`, or that its name has none. Tells `resume` whether

@@ -6,13 +6,10 @@
 //! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
 
-pub use super::document_writes::{is_repeated_statement, list_requirements};
 pub use super::statement_queue::{Ticket, Wait, compute_poll_interval};
 
-use super::document_writes::DocumentWrites;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
-use crate::compatibility::driver::ObjectMapper;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
@@ -24,7 +21,7 @@ use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 /// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
 const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -96,11 +93,6 @@ pub struct Attempt {
     /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
     pub needs_start_record: bool,
     pub split_count: u8,
-    pub writes: DocumentWrites,
-    /// Set if the connection of a successful statement names one.
-    pub mapper: Option<ObjectMapper>,
-    /// `Connection::answered_request_time` of an object mapper's latest successful statement.
-    pub answered_request_time: Weak<Mutex<Instant>>,
 }
 
 pub struct Session {
@@ -127,15 +119,6 @@ impl Session {
     fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
         if let Some(transaction) = &mut self.transaction {
             transaction.close(Phase::Aborted, releases);
-        }
-        self.free_ended_writes();
-    }
-
-    fn free_ended_writes(&mut self) {
-        if let Some(attempt) =
-            self.attempt.as_mut().filter(|_| !self.transaction.as_ref().is_some_and(Transaction::is_open))
-        {
-            attempt.writes = DocumentWrites::default();
         }
     }
 }
@@ -323,12 +306,6 @@ impl SessionTable {
                     if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
                         return Some(Err(failure));
                     }
-                    if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
-                        transaction.close(Phase::Aborted, releases);
-                        let message = "the transaction omits a write that its aborted attempt had made or doubles it, or the \
-                                       writes of the session's previous transaction are unknown";
-                        return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
-                    }
                 }
             }
             if let Some(store) = transaction.store.as_ref().filter(|store| is_commit && store.has_writes) {
@@ -358,16 +335,6 @@ impl SessionTable {
             let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
             let attempt = session.attempt.as_ref()?;
             Some((attempt.owner?, attempt.start_time, transaction.store.as_ref().map(|store| store.route.home.shard)))
-        });
-        result.ok()?
-    }
-
-    /// Returns when the transaction's latest statement started, or when its connection, if still open, was last used.
-    /// Returns `None` if this front has run no statement.
-    pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
-        let result = self.update_session(user, request, |session, _| {
-            let request_time = session.attempt.as_ref().and_then(|attempt| attempt.answered_request_time.upgrade());
-            request_time.and_then(|time| time.lock().ok().map(|time| *time)).max(Some(session.last_use_time))
         });
         result.ok()?
     }
@@ -474,9 +441,7 @@ impl SessionTable {
         self.entries.update_partition(&key, |entries| {
             let Some(session) = entries.get_mut(&key) else { return Ok(None) };
             check_number(session, request)?;
-            let result = if session.id.number == request.number { update(session, &mut self.releases) } else { None };
-            session.free_ended_writes();
-            Ok(result)
+            Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
         })
     }
 }
