@@ -182,6 +182,7 @@ impl FrontWorker {
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
         statement.is_from_owner = user.get_role(&database_name) >= Some(Role::DbOwner);
         statement.is_from_mongorestore = application_name == Some("mongorestore");
+        statement.needs_early_conflicts = request.driver.needs_early_conflicts;
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =
