@@ -90,7 +90,7 @@ pub(crate) struct ReadWriteSet {
 }
 
 impl ReadWriteSet {
-    fn roll_back_statement(&mut self) {
+    pub fn roll_back_statement(&mut self) {
         let undo_log = std::mem::take(&mut self.undo_log);
         self.roll_back_writes(&undo_log);
         self.undo_log = UndoLog::new(&self.writes);

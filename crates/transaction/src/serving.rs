@@ -2,6 +2,7 @@
 
 mod capacity;
 mod commit;
+mod early_conflicts;
 mod expiry;
 mod inherited_sessions;
 mod maintenance;
@@ -23,7 +24,7 @@ pub(crate) use transaction::Transaction;
 
 use crate::execution::DatabaseSettings;
 use crate::memory::UnsentReplies;
-use crate::retry_queue::RetryQueues;
+use crate::priority::Priorities;
 use crate::shard::{AppliedAction, Shard, Validity};
 use crate::state::captured_changes::CapturedChanges;
 use crate::state::outcome::LogPosition;
@@ -50,7 +51,7 @@ pub(crate) struct ServingCopy {
     transactions: FxHashMap<SessionKey, Box<transaction::Transaction>>,
     /// The cursors opened outside transactions.
     cursors: FxHashMap<i64, read::OpenCursor>,
-    pub retry_queues: RetryQueues,
+    pub priorities: Priorities,
     schema: schema::SchemaAdoption,
     expiry: ttl::DocumentExpiry,
     has_maintenance_task: bool,
@@ -69,6 +70,8 @@ pub(crate) struct ServingCopy {
     size: capacity::DatabaseSize,
     stored_replies: stored_replies::StoredReplies,
     should_resume: bool,
+    /// A statement waits for a pending commit.
+    is_apply_awaited: bool,
     conflict_count: u64,
     repair_count: u64,
 }
@@ -117,7 +120,7 @@ impl ServingCopy {
             executor: statement::Executor::new(settings),
             transactions: FxHashMap::default(),
             cursors: FxHashMap::default(),
-            retry_queues: RetryQueues::default(),
+            priorities: Priorities::default(),
             schema: schema::SchemaAdoption::default(),
             expiry: Default::default(),
             has_maintenance_task: false,
@@ -132,6 +135,7 @@ impl ServingCopy {
             size: Default::default(),
             stored_replies: Default::default(),
             should_resume: false,
+            is_apply_awaited: false,
             conflict_count: 0,
             repair_count: 0,
         }
@@ -148,13 +152,13 @@ impl ServingCopy {
     pub fn is_idle(&self) -> bool {
         !self.has_snapshots()
             && !self.versions.has_pending_commits()
-            && self.retry_queues.is_empty()
+            && self.priorities.is_empty()
             && self.schema.lookup.get_call().is_none()
             && self.unsent_replies.get_unsent_bytes() == 0
     }
 
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        if self.versions.is_pruning() { Some(now + Duration::from_micros(1)) } else { self.retry_queues.get_deadline() }
+        if self.versions.is_pruning() { Some(now + Duration::from_micros(1)) } else { self.priorities.get_deadline() }
     }
 
     pub fn get_contention(&self) -> Option<DatabaseContention> {
@@ -162,7 +166,7 @@ impl ServingCopy {
             name: self.get_name().to_owned(),
             conflict_count: self.conflict_count,
             repair_count: self.repair_count,
-            queued_transaction_count: self.retry_queues.count_queued_retries() as u64,
+            queued_transaction_count: self.priorities.retries.count_queued_retries() as u64,
         })
     }
 
@@ -207,7 +211,9 @@ impl ServingCopy {
         if let Some(refusal) = self.check_staged_name(shard, operation)? {
             return Ok(HandlerResult::Respond(refusal, Validity::Permanent));
         }
-        if let Some(hint) = get_schema_hint(operation).filter(|_| progress.finished.is_none()) {
+        if let Some(hint) =
+            get_schema_hint(operation).filter(|_| progress.finished.is_none() && !progress.has_rolled_back)
+        {
             // A transaction or cursor that started now would be lost to the move or the leader transfer.
             if self.is_frozen || shard.state.is_draining {
                 return Err(Blocked::Wait);
@@ -257,6 +263,7 @@ impl ServingCopy {
         let was_backlogged = self.versions.is_backlogged();
         self.versions.handle_applied(shard.state.applied_proposal);
         self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
+        self.should_resume |= std::mem::take(&mut self.is_apply_awaited);
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
         if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
             self.expiry.handle_step_applied();
@@ -268,7 +275,7 @@ impl ServingCopy {
     /// Returns whether something that a task may wait for has ended since the last call.
     pub fn take_resume_signal(&mut self, now: Instant) -> bool {
         std::mem::take(&mut self.should_resume)
-            | self.retry_queues.take_slot_end_signal(self.write_priority.get_holder(), now)
+            | self.priorities.take_resume_signal(self.write_priority.get_holder(), now)
     }
 
     /// Returns a task of the copy's own that can start: a schema adoption, or maintenance.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
-use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::service::{Caller, ProposalId};
 use hearthdb_protocol::transfer::TransferRequest;
 use hearthdb_query::Maintenance;
 use hearthdb_storage::{ReadError, ReadMode};
@@ -99,8 +99,12 @@ pub(crate) struct Progress {
     pub finished: Option<(Box<Execution>, Reservation)>,
     /// Whether the task has ever handed a statement to a job.
     pub has_executed: bool,
-    /// How often a job's result was lost to a concurrent commit.
+    /// How often a statement's result was lost to a concurrent commit.
     pub retry_count: u8,
+    /// The task has run a statement of an open transaction, and has reverted it to run it again.
+    pub has_rolled_back: bool,
+    /// That statement has read a key that a commit up to this one overwrites.
+    pub awaited_proposal: ProposalId,
     /// What a slow write's first run has read, from its conflict until its second run reserves it.
     pub reads_to_reserve: Option<Box<ReadSet>>,
     pub validation: ValidationPosition,

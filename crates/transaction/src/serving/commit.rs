@@ -38,14 +38,15 @@ impl ServingCopy {
             // Another delivery of the commit has the transaction in a job.
             Some(task) if task != progress.id && open.is_committing => return Err(Blocked::Wait),
             Some(_) => return self.recover_outcome(shard, id, handle),
-            None => self.wait_until_writable(shard, progress)?,
+            None => self.priorities.start_task(progress.id, id.session),
         }
+        self.wait_until_writable(shard, progress)?;
         let open = &self.transactions[&id.session];
-        let (retry_queues, writes) = (&mut self.retry_queues, &open.read_write_set.writes);
         self.write_priority.wait_for_contended_keys(
-            retry_queues,
+            &mut self.priorities,
             (progress.id, Some(id.session)),
-            writes,
+            &open.read_write_set.writes,
+            true,
             shard.now,
         )?;
         // Without concurrent commits, the transaction's snapshot is still the newest state.
@@ -86,7 +87,7 @@ impl ServingCopy {
             }
         };
         if let Err(error) = admission {
-            self.retry_queues.remove_session(id.session);
+            self.priorities.remove_session(id.session);
             return Ok(HandlerResult::Respond(build_rejection(error), Validity::Permanent));
         }
         self.propose_outcome(shard, id, newest_outcome.unwrap_or(transaction.outcome), None, writes);
@@ -130,7 +131,7 @@ impl ServingCopy {
         }
         outcome.write_record(id.number, reply, written_at, self.get_outcome_expiry(shard), &mut writes);
         shard.resources.commits.increment(1);
-        self.retry_queues.remove_session(id.session);
+        self.priorities.remove_session(id.session);
         self.propose_writes(shard, writes);
     }
 
@@ -171,7 +172,7 @@ impl ServingCopy {
         self.size.record_commit(&writes);
         self.stored_replies.record_commit(&writes);
         self.expiry.record_commit(&writes);
-        self.retry_queues.record_commit(&writes, proposal);
+        self.priorities.retries.record_commit(&writes, proposal);
         if let Some(encoded) = writes.take_encoded() {
             hearthdb_base::drop_in_background(encoded);
             let writes = Arc::new(writes);

@@ -59,7 +59,7 @@ impl ServingCopy {
         let (limits, now) = (&shard.resources.limits, shard.now);
         let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
         self.remove_cursors(|open| now - open.last_used_at >= cursor_idle_timeout);
-        self.retry_queues.remove_expired(now);
+        self.priorities.retries.remove_expired(now);
         let timeout = Duration::from_millis(limits.max_transaction_duration_ms);
         self.abort_transactions(shard, |open| now - open.timeout_started_at >= timeout);
     }

@@ -22,7 +22,7 @@ use hearthdb_protocol::data::{DataResponse, SessionKey};
 use hearthdb_query::{METADATA_KEY, is_unaffected_by_progress};
 
 /// Larger writes take too long to copy on the worker's thread.
-const MAX_INLINE_REPAIR_BYTES: usize = 256 << 10;
+pub(super) const MAX_INLINE_REPAIR_BYTES: usize = 256 << 10;
 
 pub(super) enum Repair {
     NotNeeded,
@@ -31,7 +31,7 @@ pub(super) enum Repair {
 }
 
 /// Returns whether the definitions in `view` differ from the transaction's by background steps that do not affect it.
-fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Result<bool, Blocked> {
+pub(super) fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Result<bool, Blocked> {
     let read_definitions = |view| read_or_prefetch(view, |view: &View, mode| view.get(METADATA_KEY, mode));
     let (Some(previous), Some(current)) = (read_definitions(&open.view)?, read_definitions(view)?) else {
         return Ok(false);
@@ -152,7 +152,7 @@ impl ServingCopy {
         }
     }
 
-    fn count_repair(&mut self, shard: &Shard<'_>) {
+    pub(super) fn count_repair(&mut self, shard: &Shard<'_>) {
         self.repair_count += 1;
         shard.resources.repairs.increment(1);
     }
@@ -166,19 +166,20 @@ impl ServingCopy {
         conflict: Conflict,
         read_write_set: &ReadWriteSet,
     ) -> DataResponse {
+        self.priorities.remove_holder(session);
         self.conflict_count += 1;
         shard.resources.conflicts.increment(1);
         let subject = self
             .executor
             .read_inline(shard, view, |access, cache| hearthdb_query::describe_key(access, cache, &conflict.key));
         let message = format!(
-            "write conflict: a concurrent commit changed what this transaction read: database={:?} {}",
+            "write conflict: a concurrent transaction changed what this transaction read: database={:?} {}",
             self.get_name(),
             subject.unwrap_or_default()
         );
         if shard.resources.limits.enable_retry_scheduling {
             let pending_proposal = self.versions.has_pending_commits().then_some(shard.state.last_proposal);
-            self.retry_queues.record_conflict(session, conflict, read_write_set, pending_proposal, shard.now);
+            self.priorities.retries.record_conflict(session, conflict, read_write_set, pending_proposal, shard.now);
         }
         DataResponse::Aborted { code: ErrorCode::WriteConflict.get_number(), message }
     }

@@ -3,10 +3,12 @@
 //! A transaction exists only in this leader's memory, and its handle names this term. Once it is removed, nothing
 //! can commit it: a delayed duplicate of its first statement opens a transaction with another handle.
 
+use super::early_conflicts::{Replay, Verdict};
 use super::read::build_cursor_not_found_error;
 use super::statement::{build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy, build_no_such_transaction, reject_old_number};
 use crate::execution::{ExecutedStatement, Program, ProgramKind, ReadWriteSet, build_error_output};
+use crate::priority::Footprint;
 use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
 use crate::state::outcome::SessionOutcome;
@@ -23,6 +25,7 @@ use hearthdb_protocol::data::{
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
+use std::rc::Rc;
 
 /// A transaction whose commands and replies exceed this is not kept for repair. Its undo logs have the same limit.
 const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
@@ -47,14 +50,19 @@ pub(crate) struct Transaction {
     /// The reply of a statement may show which indexes exist.
     pub may_report_indexes: bool,
     undo_log_bytes: usize,
+    /// The length of the read set, and `ReadWriteSet::index_entry_bytes`, after the latest recorded statement.
     read_count: usize,
+    index_entry_bytes: usize,
+    needs_early_conflicts: bool,
+    /// With `needs_early_conflicts`, set from the reply to its first write on.
+    pub footprint: Option<Rc<Footprint>>,
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
     cursor_bytes: usize,
     /// The task whose job runs the next statement or prepares the commit, and may have the read/write set.
     pub running_task: Option<TaskId>,
     pub is_committing: bool,
-    /// A job has run the statements again, so `view` is later than `outcome`.
+    /// A repair has advanced the snapshot, so `view` is later than `outcome`.
     pub is_repaired: bool,
     pub user: UserId,
     /// That of the first statement.
@@ -66,12 +74,56 @@ pub(crate) struct Transaction {
     _count: Charge,
 }
 
+fn compute_log_bytes(program: &Program, reply: &[u8]) -> usize {
+    program.command.len() + reply.len() + size_of::<ExecutedStatement>()
+}
+
 impl Transaction {
+    /// Returns how many of the reads belong to recorded statements, unless they have lost their order.
+    pub(super) fn get_recorded_read_count(&self) -> Option<usize> {
+        (!self.read_write_set.reads.is_merged()).then_some(self.read_count)
+    }
+
+    /// Returns whether the transaction keeps its statement log if it records this statement.
+    pub(super) fn is_repairable_after(&self, program: &Program, output: &StatementOutput) -> bool {
+        self.statement_log.is_some()
+            && output.cursor.is_none()
+            && !matches!(program.kind, ProgramKind::GetMore(_))
+            && self.statement_log_bytes + compute_log_bytes(program, &output.reply) <= MAX_STATEMENT_LOG_BYTES
+    }
+
+    /// Reverts a statement that has run but is not recorded. Merged reads stay, which can only add conflicts.
+    pub(super) fn roll_back_statement(&mut self, opened_cursor_id: Option<i64>) {
+        if let Some(read_count) = self.get_recorded_read_count() {
+            self.read_write_set.reads.truncate_reads(read_count);
+        }
+        self.read_write_set.roll_back_statement();
+        self.read_write_set.index_entry_bytes = self.index_entry_bytes;
+        opened_cursor_id.into_iter().for_each(|cursor_id| self.read_write_set.writes.close_cursor(cursor_id));
+    }
+
+    /// `replay` is the execution of the recorded statements on `view`, or `None` if their reads are unchanged there.
+    pub(super) fn replace_snapshot(&mut self, view: View, pin: Pin, replay: Option<Replay>) {
+        (self.view, self.pin, self.is_repaired) = (view, pin, true);
+        self.read_write_set.empty_ranges = Default::default();
+        let Some(Replay { read_write_set, first_read_indexes }) = replay else { return };
+        for (statement, first_read_index) in self.statement_log.iter_mut().flatten().zip(first_read_indexes) {
+            (statement.first_read_index, statement.undo_log) = (first_read_index, None);
+        }
+        (self.read_count, self.index_entry_bytes) =
+            (read_write_set.reads.iter().len(), read_write_set.index_entry_bytes);
+        (self.read_write_set, self.undo_log_bytes) = (read_write_set, 0);
+    }
+
     fn record_statement(&mut self, program: Program, output: StatementOutput) {
+        if !self.is_repairable_after(&program, &output) {
+            self.statement_log = None;
+        }
         self.statement_count += 1;
+        self.index_entry_bytes = self.read_write_set.index_entry_bytes;
         self.may_report_indexes |= output.may_report_indexes;
         self.last_reply = output.reply.into();
-        self.statement_log_bytes += program.command.len() + self.last_reply.len() + size_of::<ExecutedStatement>();
+        self.statement_log_bytes += compute_log_bytes(&program, &self.last_reply);
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
         let undo_log =
             Some(undo_log).filter(|log| self.undo_log_bytes + log.get_memory_bytes() <= MAX_STATEMENT_LOG_BYTES);
@@ -81,9 +133,6 @@ impl Transaction {
             self.cursor_bytes -= self.cursors.remove(&program.cursor_id).map_or(0, |cursor| cursor.get_memory_bytes());
             self.cursor_bytes += output.cursor.as_ref().map_or(0, Cursor::get_memory_bytes);
             self.cursors.extend(output.cursor.map(|cursor| (program.cursor_id, cursor)));
-        }
-        if uses_cursor || self.statement_log_bytes > MAX_STATEMENT_LOG_BYTES {
-            self.statement_log = None;
         }
         let first_read_index = std::mem::replace(&mut self.read_count, self.read_write_set.reads.iter().len());
         match &mut self.statement_log {
@@ -96,8 +145,9 @@ impl Transaction {
             }),
             None => (self.statement_log_bytes, self.undo_log_bytes) = (self.last_reply.len(), 0),
         }
-        let footprint_bytes =
-            self.read_write_set.reads.get_size_bytes() + self.read_write_set.writes.get_memory_bytes();
+        let footprint_bytes = self.read_write_set.reads.get_size_bytes()
+            + self.read_write_set.writes.get_memory_bytes()
+            + self.footprint.as_ref().map_or(0, |footprint| footprint.get_size_bytes());
         self.memory.set_amount(
             size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + footprint_bytes,
         );
@@ -148,7 +198,7 @@ impl ServingCopy {
             let handle = open.handle;
             return self.run_statement(shard, id, handle, 0, statement, progress);
         }
-        if progress.finished.is_some() {
+        if progress.finished.is_some() || progress.has_rolled_back {
             return Ok(HandlerResult::Respond(
                 build_lost_transaction_response(&shard.resources.limits),
                 Validity::Permanent,
@@ -159,7 +209,7 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));
         }
-        if self.retry_queues.try_enqueue(id.session, progress.id, shard.now) {
+        if self.priorities.retries.try_enqueue(id.session, progress.id, shard.now) {
             return Err(Blocked::RetrySlot);
         }
         let handle = TransactionHandle {
@@ -183,6 +233,9 @@ impl ServingCopy {
             may_report_indexes: false,
             undo_log_bytes: 0,
             read_count: 0,
+            index_entry_bytes: 0,
+            needs_early_conflicts: statement.needs_early_conflicts,
+            footprint: None,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
             cursor_bytes: 0,
@@ -214,7 +267,7 @@ impl ServingCopy {
             (open.number, open.handle) == (id.number, handle)
                 && (finished.is_none() || open.running_task == Some(progress.id))
         };
-        let Some(open) = self.transactions.get_mut(&id.session).filter(is_match) else {
+        let Some(mut open) = self.transactions.get_mut(&id.session).filter(is_match) else {
             // A replaced leader does not know its successor's transactions.
             return Ok(HandlerResult::Respond(
                 build_lost_transaction_response(&shard.resources.limits),
@@ -250,6 +303,18 @@ impl ServingCopy {
                     open.timeout_started_at = shard.now;
                 }
                 let is_get_more = get_command_properties(&statement.command).continues_cursor;
+                if open.needs_early_conflicts {
+                    let has_written = open.footprint.is_some();
+                    self.wait_for_priority(shard, id.session, progress)?;
+                    // A `getMore` cannot be rolled back.
+                    if is_get_more
+                        && has_written
+                        && let Some(error) = self.advance_snapshot(shard, id.session)?
+                    {
+                        return Ok(error);
+                    }
+                    open = self.transactions.get_mut(&id.session).expect("the transaction was found above");
+                }
                 let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
                 let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
@@ -267,6 +332,15 @@ impl ServingCopy {
             }
         };
         let has_failed = output.failed;
+        if open.needs_early_conflicts && !has_failed {
+            match self.check_statement(shard, id.session, (&program, &output), progress)? {
+                Verdict::Reply => {
+                    open = self.transactions.get_mut(&id.session).expect("the transaction was found above")
+                }
+                Verdict::Repeat => return self.run_statement(shard, id, handle, statement_index, statement, progress),
+                Verdict::Abort(error) => return Ok(error),
+            }
+        }
         open.record_statement(program, output);
         let response = if has_failed {
             DataResponse::Executed {
@@ -311,10 +385,11 @@ impl ServingCopy {
     /// Ends a transaction without committing it, if it is open.
     pub fn close_transaction(&mut self, id: TransactionId, handle: TransactionHandle) {
         if let Some(open) = self.find_transaction(id, handle) {
-            // Its commit, or a second delivery of its statement, may be waiting.
-            self.should_resume |= open.running_task.is_some() || !open.read_write_set.writes.is_empty();
+            // Its commit, a statement that needs priority, or a second delivery of a statement may be waiting.
+            self.should_resume |=
+                open.running_task.is_some() || open.needs_early_conflicts || !open.read_write_set.writes.is_empty();
             self.transactions.remove(&id.session);
-            self.retry_queues.remove_session(id.session);
+            self.priorities.remove_session(id.session);
         }
     }
 
@@ -322,7 +397,7 @@ impl ServingCopy {
     /// `must_abort`, and returns whether it did.
     pub fn cancel_operation(&mut self, operation: &DataOperation, task: TaskId, must_abort: bool) -> bool {
         if let DataOperation::Begin { id, .. } = operation {
-            self.retry_queues.remove_task(id.session, task);
+            self.priorities.retries.remove_task(id.session, task);
         }
         let open =
             self.find_transaction_of(operation).filter(|(_, open)| must_abort || open.running_task == Some(task));

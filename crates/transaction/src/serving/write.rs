@@ -151,12 +151,14 @@ impl ServingCopy {
         program: &Program,
         progress: &mut Progress,
     ) -> Result<(StatementOutput, WriteSet), Blocked> {
+        let is_from_client = matches!(program.kind, ProgramKind::Command);
         if let Some((execution, reservation)) = &progress.finished {
             let ReadWriteSet { reads, writes, .. } = &execution.read_write_set;
             self.write_priority.wait_for_contended_keys(
-                &mut self.retry_queues,
+                &mut self.priorities,
                 (progress.id, None),
                 writes,
+                is_from_client,
                 shard.now,
             )?;
             let is_rejected = match program.kind {
@@ -197,7 +199,13 @@ impl ServingCopy {
         let mut read_write_set = ReadWriteSet::default();
         let output = self.executor.run_program(shard, &view, program, &mut read_write_set, reserve)?;
         let writes = read_write_set.writes;
-        self.write_priority.wait_for_contended_keys(&mut self.retry_queues, (progress.id, None), &writes, shard.now)?;
+        self.write_priority.wait_for_contended_keys(
+            &mut self.priorities,
+            (progress.id, None),
+            &writes,
+            is_from_client,
+            shard.now,
+        )?;
         Ok((output, writes))
     }
 }

@@ -10,7 +10,7 @@
 //! - Staged parts are invisible. They end with the holder's commit, with a discard, with the term or with the keyspace.
 
 use super::ServingCopy;
-use crate::retry_queue::RetryQueues;
+use crate::priority::{Footprint, Priorities};
 use crate::shard::Shard;
 use crate::state::read_set::ReadSet;
 use crate::state::versions::{Conflict, Pin, ValidationPosition, Versions};
@@ -65,18 +65,25 @@ impl WritePriority {
         self.reserved_reads.is_some()
     }
 
-    /// Blocks a commit that would make a retry or a slow write's second run fail. `session` is that of a transaction.
+    /// Returns whether the commit of a transaction with `footprint` would have to wait for another task's.
+    pub fn delays_footprint(&self, footprint: &Footprint) -> bool {
+        self.holder.is_some() || self.reserved_reads.iter().any(|(_, reads)| footprint.overwrites_reads(reads))
+    }
+
+    /// Blocks a commit that would make a transaction with priority or a slow write's second run fail.
+    /// `session` is that of a transaction.
     pub fn wait_for_contended_keys(
         &self,
-        retry_queues: &mut RetryQueues,
+        priorities: &mut Priorities,
         (task, session): (TaskId, Option<SessionKey>),
         writes: &WriteSet,
+        yields_to_holders: bool,
         now: Instant,
     ) -> Result<(), Blocked> {
         let is_delayed = self.holder.is_none()
             && self.reserved_reads.as_ref().is_none_or(|(owner, _)| *owner != task)
             && (self.reserved_reads.iter().any(|(_, reads)| reads.overlaps_writes(writes))
-                || retry_queues.should_delay_commit(task, session, writes, now));
+                || priorities.should_delay_commit((task, session), writes, yields_to_holders, now));
         if is_delayed { Err(Blocked::Wait) } else { Ok(()) }
     }
 

@@ -222,7 +222,7 @@ impl Database {
         }
         let Some(copy) = &mut self.copy else { return };
         while !self.scheduler.is_empty()
-            && let Some(id) = copy.retry_queues.superseded_tasks.pop()
+            && let Some(id) = copy.priorities.retries.superseded_tasks.pop()
         {
             self.scheduler.cancel_task(id, Cancellation::Superseded, shard.now);
         }
@@ -232,7 +232,7 @@ impl Database {
                 start_task(shard, &mut task);
                 self.scheduler.add_urgent_task(task, shard.now);
             } else if !self.scheduler.is_empty()
-                && let Some(id) = copy.retry_queues.take_ready_task(shard.state.applied_proposal, shard.now)
+                && let Some(id) = copy.priorities.take_ready_retry(shard.state.applied_proposal, shard.now)
             {
                 self.scheduler.grant_retry_slot(id, shard.now);
             } else {
@@ -263,6 +263,9 @@ impl Database {
             self.should_resume |= result.is_ok() && task.progress.has_executed;
             if result.as_ref().err().is_none_or(Blocked::depends_on_other_tasks) {
                 copy.release_write_priority(shard, id);
+            }
+            if result.is_ok() {
+                copy.priorities.finish_task(id, shard.now);
             }
         }
         match result {

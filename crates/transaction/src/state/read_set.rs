@@ -11,7 +11,7 @@ const MAX_KEY_BYTES: usize = 1 << 20;
 const MERGE_FACTOR: usize = 4;
 
 /// Half-open key ranges in the order of their reads. All keys share one buffer.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ReadSet {
     keys: Vec<u8>,
     ranges: Vec<(Range<usize>, Range<usize>)>,
@@ -31,7 +31,7 @@ impl ReadSet {
         self.push_range(start, end);
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> + Clone {
         self.ranges.iter().map(|(start, end)| (&self.keys[start.clone()], &self.keys[end.clone()]))
     }
 
@@ -53,6 +53,25 @@ impl ReadSet {
             }
         }
         false
+    }
+
+    /// Only for a result of `merge_ranges`.
+    pub fn overlaps_range(&self, start: &[u8], end: &[u8]) -> bool {
+        let index = self.ranges.partition_point(|(_, other_end)| self.keys[other_end.clone()] <= *start);
+        self.ranges.get(index).is_some_and(|(other_start, _)| self.keys[other_start.clone()] < *end)
+    }
+
+    /// Only for two results of `merge_ranges`.
+    pub fn overlaps_reads(&self, other: &Self) -> bool {
+        let (smaller, larger) = if self.ranges.len() <= other.ranges.len() { (self, other) } else { (other, self) };
+        smaller.iter().any(|(start, end)| larger.overlaps_range(start, end))
+    }
+
+    /// Forgets the reads after the first `read_count`. The ranges must not be merged.
+    pub fn truncate_reads(&mut self, read_count: usize) {
+        assert!(!self.is_merged, "merged ranges have no order: read_count={read_count}");
+        self.ranges.truncate(read_count);
+        self.keys.truncate(self.ranges.last().map_or(0, |(_, end)| end.end));
     }
 
     pub fn get_size_bytes(&self) -> usize {

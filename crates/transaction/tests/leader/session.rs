@@ -15,6 +15,7 @@ pub struct Session {
     pub id: TransactionId,
     handle: Option<TransactionHandle>,
     statement_count: u32,
+    needs_early_conflicts: bool,
 }
 
 pub fn build_statement(command: &Document) -> Statement {
@@ -90,7 +91,16 @@ pub fn create_habits(limits: hearthdb_protocol::limits::Limits, habit_count: i32
 impl Session {
     pub fn new(seed: u64) -> Self {
         let session = SessionKey(SmallRng::seed_from_u64(seed).random());
-        Self { id: TransactionId { session, number: 0 }, handle: None, statement_count: 0 }
+        Self {
+            id: TransactionId { session, number: 0 },
+            handle: None,
+            statement_count: 0,
+            needs_early_conflicts: false,
+        }
+    }
+
+    pub fn with_early_conflicts(seed: u64) -> Self {
+        Self { needs_early_conflicts: true, ..Self::new(seed) }
     }
 
     pub fn build_write(&mut self, command: &Document, schema: SchemaHint) -> DataOperation {
@@ -100,7 +110,8 @@ impl Session {
 
     pub fn build_begin(&mut self, command: &Document) -> DataOperation {
         (self.id.number, self.statement_count) = (self.id.number + 1, 0);
-        DataOperation::Begin { id: self.id, statement: build_statement(command), schema: SchemaHint::default() }
+        let statement = Statement { needs_early_conflicts: self.needs_early_conflicts, ..build_statement(command) };
+        DataOperation::Begin { id: self.id, statement, schema: SchemaHint::default() }
     }
 
     pub fn build_continue(&self, command: &Document) -> DataOperation {

@@ -5,7 +5,7 @@
 //! holds the slot, other commits to the range wait. First attempts never queue, so pure readers are not delayed.
 //! Commits also wait while a retry waits for earlier commits to the range. All that have waited run when a slot ends.
 //!
-//! A slot is not a lock: it expires, and every commit is still validated. Its timeout rises when a holder finishes
+//! A slot's timeout rises when its holder finishes
 //! late, as on a slow network, and decays when one commits in time. A late holder goes to the back of the queue.
 //!
 //! # Invariants
@@ -13,6 +13,7 @@
 //! - A retry takes the slots of all its ranges at once, and all queues have the same order.
 //! - The commit of a holder waits only for holders that are ahead of it in that order.
 
+use super::{Footprint, MAX_IDLE_DURATION};
 use crate::execution::ReadWriteSet;
 use crate::state::read_set::ReadSet;
 use crate::state::versions::Conflict;
@@ -28,7 +29,6 @@ use std::time::Duration;
 
 /// The longest delay that one stalled client can cause while the other holders finish in time.
 const MIN_SLOT_TIMEOUT: Duration = Duration::from_millis(15);
-const MAX_SLOT_TIMEOUT: Duration = Duration::from_millis(250);
 /// With these factors the timeout settles where 4% of the holders are late.
 const SLOT_TIMEOUT_GROWTH: f64 = 1.25;
 const SLOT_TIMEOUT_DECAY: f64 = 0.99;
@@ -36,7 +36,7 @@ const SLOT_TIMEOUT_DECAY: f64 = 0.99;
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A session's next transaction within this time counts as a retry. Drivers back off for at most 500 ms.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
-/// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case it has been cancelled.
+/// A delayed commit keeps its ranges for this long after the slots that delay it expire, in case something else delays it then.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_QUEUE_COUNT: usize = 64;
 /// A session that has lost on more ranges than this gets a slot that covers all its reads.
@@ -74,7 +74,7 @@ enum Slot {
     Committing(ProposalId),
 }
 
-struct Queue {
+pub(super) struct Queue {
     id: u64,
     start: Vec<u8>,
     end: Vec<u8>,
@@ -98,6 +98,11 @@ impl Queue {
     fn overlaps_writes(&self, writes: &WriteSet) -> bool {
         writes.overlaps_range(&self.start, &self.end)
             || self.widened_for.iter().any(|(_, reads)| reads.overlaps_writes(writes))
+    }
+
+    pub fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
+        footprint.uses_range(&self.start, &self.end)
+            || self.widened_for.iter().any(|(_, reads)| footprint.overwrites_reads(reads))
     }
 
     fn is_held_by(&self, session: SessionKey) -> bool {
@@ -131,6 +136,14 @@ pub(crate) struct RetryQueues {
 impl RetryQueues {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    pub(super) fn has_slots(&self, session: SessionKey) -> bool {
+        self.queues.iter().any(|queue| queue.is_held_by(session))
+    }
+
+    pub(super) fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
+        self.queues.iter().any(|queue| queue.overlaps_footprint(footprint))
     }
 
     pub fn count_queued_retries(&self) -> usize {
@@ -197,7 +210,7 @@ impl RetryQueues {
         let priority = match &previous {
             Some(Retry { slot_period: Some((start, expires_at)), .. }) if *expires_at <= now => {
                 if now - *start < STALL_DURATION {
-                    queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_GROWTH).min(MAX_SLOT_TIMEOUT);
+                    queue.slot_timeout = queue.slot_timeout.mul_f64(SLOT_TIMEOUT_GROWTH).min(MAX_IDLE_DURATION);
                 }
                 self.last_serial
             }
@@ -239,11 +252,23 @@ impl RetryQueues {
     }
 
     /// Returns whether another session holds, or waits for, the slot of a range that `writes` would change.
-    pub fn should_delay_commit(
+    pub(super) fn should_delay_commit(
         &mut self,
         task: TaskId,
         session: Option<SessionKey>,
         writes: &WriteSet,
+        now: Instant,
+    ) -> bool {
+        !self.is_empty() && self.should_delay_task((task, session), |queue| queue.overlaps_writes(writes), true, now)
+    }
+
+    /// Returns whether another session holds the slot of a queue that `is_needed`, or, with `follows_retries`, waits
+    /// for it.
+    pub(super) fn should_delay_task(
+        &mut self,
+        (task, session): (TaskId, Option<SessionKey>),
+        is_needed: impl Fn(&Queue) -> bool,
+        follows_retries: bool,
         now: Instant,
     ) -> bool {
         let list_held_slots = || {
@@ -254,12 +279,12 @@ impl RetryQueues {
         };
         let own_priority =
             list_held_slots().find(|(_, holder, _)| Some(*holder) == session).map_or(u64::MAX, |slot| slot.2);
-        let follows_waiting_retries = own_priority == u64::MAX && task > self.last_admitted_task;
+        let follows_waiting_retries = follows_retries && own_priority == u64::MAX && task > self.last_admitted_task;
         let get_blocking_expiry = |queue: &Queue| match queue.slot {
             Slot::Held { priority, expires_at, .. } if now < expires_at && priority < own_priority => Some(expires_at),
             _ => None,
         };
-        let queues: SmallVec<[_; 4]> = self.queues.iter_mut().filter(|queue| queue.overlaps_writes(writes)).collect();
+        let queues: SmallVec<[_; 4]> = self.queues.iter_mut().filter(|queue| is_needed(queue)).collect();
         let blocked_until = queues.iter().filter_map(|queue| get_blocking_expiry(queue)).max();
         let mut is_delayed = blocked_until.is_some();
         for queue in queues {
@@ -274,6 +299,11 @@ impl RetryQueues {
         is_delayed
     }
 
+    /// A statement can fail while it has reserved ranges.
+    pub(super) fn remove_reservations(&mut self, task: TaskId) {
+        self.queues.iter_mut().for_each(|queue| _ = queue.reserved_for.take_if(|(other, _)| *other == task));
+    }
+
     pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
         for queue in &mut self.queues {
             if queue.overlaps_writes(writes) {
@@ -285,7 +315,7 @@ impl RetryQueues {
 
     /// Returns whether a slot has been released or has expired, so that the commits that it delayed can run.
     /// It must precede `take_ready_task`.
-    pub fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
+    pub(super) fn take_slot_end_signal(&mut self, write_priority_holder: Option<TaskId>, now: Instant) -> bool {
         self.write_priority_holder = write_priority_holder;
         for queue in &mut self.queues {
             queue.reserved_for.take_if(|(_, expires_at)| *expires_at <= now);
@@ -304,7 +334,7 @@ impl RetryQueues {
     }
 
     /// Called when the session's transaction has ended and will not be retried.
-    pub fn remove_session(&mut self, session: SessionKey) {
+    pub(super) fn remove_session(&mut self, session: SessionKey) {
         if !self.is_empty() {
             self.release_slots(session);
             self.remove_retry(session);
@@ -318,8 +348,13 @@ impl RetryQueues {
         }
     }
 
-    /// Returns a queued task that can run, after giving it its slots.
-    pub fn take_ready_task(&mut self, applied_proposal: ProposalId, now: Instant) -> Option<TaskId> {
+    /// Returns a queued task that can run, after giving it its slots. It gets none on a queue that `is_in_use`.
+    pub(super) fn take_ready_task(
+        &mut self,
+        applied_proposal: ProposalId,
+        now: Instant,
+        is_in_use: impl Fn(&Queue) -> bool,
+    ) -> Option<TaskId> {
         if let Some(task) = self.released_tasks.pop() {
             return Some(task);
         }
@@ -332,7 +367,9 @@ impl RetryQueues {
             let queue_ids = &self.retries[session].queue_ids;
             let mut queues = self.queues.iter().filter(|queue| queue_ids.contains(&queue.id));
             queues.all(|queue| {
-                queue.get_next_session() == Some(*session) && Some(queue.last_writer) != self.write_priority_holder
+                queue.get_next_session() == Some(*session)
+                    && Some(queue.last_writer) != self.write_priority_holder
+                    && !is_in_use(queue)
             })
         })?;
         let retry = self.retries.get_mut(&session).expect("a queued session has a retry");
@@ -347,7 +384,7 @@ impl RetryQueues {
         retry.task.take()
     }
 
-    pub fn get_deadline(&self) -> Option<Instant> {
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
         let get_expiry = |queue: &Queue| match queue.slot {
             Slot::Held { expires_at, .. } => Some(expires_at),
             _ => queue.reserved_for.map(|(_, expires_at)| expires_at),
