@@ -78,6 +78,8 @@ pub struct Driver {
     pub fronts: Vec<NodeIndex>,
     /// Tells the front that the client resends a command after `REAUTHENTICATION_REQUIRED`.
     pub resends_commands: bool,
+    /// Names a library that gets its conflicts at the statement.
+    pub needs_early_conflicts: bool,
     credentials: Credentials,
     connection: Option<ConnectionId>,
 }
@@ -92,6 +94,7 @@ impl Driver {
             socket_timeout: 20 * SECOND,
             fronts,
             resends_commands: false,
+            needs_early_conflicts: false,
             credentials: Credentials { user: user.into(), password: PASSWORD.into() },
             connection: None,
         }
@@ -181,8 +184,9 @@ impl Driver {
     async fn connect_to_front(&mut self) -> Option<()> {
         let front = self.simulation.choose_value(&self.fronts);
         self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
-        if self.resends_commands {
-            let hello = rawdoc! {"hello": 1, "client": {"driver": {"name": "hearthdb-client", "version": "0.1"}}};
+        if self.resends_commands || self.needs_early_conflicts {
+            let name = if self.resends_commands { "hearthdb-client" } else { "PyMongo|Motor" };
+            let hello = rawdoc! {"hello": 1, "client": {"driver": {"name": name, "version": "0.1"}}};
             self.exchange_message("admin", &hello).await?;
         }
         let mut scram = ScramClient::new(&self.credentials, self.simulation.draw_number(0..u64::MAX).to_string());

@@ -61,6 +61,7 @@ fn draw_session_id(driver: &Driver) -> Document {
 impl Client {
     pub fn new(mut driver: Driver, profile: Profile) -> Self {
         driver.socket_timeout = driver.simulation.choose_value(&[400 * MILLISECOND, 2 * SECOND, 10 * SECOND]);
+        driver.needs_early_conflicts = driver.simulation.draw_bool(0.5);
         let (database, session_id) = (String::new(), draw_session_id(&driver));
         Self {
             driver,
