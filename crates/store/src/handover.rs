@@ -26,13 +26,14 @@ struct Attempt {
 }
 
 const REQUIRED_ATTEMPT: Attempt = Attempt { delay_ms: 1500, drain_timeout_ms: 3000, is_forced: true };
-/// The last attempt is forced, because a shard that always has a slow client would otherwise never be balanced.
+/// The last attempt is forced, because a shard that always has a slow client would otherwise never be balanced. It
+/// gives the transactions that have written the 1 s for which the service waits for them.
 const BALANCING_ATTEMPTS: [Attempt; 5] = [
     Attempt { delay_ms: 1500, drain_timeout_ms: 15, is_forced: false },
     Attempt { delay_ms: 500, drain_timeout_ms: 60, is_forced: false },
     Attempt { delay_ms: 1000, drain_timeout_ms: 240, is_forced: false },
     Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
-    Attempt { delay_ms: 45_000, drain_timeout_ms: 240, is_forced: true },
+    Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
 ];
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);

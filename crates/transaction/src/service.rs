@@ -22,8 +22,6 @@ use std::time::Duration;
 /// How often a shard with active databases checks the worker's memory and publishes its gauges.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
-/// A leader transfer does not wait for transactions that have been open for longer than this.
-const MAX_DRAINED_TRANSACTION_AGE: Duration = Duration::from_secs(1);
 const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
 /// After a pass for `killOp`, the next one waits 1 ms for each this many operations and databases that it has examined.
 const KILL_PASS_ITEMS_PER_MS: usize = 1000;
@@ -42,9 +40,10 @@ pub struct DataService {
     schema_reporter: SchemaReporter,
     sweep: Sweep,
     next_maintenance_at: Instant,
-    has_recent_transactions: bool,
+    has_awaited_transactions: bool,
     /// Updated only while the shard drains.
     has_snapshots: bool,
+    drain_started_at: Instant,
 }
 
 impl DataService {
@@ -61,8 +60,9 @@ impl DataService {
             schema_reporter: SchemaReporter::default(),
             sweep: Sweep::default(),
             next_maintenance_at: Instant::default(),
-            has_recent_transactions: false,
+            has_awaited_transactions: false,
             has_snapshots: false,
+            drain_started_at: Instant::default(),
         }
     }
 
@@ -157,7 +157,7 @@ impl DataService {
         let now = context.get_time();
         let mut copies = self.databases.values().filter_map(|database| database.get_copy());
         self.has_snapshots = copies.clone().any(|copy| copy.has_snapshots());
-        self.has_recent_transactions = copies.any(|copy| copy.has_transaction_within(MAX_DRAINED_TRANSACTION_AGE, now));
+        self.has_awaited_transactions = copies.any(|copy| copy.delays_leader_transfer(self.drain_started_at, now));
         context.set_timer(now + DRAIN_CHECK_INTERVAL);
     }
 
@@ -308,6 +308,7 @@ impl ShardService for DataService {
         let has_tasks = |database: &Database| !database.scheduler.is_empty();
         self.dispatch_to_matching(context, has_tasks, |database, _| database.should_resume = true);
         if is_draining {
+            self.drain_started_at = context.get_time();
             self.check_drain(context);
         }
     }
@@ -317,7 +318,7 @@ impl ShardService for DataService {
     }
 
     fn is_drained(&self) -> bool {
-        !self.has_recent_transactions && self.state.applied_actions.is_empty()
+        !self.has_awaited_transactions && self.state.applied_actions.is_empty()
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {

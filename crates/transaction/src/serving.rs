@@ -2,6 +2,7 @@
 
 mod capacity;
 mod commit;
+mod drain;
 mod early_conflicts;
 mod expiry;
 mod inherited_sessions;
@@ -61,6 +62,8 @@ pub(crate) struct ServingCopy {
     unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
     captured_changes: Option<CapturedChanges>,
+    /// Until then, new transactions wait for a move.
+    drain_deadline: Option<Instant>,
     is_frozen: bool,
     /// A `Drop` is listing the sessions, so no commit may follow.
     is_dropping: bool,
@@ -127,6 +130,7 @@ impl ServingCopy {
             requested_reply_cutoff: None,
             unapplied_step: None,
             captured_changes: None,
+            drain_deadline: None,
             is_frozen: false,
             is_dropping: false,
             name_state: staged_name::NameState::Unknown,
@@ -214,10 +218,7 @@ impl ServingCopy {
         if let Some(hint) =
             get_schema_hint(operation).filter(|_| progress.finished.is_none() && !progress.has_rolled_back)
         {
-            // A transaction or cursor that started now would be lost to the move or the leader transfer.
-            if self.is_frozen || shard.state.is_draining {
-                return Err(Blocked::Wait);
-            }
+            self.wait_for_transfer(shard, operation)?;
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
@@ -301,6 +302,7 @@ impl ServingCopy {
 
     pub fn stop_change_capture(&mut self) {
         (self.captured_changes, self.is_frozen, self.should_resume) = (None, false, true);
+        self.drain_deadline = None;
     }
 
     fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {

@@ -126,6 +126,10 @@ impl ShardService for OverriddenDataService {
         self.service.set_draining(context, is_draining);
     }
 
+    fn has_snapshots(&self) -> bool {
+        self.service.has_snapshots()
+    }
+
     fn is_drained(&self) -> bool {
         self.service.is_drained()
     }

@@ -23,6 +23,8 @@ const PART_TIMEOUT: Duration = Duration::from_secs(20);
 /// A quarter of the target's `ABANDON_TIMEOUT`.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How often an attempt checks whether the transactions that have written have ended.
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often an attempt checks whether the worker has bandwidth for it.
 const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
@@ -226,7 +228,16 @@ impl Attempt {
                     return Err(AttemptFailure::NoConvergence);
                 }
                 let is_catching_up = has_shrunk || shard.now - started_at < CATCH_UP_TIMEOUT;
-                self.send_changes(shard, copy, if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES });
+                let max_seal_bytes = if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES };
+                if change_bytes > max_seal_bytes {
+                    self.send_changes(shard, copy);
+                } else if copy.try_drain_for_move(shard.now) {
+                    self.send_seal(shard, copy);
+                } else if change_bytes > PART_BYTES {
+                    self.send_changes(shard, copy);
+                } else {
+                    deadline = Some(shard.now + DRAIN_POLL_INTERVAL);
+                }
             }
             Phase::Frozen { .. } if self.unconfirmed_parts.is_empty() => return Ok(AttemptStatus::Prepared),
             Phase::Frozen { deadline } if shard.now >= *deadline => {
@@ -252,18 +263,19 @@ impl Attempt {
         }
     }
 
-    /// Sends the captured changes in rounds. Writes freeze only after the target has confirmed every earlier part, so
-    /// an unreachable target never pauses them.
-    fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy, max_seal_bytes: usize) {
+    /// Sends one round of the captured changes.
+    fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) {
+        let changes = copy.get_captured_changes();
+        while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
+            let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
+            self.add_part(shard, PART_BYTES, part);
+        }
+    }
+
+    /// Writes freeze only after the target has confirmed every earlier part, so an unreachable target never pauses them.
+    fn send_seal(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) {
         let changes = copy.get_captured_changes();
         let change_bytes = changes.get_size_bytes();
-        if change_bytes > max_seal_bytes {
-            while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
-                let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
-                self.add_part(shard, PART_BYTES, part);
-            }
-            return;
-        }
         let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
         let checksum = extend_checksum(self.checksum, &part);
         part.seal = Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum }));

@@ -90,11 +90,12 @@ impl ServingCopy {
         shard.time_limit = MAX_INLINE_DURATION;
         let footprint = Rc::new(self.build_footprint(shard, session, program, output));
         let open = &self.transactions[&session];
-        let is_first_write = open.footprint.is_none();
+        let is_first_write = !open.has_written;
         let is_repeatable = matches!(program.kind, ProgramKind::Command)
             && open.read_write_set.undo_log.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES;
-        // A move may abort the transaction, and a commit in several steps has been validated without it.
-        let is_database_busy = (is_first_write && self.is_frozen) || self.write_priority.delays_footprint(&footprint);
+        // A commit in several steps has been validated without this transaction.
+        let is_database_busy = (is_first_write && self.may_abort_for_transfer(shard, open))
+            || self.write_priority.delays_footprint(&footprint);
         let has_priority =
             !is_database_busy && self.priorities.try_acquire(progress.id, session, footprint.clone(), shard.now);
         if !has_priority && is_repeatable {
@@ -142,7 +143,7 @@ impl ServingCopy {
             match open.statement_log.as_deref().map(|log| self.replay_log(shard, log, &view, WriteSet::default())) {
                 Some(Ok(Some(replay))) => repaired = Some(replay),
                 // Before a write is acknowledged, every client can run the transaction again.
-                Some(Err(_)) if open.footprint.is_some() => return Ok(None),
+                Some(Err(_)) if open.has_written => return Ok(None),
                 None if conflict.key == METADATA_KEY && has_only_unrelated_progress(open, &view)? => return Ok(None),
                 _ => return Ok(Some(self.abort_at_statement(shard, session, conflict))),
             }

@@ -4,7 +4,6 @@ use super::read::OpenCursor;
 use super::transaction::{Transaction, build_lost_transaction_response};
 use super::{ServingCopy, build_rejection};
 use crate::shard::Shard;
-use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::limits::Limits;
@@ -49,10 +48,6 @@ impl ServingCopy {
         let transactions = self.transactions.values().map(|open| open.memory.get_amount());
         let cursors = self.cursors.values().map(|open| open.memory.get_amount());
         transactions.chain(cursors).sum::<usize>() + self.versions.get_version_bytes()
-    }
-
-    pub fn has_transaction_within(&self, max_age: Duration, now: Instant) -> bool {
-        self.transactions.values().any(|open| now - open.started_at < max_age)
     }
 
     pub fn remove_expired(&mut self, shard: &Shard<'_>) {

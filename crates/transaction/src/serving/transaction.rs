@@ -53,6 +53,8 @@ pub(crate) struct Transaction {
     /// The length of the read set, and `ReadWriteSet::index_entry_bytes`, after the latest recorded statement.
     read_count: usize,
     index_entry_bytes: usize,
+    /// A reply has reported a write. It stays set while a job has the read/write set.
+    pub has_written: bool,
     needs_early_conflicts: bool,
     /// With `needs_early_conflicts`, set from the reply to its first write on.
     pub footprint: Option<Rc<Footprint>>,
@@ -120,6 +122,7 @@ impl Transaction {
             self.statement_log = None;
         }
         self.statement_count += 1;
+        self.has_written = !self.read_write_set.writes.is_empty();
         self.index_entry_bytes = self.read_write_set.index_entry_bytes;
         self.may_report_indexes |= output.may_report_indexes;
         self.last_reply = output.reply.into();
@@ -234,6 +237,7 @@ impl ServingCopy {
             undo_log_bytes: 0,
             read_count: 0,
             index_entry_bytes: 0,
+            has_written: false,
             needs_early_conflicts: statement.needs_early_conflicts,
             footprint: None,
             last_reply: Bytes::new(),
@@ -304,7 +308,7 @@ impl ServingCopy {
                 }
                 let is_get_more = get_command_properties(&statement.command).continues_cursor;
                 if open.needs_early_conflicts {
-                    let has_written = open.footprint.is_some();
+                    let has_written = open.has_written;
                     self.wait_for_priority(shard, id.session, progress)?;
                     // A `getMore` cannot be rolled back.
                     if is_get_more

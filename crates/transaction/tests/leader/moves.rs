@@ -1,6 +1,7 @@
 //! Moves between two shards.
 
 mod abandoned_copies;
+mod drains;
 mod obstacles;
 mod overrides;
 
