@@ -62,7 +62,6 @@ def run_concurrent_increments(cluster: Cluster, create_client: Callable[[str], A
     return not error_counts, f"{error_counts.total()} of 200 transactions failed, by code: {dict(error_counts)}"
 
 
-@pytest.mark.known_issue("Motor does not retry a conflict at the commit")
 @define_case()
 def check_motor_conflict(cluster: Cluster) -> Verdict:
     """Motor's with_transaction hides the conflicts of two sessions that read and then write one document."""

@@ -28,7 +28,6 @@ def run_payment(cluster: Cluster, scenario: str, has_conflict: bool) -> Verdict:
     return outcome["error"] is None and outcome["status"] == "paid", str(outcome)
 
 
-@pytest.mark.known_issue("MikroORM's repetition on the same entity manager loses its writes")
 @define_case()
 def check_mikro_orm_retry(cluster: Cluster) -> Verdict:
     """After a conflict, a repeated `transactional` stores the change of an entity that its callback loads."""
@@ -42,7 +41,6 @@ def check_mikro_orm_retry_control(cluster: Cluster) -> Verdict:
     return run_payment(cluster, "mikroOrmAnyError", has_conflict=False)
 
 
-@pytest.mark.known_issue("An abort after a failed commit hides the conflict in Node.js")
 @define_case()
 def check_mikro_orm_conflict_label(cluster: Cluster) -> Verdict:
     """`transactional` reports a conflict with TransientTransactionError, and its retry commits."""
@@ -79,7 +77,6 @@ def run_django_requests(cluster: Cluster, has_conflict: bool) -> Verdict:
     return outcome["statuses"][1:] == ["ValueError", "ok"] and outcome["balances"][1:] == [100, 50], str(outcome)
 
 
-@pytest.mark.known_issue("Django runs later atomic() blocks outside a transaction after a conflict")
 @define_case()
 def check_django_atomic_after_conflict(cluster: Cluster) -> Verdict:
     """After a request with a conflict, a failing `atomic` block writes nothing and a correct one commits."""
