@@ -7,12 +7,14 @@
 //! Priority is not a lock. It expires, and every commit is still validated, so no answer depends on this module.
 //!
 //! # Invariants
-//! - A holder's priority ends `MAX_IDLE_DURATION` after its latest reply, and `MAX_HOLD_DURATION` after it began.
+//! - A holder's priority ends `MAX_IDLE_DURATION` after its latest reply, and at most `MAX_HOLD_DURATION` after it
+//!   has started to delay another task.
 //! - A holder's commit waits for no priority. Its statement waits for no holder that waits for it, and for no waiter.
-//! - A first write waits behind the earlier waiters that it overlaps, and behind all that have waited for
-//!   `MAX_HOLD_DURATION`. The holders that delay a waiter therefore run out, whatever keys they use.
+//! - A first write waits behind the earlier waiters that it overlaps, and behind all overdue ones.
+//!   The holders that delay a waiter therefore run out, whatever keys they use.
 //! - No retry gets a slot on a range that a holder uses, and no holder starts to use a range whose slot another has.
 
+mod deadlocks;
 mod footprint;
 mod retry_queue;
 
@@ -20,6 +22,7 @@ pub(crate) use footprint::{Footprint, StatementKind};
 
 use crate::state::write_set::WriteSet;
 use crate::task::TaskId;
+use deadlocks::DeadlockKeys;
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::ProposalId;
@@ -34,11 +37,14 @@ const MAX_IDLE_DURATION: Duration = Duration::from_millis(250);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// Further first writes wait. Each statement of a holder, and each commit, is compared with all holders.
 const MAX_HOLDER_COUNT: usize = 512;
+/// A waiter that has been overtaken this often, or has waited for `MAX_HOLD_DURATION`, is overdue.
+const MAX_OVERTAKEN_COUNT: usize = 4;
 
 struct Holder {
     session: SessionKey,
     footprint: Rc<Footprint>,
-    acquired_at: Instant,
+    /// The holder has delayed nobody before this time.
+    unopposed_at: Instant,
     /// The request that the leader is working on. The client is not idle meanwhile.
     task: Option<TaskId>,
     replied_at: Instant,
@@ -48,7 +54,7 @@ struct Holder {
 
 impl Holder {
     fn get_expiry(&self) -> Instant {
-        let deadline = self.acquired_at + MAX_HOLD_DURATION;
+        let deadline = self.unopposed_at + MAX_HOLD_DURATION;
         if self.task.is_some() { deadline } else { deadline.min(self.replied_at + MAX_IDLE_DURATION) }
     }
 }
@@ -57,11 +63,17 @@ impl Holder {
 struct Waiter {
     footprint: Rc<Footprint>,
     started_at: Instant,
+    /// How often a later task has got priority on its keys.
+    overtaken_count: usize,
 }
 
 impl Waiter {
+    fn new(footprint: Rc<Footprint>, now: Instant) -> Self {
+        Self { footprint, started_at: now, overtaken_count: 0 }
+    }
+
     fn is_overdue(&self, now: Instant) -> bool {
-        now - self.started_at >= MAX_HOLD_DURATION
+        self.overtaken_count >= MAX_OVERTAKEN_COUNT || now - self.started_at >= MAX_HOLD_DURATION
     }
 }
 
@@ -70,6 +82,7 @@ pub(crate) struct Priorities {
     pub retries: RetryQueues,
     holders: Vec<Holder>,
     waiters: BTreeMap<TaskId, Waiter>,
+    deadlock_keys: Option<Box<DeadlockKeys>>,
     /// A holder or a waiter has left, or a holder has started to wait for another.
     has_changed: bool,
 }
@@ -79,7 +92,7 @@ impl Priorities {
         self.retries.is_empty() && self.holders.is_empty()
     }
 
-    pub fn is_holder(&self, session: SessionKey) -> bool {
+    fn is_holder(&self, session: SessionKey) -> bool {
         self.find_holder(session).is_some()
     }
 
@@ -101,18 +114,30 @@ impl Priorities {
     /// Gives the session priority on `footprint`, which includes the earlier one. Returns false if `task` must wait.
     pub fn try_acquire(&mut self, task: TaskId, session: SessionKey, footprint: Rc<Footprint>, now: Instant) -> bool {
         let index = self.holders.iter().position(|holder| holder.session == session);
+        if let Some(index) = index
+            && now - self.holders[index].unopposed_at >= MAX_IDLE_DURATION
+            && !self.may_delay_others(task, &self.holders[index].footprint)
+        {
+            self.holders[index].unopposed_at = now;
+        }
         let is_delayed = match index {
             Some(index) => self.should_delay_holder(task, index, &footprint, now),
             None => self.should_delay_first_write(task, session, &footprint, now),
         };
         if is_delayed {
-            let started_at = self.waiters.get(&task).map_or(now, |waiter| waiter.started_at);
-            self.waiters.insert(task, Waiter { footprint, started_at });
+            let waiter = self.waiters.entry(task).or_insert_with(|| Waiter::new(footprint.clone(), now));
+            waiter.footprint = footprint;
             return false;
         }
         self.remove_waiter(task);
-        let acquired_at = index.map_or(now, |index| self.holders[index].acquired_at);
-        let holder = Holder { session, footprint, acquired_at, task: Some(task), replied_at: now, blocker: None };
+        let held = index.map(|index| &self.holders[index].footprint);
+        for (_, waiter) in self.waiters.range_mut(..task) {
+            let is_conflict = |other: &Rc<Footprint>| other.conflicts_with(&waiter.footprint);
+            waiter.overtaken_count += usize::from(is_conflict(&footprint) && !held.is_some_and(is_conflict));
+            self.has_changed |= waiter.overtaken_count == MAX_OVERTAKEN_COUNT && !self.retries.is_empty();
+        }
+        let unopposed_at = index.map_or(now, |index| self.holders[index].unopposed_at);
+        let holder = Holder { session, footprint, unopposed_at, task: Some(task), replied_at: now, blocker: None };
         match index {
             Some(index) => self.holders[index] = holder,
             None => self.holders.push(holder),
@@ -129,18 +154,16 @@ impl Priorities {
         yields_to_holders: bool,
         now: Instant,
     ) -> bool {
-        if self.holders.is_empty() || !yields_to_holders {
-            return self.retries.should_delay_commit(task, session, writes, now);
-        }
         if session.is_some_and(|session| self.is_holder(session)) {
             return false;
         }
-        let is_delayed = self.holders.iter().any(|holder| holder.footprint.is_invalidated_by(writes));
+        let is_delayed =
+            yields_to_holders && self.holders.iter().any(|holder| holder.footprint.is_invalidated_by(writes));
         if is_delayed {
-            let create_waiter = || Waiter { footprint: Rc::new(Footprint::from_writes(writes)), started_at: now };
+            let create_waiter = || Waiter::new(Rc::new(Footprint::from_writes(writes)), now);
             self.waiters.entry(task).or_insert_with(create_waiter);
         }
-        self.retries.should_delay_commit(task, session, writes, now) || is_delayed
+        self.retries.should_delay_task((task, session), |queue| queue.overlaps_writes(writes), true, now) || is_delayed
     }
 
     /// Keeps a holder from expiring as idle until `finish_task`.
@@ -180,7 +203,7 @@ impl Priorities {
     /// Returns the first statement of a queued retry that can run, after giving it its slots.
     pub fn take_ready_retry(&mut self, applied_proposal: ProposalId, now: Instant) -> Option<TaskId> {
         // The first write of a retry overtakes all waiters.
-        let has_overdue_waiter = !self.holders.is_empty() && self.waiters.values().any(|waiter| waiter.is_overdue(now));
+        let has_overdue_waiter = !self.holders.is_empty() && self.has_overdue_waiter(now);
         self.retries.take_ready_task(applied_proposal, now, |queue| {
             has_overdue_waiter || self.holders.iter().any(|holder| queue.overlaps_footprint(&holder.footprint))
         })
@@ -193,14 +216,18 @@ impl Priorities {
         footprint: &Footprint,
         now: Instant,
     ) -> bool {
+        self.deadlock_keys.take_if(|keys| keys.has_expired(now));
+        let deadlock_keys = self.deadlock_keys.as_ref().filter(|keys| keys.overlaps_footprint(footprint));
+        let is_conflict = |other: &Footprint| {
+            other.conflicts_with(footprint) || deadlock_keys.is_some_and(|keys| keys.overlaps_footprint(other))
+        };
         // The waiters may be waiting for this session's slots.
         let follows_waiter = !self.retries.has_slots(session)
-            && (self.waiters.range(..task))
-                .any(|(_, waiter)| waiter.is_overdue(now) || waiter.footprint.conflicts_with(footprint));
+            && (self.waiters.range(..task)).any(|(_, waiter)| waiter.is_overdue(now) || is_conflict(&waiter.footprint));
         self.retries.should_delay_task((task, Some(session)), |queue| queue.overlaps_footprint(footprint), true, now)
             || follows_waiter
             || self.holders.len() >= MAX_HOLDER_COUNT
-            || self.holders.iter().any(|holder| holder.footprint.conflicts_with(footprint))
+            || self.holders.iter().any(|holder| is_conflict(&holder.footprint))
     }
 
     /// In a cycle of waits the holder goes on. If the overlap is a real conflict, the other one then fails at its
@@ -212,9 +239,16 @@ impl Priorities {
         let blocker = (previous_blocker.and_then(|blocker| self.find_holder(blocker)).filter(is_blocker))
             .or_else(|| self.holders.iter().find(is_blocker))
             .map(|other| other.session);
-        // A queued retry may be waiting for this holder, or for one that waits for it.
+        let is_overtaken = |other: &Holder| {
+            other.session != session && other.blocker.is_some() && other.footprint.conflicts_with(footprint)
+        };
+        if blocker.is_none() && self.holders.iter().any(is_overtaken) {
+            self.deadlock_keys.get_or_insert_default().add_footprint(footprint, now);
+        }
+        // A queued retry may be waiting for this holder, for one that waits for it, or for all holders to end.
         let follows_retries = !self.retries.is_empty()
             && !self.retries.overlaps_footprint(held)
+            && !self.has_overdue_waiter(now)
             && self.holders.iter().all(|other| other.blocker != Some(session));
         let is_delayed_by_retry = self.retries.should_delay_task(
             (task, Some(session)),
@@ -225,6 +259,20 @@ impl Priorities {
         self.has_changed |= blocker.is_some() && blocker != previous_blocker && !self.retries.is_empty();
         (self.holders[index].task, self.holders[index].blocker) = (Some(task), blocker);
         blocker.is_some() || is_delayed_by_retry
+    }
+
+    fn has_overdue_waiter(&self, now: Instant) -> bool {
+        self.waiters.values().any(|waiter| waiter.is_overdue(now))
+    }
+
+    fn may_delay_others(&self, task: TaskId, held: &Footprint) -> bool {
+        let has_deadlock_keys = self.deadlock_keys.as_ref().is_some_and(|keys| keys.overlaps_footprint(held));
+        let is_delayed = |waiter: &Waiter| {
+            has_deadlock_keys || held.conflicts_with(&waiter.footprint) || held.shares_written_key(&waiter.footprint)
+        };
+        self.holders.len() >= MAX_HOLDER_COUNT
+            || self.retries.overlaps_footprint(held)
+            || self.waiters.iter().any(|(other, waiter)| *other != task && is_delayed(waiter))
     }
 
     /// Returns whether `holder` is that of `session`, or waits for it through any number of holders.
@@ -243,6 +291,10 @@ impl Priorities {
             let session = self.holders.remove(index).session;
             self.holders.iter_mut().for_each(|holder| _ = holder.blocker.take_if(|blocker| *blocker == session));
             self.has_changed |= !self.waiters.is_empty();
+            // Retries and other holders alternate. Otherwise each retry would wait for all waiting holders.
+            if !self.retries.has_retry(session) {
+                self.retries.end_admission();
+            }
         }
     }
 

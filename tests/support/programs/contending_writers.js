@@ -1,10 +1,12 @@
 // Usage: node contending_writers.js URI DATABASE PATTERN PLAIN_WRITERS EARLY_WRITERS DURATION_MS
-// Each writer repeats a transaction on one counter, and runs it again at once after a conflict. An early writer names
+// Each writer repeats a transaction on shared counters, and runs it again at once after a conflict. An early writer names
 // a library that gets its conflicts at the statement. Prints the totals of both kinds as JSON.
 const { MongoClient } = require("mongodb");
 
 const [uri, databaseName, pattern, plainCount, earlyCount, durationMs] = process.argv.slice(2);
 const WRITE_CONFLICT = 112;
+/** The counters of the `transfer` pattern. The others use only counter 0. */
+const COUNTER_COUNT = 8;
 
 async function insertEntry(database, session) {
   await database.collection("entries").insertOne({}, { session });
@@ -14,10 +16,15 @@ async function incrementCounter(database, session) {
   await database.collection("counters").updateOne({ _id: 0 }, { $inc: { count: 1 } }, { session });
 }
 
-async function rewriteCounter(database, session) {
+async function rewriteCounter(database, session, _id = 0) {
   const counters = database.collection("counters");
-  const { count } = await counters.findOne({ _id: 0 }, { session });
-  await counters.updateOne({ _id: 0 }, { $set: { count: count + 1 } }, { session });
+  const { count } = await counters.findOne({ _id }, { session });
+  await counters.updateOne({ _id }, { $set: { count: count + 1 } }, { session });
+}
+
+/** Two such steps can deadlock, because the second reads its counter after a write. */
+function rewriteRandomCounter(database, session) {
+  return rewriteCounter(database, session, Math.floor(Math.random() * COUNTER_COUNT));
 }
 
 /** Each step of a pattern ends with a write. */
@@ -25,6 +32,7 @@ const PATTERNS = {
   append: [insertEntry, incrementCounter],
   rmw: [rewriteCounter],
   insertAndRmw: [insertEntry, rewriteCounter],
+  transfer: [rewriteRandomCounter, rewriteRandomCounter],
 };
 
 /** Returns whether the transaction has committed. */

@@ -56,11 +56,6 @@ pub(crate) struct Footprint {
     writes: ReadSet,
 }
 
-fn merge_into<'a>(set: &mut ReadSet, ranges: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-    ranges.for_each(|(start, end)| set.add_range(start, end, false));
-    *set = set.merge_ranges();
-}
-
 impl Footprint {
     pub fn from_writes(writes: &WriteSet) -> Self {
         let mut footprint = Self::default();
@@ -72,15 +67,16 @@ impl Footprint {
     pub fn add_reads<'a>(&mut self, kind: StatementKind, ranges: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone) {
         let ranges = ranges.filter(|(_, end)| *end > STATISTICS_KEYS.end);
         if kind == StatementKind::Query {
-            merge_into(&mut self.queried, ranges.clone());
+            self.queried.merge_with(ranges.clone());
         }
-        merge_into(if kind == StatementKind::CommutativeUpdate { &mut self.shared } else { &mut self.reads }, ranges);
+        let reads = if kind == StatementKind::CommutativeUpdate { &mut self.shared } else { &mut self.reads };
+        reads.merge_with(ranges);
     }
 
     /// For a transaction that cannot be repaired, so that any write to what it has read makes it fail.
     pub fn protect_all_reads(&mut self) {
         self.reads.add_key(METADATA_KEY);
-        merge_into(&mut self.reads, std::mem::take(&mut self.shared).iter());
+        self.reads.merge_with(std::mem::take(&mut self.shared).iter());
     }
 
     pub fn set_writes(&mut self, writes: &WriteSet) {
@@ -109,6 +105,11 @@ impl Footprint {
     /// they write that key, and one would then fail when an object mapper can no longer run it again.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.is_overwritten_by(other) || other.is_overwritten_by(self) || self.queried.overlaps_reads(&other.queried)
+    }
+
+    /// Returns whether `other` writes, and so may delete, a document of this one's commutative updates.
+    pub fn shares_written_key(&self, other: &Self) -> bool {
+        self.shared.overlaps_reads(&other.writes)
     }
 
     /// Returns whether a commit of `writes` could change a reply.

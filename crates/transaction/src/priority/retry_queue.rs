@@ -95,7 +95,7 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    fn overlaps_writes(&self, writes: &WriteSet) -> bool {
+    pub fn overlaps_writes(&self, writes: &WriteSet) -> bool {
         writes.overlaps_range(&self.start, &self.end)
             || self.widened_for.iter().any(|(_, reads)| reads.overlaps_writes(writes))
     }
@@ -140,6 +140,15 @@ impl RetryQueues {
 
     pub(super) fn has_slots(&self, session: SessionKey) -> bool {
         self.queues.iter().any(|queue| queue.is_held_by(session))
+    }
+
+    pub(super) fn has_retry(&self, session: SessionKey) -> bool {
+        self.retries.contains_key(&session)
+    }
+
+    /// Gives the next turn to a retry, ahead of the tasks that the latest end of a slot has admitted.
+    pub(super) fn end_admission(&mut self) {
+        self.last_admitted_task = TaskId::default();
     }
 
     pub(super) fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
@@ -251,17 +260,6 @@ impl RetryQueues {
         true
     }
 
-    /// Returns whether another session holds, or waits for, the slot of a range that `writes` would change.
-    pub(super) fn should_delay_commit(
-        &mut self,
-        task: TaskId,
-        session: Option<SessionKey>,
-        writes: &WriteSet,
-        now: Instant,
-    ) -> bool {
-        !self.is_empty() && self.should_delay_task((task, session), |queue| queue.overlaps_writes(writes), true, now)
-    }
-
     /// Returns whether another session holds the slot of a queue that `is_needed`, or, with `follows_retries`, waits
     /// for it.
     pub(super) fn should_delay_task(
@@ -271,6 +269,9 @@ impl RetryQueues {
         follows_retries: bool,
         now: Instant,
     ) -> bool {
+        if self.is_empty() {
+            return false;
+        }
         let list_held_slots = || {
             self.queues.iter().filter_map(|queue| match queue.slot {
                 Slot::Held { session, priority, expires_at } if now < expires_at => Some((queue, session, priority)),

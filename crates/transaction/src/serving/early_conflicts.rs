@@ -8,7 +8,8 @@
 //! # Invariants
 //! - A snapshot advances only to an applied state, and only if all earlier statements have the same replies on it. The
 //!   read/write set is then that of an execution on the new snapshot alone, which the commit validates as usual.
-//! - A statement waits only if the transaction has writes after it.
+//! - A statement waits only if it, or an earlier one, is a write command. One that changes nothing counts, because an
+//!   object mapper takes it as saved.
 
 use super::repair::{MAX_INLINE_REPAIR_BYTES, has_only_unrelated_progress};
 use super::{HandlerResult, ServingCopy, Transaction};
@@ -81,16 +82,18 @@ impl ServingCopy {
         (program, output): (&Program, &StatementOutput),
         progress: &mut Progress,
     ) -> Result<Verdict, Blocked> {
-        if self.transactions[&session].read_write_set.writes.is_empty() {
-            // An earlier run of the statement may have written.
-            self.priorities.remove_holder(session);
+        let (open, kind) =
+            (&self.transactions[&session], StatementKind::from_statement(&program.command, &output.reply));
+        let is_first_write = !open.has_written;
+        // A check takes time in proportion to the reads, so a transaction with thousands of them keeps its footprint.
+        let is_too_large = open.has_written && open.read_write_set.reads.is_merged();
+        if is_too_large || (is_first_write && kind == StatementKind::Query) {
             return Ok(Verdict::Reply);
         }
         // An abort is worse than a long step, as in a commit.
         shard.time_limit = MAX_INLINE_DURATION;
-        let footprint = Rc::new(self.build_footprint(shard, session, program, output));
+        let footprint = Rc::new(self.build_footprint(shard, session, kind, (program, output)));
         let open = &self.transactions[&session];
-        let is_first_write = !open.has_written;
         let is_repeatable = matches!(program.kind, ProgramKind::Command)
             && open.read_write_set.undo_log.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES;
         // A commit in several steps has been validated without this transaction.
@@ -158,10 +161,9 @@ impl ServingCopy {
         &mut self,
         shard: &mut Shard<'_>,
         session: SessionKey,
-        program: &Program,
-        output: &StatementOutput,
+        mut kind: StatementKind,
+        (program, output): (&Program, &StatementOutput),
     ) -> Footprint {
-        let mut kind = StatementKind::from_statement(&program.command, &output.reply);
         let newest_view = (kind == StatementKind::CommutativeUpdate).then(|| self.get_newest_view(shard));
         let open = &self.transactions[&session];
         let ReadWriteSet { reads, writes, .. } = &open.read_write_set;

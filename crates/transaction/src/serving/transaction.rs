@@ -53,7 +53,8 @@ pub(crate) struct Transaction {
     /// The length of the read set, and `ReadWriteSet::index_entry_bytes`, after the latest recorded statement.
     read_count: usize,
     index_entry_bytes: usize,
-    /// A reply has reported a write. It stays set while a job has the read/write set.
+    /// A reply has reported a write, or with `needs_early_conflicts` any write command. It stays set while a job has
+    /// the read/write set.
     pub has_written: bool,
     needs_early_conflicts: bool,
     /// With `needs_early_conflicts`, set from the reply to its first write on.
@@ -122,7 +123,7 @@ impl Transaction {
             self.statement_log = None;
         }
         self.statement_count += 1;
-        self.has_written = !self.read_write_set.writes.is_empty();
+        self.has_written |= self.footprint.is_some() || !self.read_write_set.writes.is_empty();
         self.index_entry_bytes = self.read_write_set.index_entry_bytes;
         self.may_report_indexes |= output.may_report_indexes;
         self.last_reply = output.reply.into();
@@ -238,7 +239,7 @@ impl ServingCopy {
             read_count: 0,
             index_entry_bytes: 0,
             has_written: false,
-            needs_early_conflicts: statement.needs_early_conflicts,
+            needs_early_conflicts: false,
             footprint: None,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
@@ -283,6 +284,8 @@ impl ServingCopy {
             self.should_resume = true;
             return Ok(reject_split_transaction());
         }
+        // Some libraries add their name to a client that already has connections.
+        open.needs_early_conflicts |= statement.needs_early_conflicts;
         let (program, output) = match finished {
             Some(finished) => {
                 (open.read_write_set, open.running_task) = (finished.read_write_set, None);

@@ -67,6 +67,12 @@ impl ReadSet {
         smaller.iter().any(|(start, end)| larger.overlaps_range(start, end))
     }
 
+    /// Adds `ranges`, and leaves a result of `merge_ranges`.
+    pub fn merge_with<'a>(&mut self, ranges: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+        ranges.for_each(|(start, end)| self.add_range(start, end, false));
+        *self = self.merge_ranges();
+    }
+
     /// Forgets the reads after the first `read_count`. The ranges must not be merged.
     pub fn truncate_reads(&mut self, read_count: usize) {
         assert!(!self.is_merged, "merged ranges have no order: read_count={read_count}");

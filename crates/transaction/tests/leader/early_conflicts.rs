@@ -132,6 +132,39 @@ fn answer_a_conditional_update_from_the_state_after_the_holder() {
 }
 
 #[test]
+fn take_priority_at_a_write_command_that_changes_nothing() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let commands = [build_find_habit(0), build_delete(doc! {"_id": 7})];
+    let mut holder = open_transaction(shard, Session::with_early_conflicts(1), &commands);
+    send_delayed_increment(shard, 0);
+    assert_eq!(get_error_code(&holder.run_statement(shard, &build_set_count(0, 10))), None);
+    assert_eq!((holder.commit_transaction(shard), read_count(shard, 0)), (None, 11));
+}
+
+#[test]
+fn alternate_retries_with_waiting_holders() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let rewrite = [build_find_habit(0), build_set_count(0, 1)];
+    let mut losers = [1, 2].map(|seed| open_transaction(shard, Session::new(seed), &rewrite));
+    Session::new(99).run_write(shard, &build_increment(0));
+    losers.iter().for_each(|loser| assert_eq!(loser.commit_transaction(shard), Some(112)));
+    let retries = losers.each_mut().map(|loser| shard.send_operation(loser.build_begin(&rewrite[0])));
+    let mut holders = [3, 4].map(|id| {
+        let holder = open_transaction(shard, Session::with_early_conflicts(id), &[build_insert([doc! {}])]);
+        let caller = send_delayed_operation(shard, holder.build_continue(&rewrite[0]));
+        (holder, caller)
+    });
+    for ((loser, retry), (holder, read)) in losers.iter_mut().zip(retries).zip(&mut holders) {
+        for (session, caller) in [(loser, retry), (holder, *read)] {
+            let count = get_count(&take_response(shard, session, caller));
+            session.run_statement(shard, &build_set_count(0, count + 1));
+            assert_eq!(session.commit_transaction(shard), None);
+        }
+    }
+    assert_eq!(read_count(shard, 0), 5);
+}
+
+#[test]
 fn increment_no_document_that_was_deleted_after_the_snapshot() {
     let shard = &mut create_habits(Limits::default(), 2);
     let mut session = open_transaction(shard, Session::with_early_conflicts(1), &[build_set_count(1, 1)]);
@@ -210,7 +243,7 @@ fn acknowledge_no_write_of_a_second_reader_of_a_key() {
 }
 
 #[test]
-fn end_a_cycle_of_waits_at_a_statement_without_a_timeout() {
+fn end_a_deadlock_at_a_statement_and_prevent_its_repetition() {
     let shard = &mut create_habits(Limits::default(), 2);
     let [first, mut second] = [0, 1].map(|id| open_holder(shard, id as u64, id));
     let caller = send_delayed_operation(shard, first.build_continue(&build_find_habit(1)));
@@ -219,6 +252,13 @@ fn end_a_cycle_of_waits_at_a_statement_without_a_timeout() {
     assert_eq!(second.commit_transaction(shard), None);
     assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), Some(112));
     assert_eq!((read_count(shard, 0), read_count(shard, 1)), (20, 10));
+
+    // Later transactions that start on those keys take turns.
+    let holder = open_holder(shard, 2, 0);
+    let mut session = open_transaction(shard, Session::with_early_conflicts(3), &[build_find_habit(1)]);
+    let caller = send_delayed_operation(shard, session.build_continue(&build_set_count(1, 30)));
+    assert_eq!(holder.commit_transaction(shard), None);
+    assert_eq!(get_error_code(&take_response(shard, &mut session, caller)), None);
 }
 
 #[test]
@@ -255,11 +295,10 @@ fn commit_a_write_whose_keys_are_never_free_together() {
     ]};
     let write = send_delayed_operation(shard, Session::new(99).build_write(&increment_both, Default::default()));
     // Each transaction is a holder before it needs its habit, so that statement overtakes the write.
-    for index in 1..=10 {
+    for index in 1..=4 {
         let commands = [insert(index), build_find_habit(index % 2)];
         let next = open_transaction(shard, Session::with_early_conflicts(index as u64), &commands);
         assert_eq!(std::mem::replace(&mut holder, next).commit_transaction(shard), None);
-        shard.advance_time(Duration::from_millis(100));
     }
     let first_write = send_delayed_operation(shard, Session::with_early_conflicts(11).build_begin(&insert(11)));
     assert_eq!(holder.commit_transaction(shard), None);
@@ -322,7 +361,7 @@ impl Writer {
 /// conflict. Then no holder may fail, and no writer may starve.
 #[test]
 fn fail_no_holder_and_starve_no_writer_in_mixed_traffic() {
-    for seed in 0..24 {
+    for seed in 0..48 {
         let (habit_count, random) = (1 + seed as i32 % 3, &mut SmallRng::seed_from_u64(seed));
         let shard = &mut create_habits(Limits::default(), habit_count);
         Session::new(99).run_write(shard, &doc! {"insert": "events", "documents": [{}]});
@@ -352,7 +391,7 @@ fn fail_no_holder_and_starve_no_writer_in_mixed_traffic() {
             shard.advance_time(Duration::from_micros(100));
         }
         let commit_counts = Vec::from_iter(writers.iter().map(|writer| writer.commit_count));
-        assert!(commit_counts.iter().all(|count| *count >= 3), "seed={seed} commit_counts={commit_counts:?}");
+        assert!(commit_counts.iter().all(|count| *count >= 8), "seed={seed} commit_counts={commit_counts:?}");
         for id in 0..habit_count {
             let is_committed = |caller| matches!(shard.get_response(caller), Some(DataResponse::Committed));
             let expected_count: i32 = (writers.iter().filter(|writer| writer.habit_ids.contains(&id)))
