@@ -16,11 +16,13 @@ pub mod input_buffer;
 pub mod reply;
 pub mod reply_memory;
 pub mod scram;
+mod session_time;
 pub mod wire;
 
 use crate::commands::control::RequestOrigin;
 use crate::commands::parser::find_transaction_role;
 use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::rerun_guard::{ConnectionUse, SessionRequest};
 use crate::fair_pool::{Charge, FairPool};
 use crate::quota::Reservation;
 use crate::session::duplicate_writes::WriteAttempt;
@@ -59,8 +61,7 @@ pub struct ActiveRequest {
     pub max_time_timer: Option<TimerId>,
     pub memory_charge: Option<Charge>,
     pub job: Option<RequestJob>,
-    /// The request's `afterClusterTime`.
-    pub session_time: Option<bson::Timestamp>,
+    pub session_request: SessionRequest,
 }
 
 pub struct Connection {
@@ -86,6 +87,7 @@ pub struct Connection {
     pub unsent_reply: Option<UnsentReply>,
     pub login_charge: Option<Charge>,
     pub open_time: Instant,
+    pub usage: ConnectionUse,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -172,6 +174,7 @@ impl FrontWorker {
             unsent_reply: None,
             login_charge: None,
             open_time: self.now,
+            usage: ConnectionUse::default(),
             last_reply_time: self.now,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -195,7 +198,8 @@ impl FrontWorker {
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
         self.report_disconnect(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_closed, connection.input) = (true, InputBuffer::default());
+        (connection.is_closed, connection.input, connection.usage) =
+            (true, InputBuffer::default(), ConnectionUse::default());
         if connection.request.is_none() {
             self.connections.remove(&id);
         }

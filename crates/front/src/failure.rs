@@ -1,6 +1,6 @@
 //! Errors together with the labels that tell a driver what it may retry. `docs/errors.md` lists them.
 
-use crate::compatibility::driver::{DriverProperties, STATELESS_CALLBACKS_NAME};
+use crate::compatibility::driver::DriverProperties;
 use hearthdb_document::{CommandError, ErrorCode};
 
 pub const TRANSIENT_TRANSACTION_ERROR: &str = "TransientTransactionError";
@@ -63,16 +63,6 @@ impl Failure {
 
     pub fn is_transient(&self) -> bool {
         self.labels.contains(&TRANSIENT_TRANSACTION_ERROR)
-    }
-
-    /// Keeps the driver of an object mapper from running the callback of an aborted transaction again.
-    pub fn forbid_rerun(mut self) -> Self {
-        self.error.message += &format!(
-            "; nothing was written, and there is no automatic retry, in which an object mapper could omit writes: load \
-             the documents again and repeat the transaction, or, if every callback loads the documents that it saves, \
-             connect with driverInfo {{name: \"{STATELESS_CALLBACKS_NAME}\"}}"
-        );
-        self.with_labels(&[])
     }
 
     /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown. A refusal

@@ -48,11 +48,12 @@ fn iterate_libraries(driver_name: &str) -> impl Iterator<Item = &str> {
     driver_name.split(['|', '/']).skip(1).map(str::trim)
 }
 
-/// A library that may remember which changes of a document it has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectMapper {
-    Mongoose,
-    Other,
+    /// It may remember which changes of a document it has saved.
+    ChangeTracking,
+    /// It saves whole documents, but sends its writes outside any transaction once a commit has failed.
+    Django,
 }
 
 impl ObjectMapper {
@@ -69,7 +70,7 @@ impl ObjectMapper {
                 C_DRIVER_MAPPER_NAMES.iter().any(|mapper_name| library.to_ascii_lowercase().contains(mapper_name))
             }
         })?;
-        Some(if library == "Mongoose" { Self::Mongoose } else { Self::Other })
+        Some(if library == "django-mongodb-backend" { Self::Django } else { Self::ChangeTracking })
     }
 }
 
@@ -80,7 +81,7 @@ pub struct DriverProperties {
     /// Only one statement of a transaction has `startTransaction`, although a load balancer may divert later ones.
     pub has_single_first_statement: bool,
     pub resends_after_reauthentication: bool,
-    /// The rerun of a transaction may omit writes, as `DocumentWrites` explains.
+    /// The library whose transactions get a `RerunGuard`.
     pub mapper: Option<ObjectMapper>,
     /// A library of the connection mishandles a failed commit, so conflicts should be reported at a statement.
     pub needs_early_conflicts: bool,

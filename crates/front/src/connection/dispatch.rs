@@ -10,7 +10,9 @@ use crate::commands::control::{ControlHandler, find_control_command_name, find_c
 use crate::commands::fail_point::InjectedFault;
 use crate::commands::operation_listing::find_current_op_stage;
 use crate::commands::parser::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
+use crate::compatibility::rerun_guard::{Action, SessionRequest};
 use crate::data::concerns::{check_read_concern, check_write_concern};
+use crate::data::recovery_token::RecoveryToken;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
@@ -118,6 +120,18 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
+fn classify_action(handler: AuthenticatedHandler, command: &Command<'_>) -> Action {
+    match handler {
+        AuthenticatedHandler::Statement(class) if class != CommandClass::Read => Action::Write,
+        AuthenticatedHandler::EndTransaction { is_commit: false } => Action::Abort,
+        AuthenticatedHandler::EndTransaction { is_commit: true } => {
+            let token = command.generic.recovery_token.and_then(|token| RecoveryToken::decode(token).ok());
+            Action::Commit { is_read_only: token.is_some_and(|token| token.read_only_region.is_some()) }
+        }
+        _ => Action::Read,
+    }
+}
+
 struct ParseFailure {
     error: CommandError,
     control_command_name: Option<String>,
@@ -219,9 +233,10 @@ impl FrontWorker {
             max_time_timer: None,
             memory_charge,
             job: None,
-            session_time: None,
+            session_request: SessionRequest::default(),
         });
         connection.request_count += 1;
+        connection.usage.record_request(self.now);
         connection.last_write = None;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
@@ -349,6 +364,7 @@ impl FrontWorker {
             return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
         }
         check_transaction_role(&command, handler)?;
+        self.admit_session_request(context, request, &command, classify_action(handler, &command))?;
         self.apply_generic_fields(*request, &command)?;
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);
@@ -411,11 +427,10 @@ impl FrontWorker {
                 worker.send_failure(context, &request, Failure::for_expired_time_limit(max_time_ms));
             })
         });
-        let session_time = command.generic.read_concern.and_then(super::reply::get_session_time);
-        if (timer.is_some() || extra_fields.is_some() || session_time.is_some())
+        if (timer.is_some() || extra_fields.is_some())
             && let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut())
         {
-            (active.max_time_timer, active.session_time) = (timer, session_time);
+            active.max_time_timer = timer;
             active.extra_fields = active.extra_fields.take().or(extra_fields);
         }
         Ok(())

@@ -25,8 +25,6 @@ const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
 const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
-/// Marks the `operationTime` of a reply in a transaction.
-const TRANSACTION_TIME_INCREMENT: u32 = 2;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// Identifies a request that awaits its reply.
@@ -49,7 +47,7 @@ pub struct ReplyEncoder {
     buffer: Vec<u8>,
     /// `$clusterTime`, which drivers expect. They send the highest one back on all connections.
     time_fields: RawDocumentBuf,
-    unix_time_s: u32,
+    pub unix_time_s: u32,
     /// From a front whose clock may be ahead.
     client_time_s: u32,
     catalog_position: u64,
@@ -86,7 +84,7 @@ impl ReplyEncoder {
 
     fn encode_time_fields(&mut self) {
         // Within one second, a later position makes a higher time.
-        let increment = TRANSACTION_TIME_INCREMENT + (self.catalog_position % (1 << 30)) as u32;
+        let increment = 2 + (self.catalog_position % (1 << 30)) as u32;
         let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
@@ -139,16 +137,12 @@ pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
     Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
 }
 
-pub fn get_session_time(read_concern: &RawDocument) -> Option<Timestamp> {
-    read_concern.get_timestamp("afterClusterTime").ok()
-}
-
 pub fn build_revoked_failure() -> Failure {
     Failure::new(ErrorCode::Unauthorized, "the credential of this connection has been revoked")
 }
 
 impl Connection {
-    fn is_awaiting(&self, request: &ClientRequest) -> bool {
+    pub(super) fn is_awaiting(&self, request: &ClientRequest) -> bool {
         self.request.is_some() && self.request_count == request.serial
     }
 }
@@ -187,6 +181,8 @@ impl FrontWorker {
         owner: Option<(Bytes, Charge)>,
         append_elements: impl FnOnce(&mut Vec<u8>),
     ) {
+        let Some(operation_time) = self.compute_operation_time(context, request, document) else { return };
+        let operation_time = u64::from(operation_time.time) << u32::BITS | u64::from(operation_time.increment);
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
         if let Some(active) = &connection.request
@@ -195,15 +191,10 @@ impl FrontWorker {
         {
             connection.recent_reply_bytes += document.len();
             self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
-            // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
-            let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
-            let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;
-            let increment = if is_marked { TRANSACTION_TIME_INCREMENT } else { 1 };
-            let operation_time = [increment, time.max(self.reply_encoder.unix_time_s)].map(u32::to_le_bytes);
             let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
                 append_element_header(output, ElementType::Timestamp, "operationTime");
-                output.extend_from_slice(operation_time.as_flattened());
+                output.extend_from_slice(&operation_time.to_le_bytes());
                 if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
                     output.extend_from_slice(get_elements(fields.as_bytes()));
                 }
@@ -272,6 +263,7 @@ impl FrontWorker {
         if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_refusal {
             failure = failure.replace_temporary_refusal();
         }
+        let failure = self.adjust_mapper_failure(request, failure);
         let code = failure.error.code;
         let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
         if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time
@@ -315,6 +307,6 @@ pub fn check_credential(
     }
 }
 
-fn is_success(reply: &[u8]) -> bool {
+pub fn is_success(reply: &[u8]) -> bool {
     bson::RawDocument::from_bytes(reply).and_then(|reply| reply.get_f64("ok")).is_ok_and(|ok| ok != 0.0)
 }

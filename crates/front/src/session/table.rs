@@ -10,6 +10,7 @@ pub use super::statement_queue::{Ticket, Wait};
 
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
+use crate::compatibility::rerun_guard::RerunGuard;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
@@ -93,6 +94,7 @@ pub struct Attempt {
     /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
     pub needs_start_record: bool,
     pub split_count: u8,
+    pub rerun_guard: Option<RerunGuard>,
 }
 
 pub struct Session {
