@@ -167,7 +167,7 @@ impl FrontWorker {
             application_name: None,
             driver: DriverProperties::default(),
             last_write: None,
-            origin: RequestOrigin::new(self.directory.get_catalog_position()),
+            origin: RequestOrigin::new(self.now, self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,
@@ -335,7 +335,7 @@ impl FrontWorker {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
             connection.last_reply_time = self.now;
-            connection.origin.record_reply(self.directory.get_catalog_position());
+            connection.origin.record_reply(self.now, self.directory.get_catalog_position());
         }
         if let Some(request) = connection.request.take() {
             request.max_time_timer.into_iter().for_each(|timer| self.continuations.cancel_timer(timer));

@@ -4,8 +4,6 @@
 pub mod continuation;
 mod shutdown;
 
-pub(crate) use crate::commands::control::resends_after_reauthentication;
-
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;

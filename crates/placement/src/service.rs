@@ -54,6 +54,8 @@ pub struct PlacementService {
     reservation_count: u64,
     /// The reservation of the last change in this term.
     executed_reservation: Reservation,
+    /// When that change was made, or else when the term began.
+    last_change_time: Instant,
 }
 
 impl PlacementService {
@@ -73,6 +75,7 @@ impl PlacementService {
             reported_founding_id: None,
             reservation_count: 0,
             executed_reservation: (0, 0),
+            last_change_time: now,
         }
     }
 
@@ -153,17 +156,24 @@ impl PlacementService {
                 return context.send_unconfirmed_response(caller, Response::Placement(response));
             }
             (PlacementRequest::ReserveChange, _) => {
-                self.reservation_count += 1;
-                let response = PlacementResponse::Reserved((context.get_term(), self.reservation_count));
+                // The odd numbers are for `commit_change`, and must not equal a reservation.
+                self.reservation_count += 2;
+                let reservation = (context.get_term(), self.reservation_count);
+                let response = PlacementResponse::Reserved { reservation, time_us: context.get_time().as_micros() };
                 return context.send_unconfirmed_response(caller, Response::Placement(response));
             }
             // It matches only when the change would not be deferred, so the order holds at its execution.
-            (PlacementRequest::ChangeInOrder { reservation, change }, Some(_)) => {
-                if reservation.0 == context.get_term() && reservation >= self.executed_reservation {
-                    self.executed_reservation = reservation;
+            (PlacementRequest::ChangeInOrder { reservation, earliest_send_time_us, change }, Some(_)) => {
+                if reservation.0 != context.get_term() || reservation < self.executed_reservation {
+                    Ok(PlacementResponse::Outdated)
+                } else if reservation == self.executed_reservation {
+                    return self.dispatch_request(context, caller, *change);
+                } else if earliest_send_time_us < self.last_change_time.as_micros() {
+                    Ok(PlacementResponse::Late)
+                } else {
+                    (self.executed_reservation, self.last_change_time) = (reservation, context.get_time());
                     return self.dispatch_request(context, caller, *change);
                 }
-                Ok(PlacementResponse::Outdated)
             }
             (PlacementRequest::SetDecommissioned { store, is_decommissioned }, Some(config)) => {
                 return self.commit_change(context, caller, self.plan_decommission(config, &store, is_decommissioned));

@@ -226,6 +226,9 @@ pub enum Query {
     GetStatus,
     /// Replies `Done`, or is `Pending` while the catalog has yet to create `database` on its shard.
     ConfirmCreation { database: DatabaseId },
+    /// Replies `Resubmit`, without a reservation, if a command with `order` on one of `names` would have a conflict, and
+    /// else `Done`.
+    CheckOrder { order: CommandOrder, names: Vec<EntryKey> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,7 +25,8 @@ pub enum PlacementRequest {
     ReserveChange,
     /// Makes `change` like a request of its own, unless a change with a later reservation has been made or the leader
     /// has changed. Then it is answered with `Outdated`, so that a delayed change never undoes a later one.
-    ChangeInOrder { reservation: Reservation, change: Box<PlacementRequest> },
+    /// It is answered with `Late` if the leader was elected or made a change after `earliest_send_time_us`, on its clock.
+    ChangeInOrder { reservation: Reservation, earliest_send_time_us: u64, change: Box<PlacementRequest> },
     /// Like `Describe`, but only the current leader answers. The answer to `Describe` may lack shards: it can come from a
     /// replaced leader, or from any store while there is no quorum.
     DescribeConfirmed,
@@ -45,7 +46,13 @@ pub enum PlacementResponse {
     },
     Described(Box<RegionStatus>),
     Done,
-    Reserved(Reservation),
+    Reserved {
+        reservation: Reservation,
+        /// The leader's monotonic clock.
+        time_us: u64,
+    },
+    /// No delivery of the change has had or will have an effect.
+    Late,
     /// This delivery had no effect. The change needs a new reservation.
     Outdated,
     /// The request had no effect; `reason` is for the operator.

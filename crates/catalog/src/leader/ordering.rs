@@ -72,6 +72,12 @@ impl CommandOrdering {
         }
     }
 
+    /// Returns a later order if `order` has a conflict on one of `names`.
+    pub fn check_names(&self, names: &[EntryKey], order: CommandOrder) -> Option<CommandOrder> {
+        let has_conflict = names.iter().any(|name| matches!(self.admit_command(name, order), Admission::Conflict));
+        has_conflict.then(|| CommandOrder::from_position(self.last_position))
+    }
+
     /// Returns the order with which a command that had a conflict at `old_order` can be submitted again.
     pub fn reserve_position(&mut self, name: EntryKey, old_order: CommandOrder, now: Instant) -> CommandOrder {
         if old_order.skips_reservation {

@@ -157,6 +157,10 @@ impl Catalog {
                 }
                 _ => context.send_response(caller, build_response(Reply::Done)),
             },
+            Query::CheckOrder { order, names } => {
+                let reply = self.ordering.check_names(&names, order).map_or(Reply::Done, Reply::Resubmit);
+                context.send_unconfirmed_response(caller, build_response(reply));
+            }
             Query::GetStatus => {
                 let status = self.get_status(context.get_time());
                 context.send_unconfirmed_response(caller, build_response(Reply::Status(status)));

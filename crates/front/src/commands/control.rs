@@ -1,6 +1,7 @@
 //! The control commands, which the catalog or a region's placement shard answers. `docs/commands.md` describes them.
 
 mod audit;
+mod bulk;
 mod databases;
 mod late_commands;
 mod listing;
@@ -9,7 +10,7 @@ mod staging;
 mod users;
 
 pub use audit::find_control_command_name;
-pub use late_commands::{RequestOrigin, resends_after_reauthentication};
+pub use late_commands::RequestOrigin;
 pub use users::build_role_array;
 
 use super::parser::Command;
@@ -18,9 +19,8 @@ use crate::connection::dispatch::ReplyFields;
 use crate::connection::reply::ClientRequest;
 use crate::failure::RequestKind;
 use crate::worker::FrontWorker;
-use crate::worker::continuation::{Continuation, split_continuation};
+use crate::worker::continuation::Continuation;
 use audit::AuditRecord;
-use bson::raw::RawArrayBuf;
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
@@ -28,7 +28,6 @@ use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use std::sync::Arc;
 
-const MAX_BULK_ITEMS: usize = 10_000;
 /// Bounds the name of a user, schema, region or node.
 const MAX_NAME_BYTES: usize = 256;
 
@@ -108,7 +107,11 @@ impl FrontWorker {
         let audit_record = AuditRecord::new(&user, command);
         let respond: Responder = Box::new(move |worker, context, result| {
             audit_record.log_outcome(&result);
-            match worker.recheck_credential(&request).and_then(|()| worker.finish_origin_check(&request, result)) {
+            let result = result.map_err(|error| match worker.find_checked_request(&request) {
+                Some(checked) => checked.add_labels(error),
+                None => error.into(),
+            });
+            match worker.recheck_credential(&request).and(result) {
                 Ok(fields) => worker.send_success(context, &request, fields),
                 Err(failure) => worker.send_failure(context, &request, failure),
             }
@@ -116,10 +119,7 @@ impl FrontWorker {
         if command.name != "dropDatabase" {
             require_admin_database(command.database, command.name)?;
         }
-        if let Err(error) = self.start_origin_check(&request, command) {
-            respond(self, context, Err(error));
-            return Ok(());
-        }
+        self.start_origin_check(&request, command);
         start_command(self, context, ControlRequest { user, client: request, command, respond })
     }
 
@@ -143,8 +143,8 @@ impl FrontWorker {
         command: catalog::Command,
         receive: Continuation<Result<Reply>>,
     ) {
-        let (order, may_be_delayed) = self.take_checked_order(&client).unzip();
-        self.submit_in_order(context, client, command, order, may_be_delayed == Some(true), receive);
+        let order = self.find_checked_request(&client).map(|checked| checked.order);
+        self.submit_in_order(context, client, command, order, receive);
     }
 
     /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
@@ -155,7 +155,6 @@ impl FrontWorker {
         client: ClientRequest,
         command: catalog::Command,
         order: Option<CommandOrder>,
-        may_be_delayed: bool,
         receive: Continuation<Result<Reply>>,
     ) {
         if self.is_command_abandoned(context, &client) {
@@ -166,11 +165,13 @@ impl FrontWorker {
             None => self.directory.start_command(self.now, command.clone()),
         };
         self.continuations.await_ticket(ticket, move |worker, context, result| match result {
-            Ok(Reply::Resubmit(order)) if may_be_delayed && !worker.is_command_abandoned(context, &client) => {
-                let error = worker.request_repetition(&client, order);
-                receive(worker, context, Err(error));
-            }
-            Ok(Reply::Resubmit(order)) => worker.submit_in_order(context, client, command, Some(order), false, receive),
+            Ok(Reply::Resubmit(order)) => match (worker.now, worker.find_checked_request(&client)) {
+                (now, Some(checked)) => {
+                    let error = checked.refuse_command(now, Some(order));
+                    receive(worker, context, Err(error));
+                }
+                (_, None) => worker.submit_in_order(context, client, command, Some(order), receive),
+            },
             result => receive(worker, context, result),
         });
     }
@@ -204,39 +205,6 @@ fn build_abandoned_error() -> CommandError {
 
 fn build_unexpected_reply_error() -> CommandError {
     CommandError::new(ErrorCode::InternalError, "a node answered a control request with a reply of another type")
-}
-
-/// Returns one responder per name. Together they answer `{n, errors: [{index, name, code, errmsg}]}`. An item that
-/// has ended in the request that `client` repeats has none.
-fn split_bulk_responder(
-    worker: &mut FrontWorker,
-    context: &mut dyn Context,
-    client: ClientRequest,
-    names: &[&str],
-    respond: Responder,
-) -> Result<Vec<Option<Responder>>> {
-    if !(1..=MAX_BULK_ITEMS).contains(&names.len()) {
-        let message = format!("a bulk command takes 1 to {MAX_BULK_ITEMS} items, received {}", names.len());
-        return Err(CommandError::new(ErrorCode::InvalidLength, message));
-    }
-    let names: Vec<String> = names.iter().map(|name| format!("{name:.MAX_NAME_BYTES$}")).collect();
-    let previous_results = worker.take_item_results(&client, names.len());
-    let responders = split_continuation(names.len(), move |worker, context, results: Vec<ReplyFields>| {
-        let mut errors = RawArrayBuf::new();
-        for (index, (name, result)) in (0_i32..).zip(names.into_iter().zip(&results)) {
-            if let Err(CommandError { code, message, .. }) = result {
-                errors.push(rawdoc! { "index": index, "name": name, "code": code.get_number(), "errmsg": &**message });
-            }
-        }
-        let fields = rawdoc! { "n": results.iter().flatten().count() as i32, "errors": errors };
-        worker.save_item_results(&client, results);
-        respond(worker, context, Ok(fields));
-    });
-    Ok(Vec::from_iter(responders.into_iter().zip(previous_results).map(|(respond, result)| {
-        let Some(result) = result else { return Some(respond) };
-        respond(worker, context, result);
-        None
-    })))
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<String> {

@@ -19,6 +19,10 @@ const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 8] = [
     ("PyMongo", [4, 4, 0]),
 ];
 
+/// The drivers that repeat a command after `ReauthenticationRequired` with SCRAM, and their first versions that do.
+const MIN_RESENDING_VERSIONS: [(&str, [u32; 3]); 3] =
+    [("PyMongo", [4, 4, 0]), ("nodejs", [6, 0, 0]), ("hearthdb-client", [0, 0, 0])];
+
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
@@ -99,32 +103,32 @@ impl DriverProperties {
     pub fn from_handshake(hello: &RawDocument) -> Option<Self> {
         let driver = hello.get_document("client").ok()?.get_document("driver").ok()?;
         let name = driver.get_str("name").ok()?;
+        let version = driver.get_str("version").unwrap_or_default();
         let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
         let has_library = |library_name| iterate_libraries(name).any(|library| library == library_name);
         let mapper = ObjectMapper::from_driver_name(name);
         Some(Self {
-            resends_after_reauthentication: crate::worker::resends_after_reauthentication(hello),
+            resends_after_reauthentication: has_min_version(name, version, &MIN_RESENDING_VERSIONS) == Some(true),
             is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
             has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
             reuses_numbers,
             increments_for_each_write: name.split('|').next() == Some("nodejs"),
             mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
-            reports_retry_refusal: reports_retry_refusal(name, driver.get_str("version").unwrap_or_default()),
+            reports_retry_refusal: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
         })
     }
 }
 
-/// `name` and `version` begin with those of the driver, and continue with those of the libraries around it.
-fn reports_retry_refusal(name: &str, version: &str) -> bool {
-    let name = name.split(['|', '/']).next().map(str::trim);
+/// Returns `None` if `min_versions` lacks the driver, or its version is malformed. `name` and `version` begin with those of
+/// the driver, and continue with those of the libraries around it.
+fn has_min_version(name: &str, version: &str, min_versions: &[(&str, [u32; 3])]) -> Option<bool> {
+    let name = name.split(['|', '/']).next()?.trim();
+    let (_, min_version) = min_versions.iter().find(|(known_name, _)| name == *known_name)?;
     let mut numbers =
         version.trim_start_matches('v').split(|character: char| !character.is_ascii_digit()).map(str::parse::<u32>);
-    let (Some(Ok(major)), Some(Ok(minor))) = (numbers.next(), numbers.next()) else { return false };
-    let patch = numbers.next().and_then(Result::ok).unwrap_or(0);
-    MIN_LABEL_AWARE_VERSIONS
-        .into_iter()
-        .any(|(known_name, min_version)| name == Some(known_name) && [major, minor, patch] < min_version)
+    let (major, minor) = (numbers.next()?.ok()?, numbers.next()?.ok()?);
+    Some([major, minor, numbers.next().and_then(Result::ok).unwrap_or(0)] >= *min_version)
 }
 
 #[cfg(test)]

@@ -259,11 +259,10 @@ impl FrontWorker {
             || request.transaction.is_some())
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
-        let mut failure = connection.origin.adjust_bulk_failure(request, failure);
+        let mut failure = self.adjust_mapper_failure(request, failure);
         if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_refusal {
             failure = failure.replace_temporary_refusal();
         }
-        let failure = self.adjust_mapper_failure(request, failure);
         let code = failure.error.code;
         let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;
         if request.kind == RequestKind::TransactionEnd && code == ErrorCode::HostUnreachable && self.now < earliest_time

@@ -54,12 +54,10 @@ impl FrontWorker {
         command: &Command<'_>,
     ) -> bool {
         let Some(shutdown) = &mut self.shutdown else { return false };
-        let connection = self.connections.get(&request.connection);
         let is_new_work = !matches!(request.kind, RequestKind::LaterStatement | RequestKind::TransactionEnd)
             // Several statements of one transaction can have `startTransaction`.
             && !command.role.get_transaction().is_some_and(|number| self.sessions.has_transaction(user, number))
-            && !matches!(command.name, "getMore" | "killCursors")
-            && !connection.is_some_and(|connection| connection.origin.continues_bulk_command(request.serial));
+            && !matches!(command.name, "getMore" | "killCursors");
         let build_failure = || match find_control_handler(command.name) {
             Some(_) => Failure::for_control_shutdown(request.kind),
             None => Failure::for_shutdown(request.kind),
@@ -72,12 +70,7 @@ impl FrontWorker {
         self.announce_answers(context);
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
-        let awaits_repetition = self
-            .connections
-            .values()
-            .any(|connection| connection.origin.continues_bulk_command(connection.request_count + 1));
-        let is_drained = !awaits_repetition
-            && self.pending_write_end_count == 0
+        let is_drained = self.pending_write_end_count == 0
             && request_count == shutdown.deferred_requests.len()
             && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION

@@ -95,7 +95,8 @@ fn a_duplicate_of_a_refused_change_does_not_run_later() {
     let mut send_change = |service: &mut PlacementService, reservation| {
         let change = Box::new(PlacementRequest::SetDecommissioned { store: "store".into(), is_decommissioned: false });
         let caller = Caller { address: Address { node: NodeId(1), worker: 0 }, call: CallId(1) };
-        service.dispatch_request(&mut context, caller, PlacementRequest::ChangeInOrder { reservation, change });
+        let request = PlacementRequest::ChangeInOrder { reservation, earliest_send_time_us: u64::MAX, change };
+        service.dispatch_request(&mut context, caller, request);
         context.proposal_count
     };
     assert_eq!(send_change(&mut service, (1, 1)), 0);

@@ -1,6 +1,7 @@
 //! The commands that create, move, describe and drop databases, and `applySchema`.
 
-use super::{ControlRequest, FrontWorker, Result, build_reply_fields, split_bulk_responder, validate_name};
+use super::bulk::{BulkItem, run_bulk_command};
+use super::{ControlRequest, FrontWorker, Result, build_reply_fields, validate_name};
 use crate::authorization::{CATALOG_READER_ROLES, is_reserved_database, require_role, validate_database_name};
 use crate::commands::arguments::Arguments;
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
@@ -154,22 +155,21 @@ fn run_owner_command(
     build_command: impl Fn(String) -> Command,
 ) -> Result {
     let (arguments, command_name) = (Arguments(&request.command.body), request.command.name);
-    let is_bulk = command_name.ends_with("Databases");
-    let names: Vec<&str> =
-        if is_bulk { arguments.get_required(command_name)? } else { vec![arguments.get_required(command_name)?] };
-    let responders = if is_bulk {
-        split_bulk_responder(worker, context, request.client, &names, request.respond)?
-    } else {
-        vec![Some(request.respond)]
-    };
-    for (name, respond) in names.into_iter().zip(responders) {
-        let Some(respond) = respond else { continue };
-        match require_owner(&request.user, name, command_name) {
-            Ok(()) => worker.run_catalog_command(context, request.client, build_command(name.into()), respond),
-            Err(error) => respond(worker, context, Err(error)),
-        }
+    let (user, client) = (&request.user, request.client);
+    let parse_name = |name: &str| require_owner(user, name, command_name).map(|()| build_command(name.into()));
+    if !command_name.ends_with("Databases") {
+        let command = parse_name(arguments.get_required(command_name)?)?;
+        worker.run_catalog_command(context, client, command, request.respond);
+        return Ok(());
     }
-    Ok(())
+    let build_item = |name| match parse_name(name) {
+        Ok(command) => BulkItem::new(name, command.get_ordered_name(), move |worker, context, respond| {
+            worker.run_catalog_command(context, client, command, respond);
+        }),
+        Err(error) => BulkItem::new(name, None, |worker, context, respond| respond(worker, context, Err(error))),
+    };
+    let items = arguments.get_required::<Vec<&str>>(command_name)?.into_iter().map(build_item).collect();
+    run_bulk_command(worker, context, client, items, request.respond)
 }
 
 fn require_owner(user: &User, database_name: &str, command_name: &str) -> Result {

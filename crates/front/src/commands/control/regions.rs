@@ -2,12 +2,13 @@
 
 use super::{
     ClientRequest, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_abandoned_error,
-    build_unexpected_reply_error, split_continuation, validate_name,
+    build_unexpected_reply_error, validate_name,
 };
 use crate::authorization::{CATALOG_READER_ROLES, require_monitor};
 use crate::commands::arguments::Arguments;
 use crate::commands::shard_calls::{call_data_shards, call_shard, find_region};
 use crate::connection::wire::convert_bson_error;
+use crate::worker::continuation::split_continuation;
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_base::{RegionId, ShardId};
@@ -19,6 +20,7 @@ use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionSt
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::Context;
 use std::cmp::Reverse;
+use std::time::Duration;
 
 const DEFAULT_CONTENTION_LIMIT: u32 = 20;
 
@@ -228,8 +230,8 @@ fn describe_placement(worker: &mut FrontWorker, context: &mut dyn Context, regio
     });
 }
 
-/// Sends `change` with a reservation that was made while its client was waiting, so that it cannot follow a change that
-/// started after the client gave up.
+/// Sends `change` with a reservation that was made while its client was waiting. The reservation also converts the
+/// request's earliest send time to the clock of the placement leader, which refuses it after any later change.
 fn change_placement(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
@@ -243,16 +245,29 @@ fn change_placement(
             _ if worker.is_command_abandoned(context, &client) => {
                 return respond(worker, context, Err(build_abandoned_error()));
             }
-            Ok(Response::Placement(PlacementResponse::Reserved(reservation))) => {
-                PlacementRequest::ChangeInOrder { reservation, change: Box::new(change.clone()) }
+            Ok(Response::Placement(PlacementResponse::Reserved { reservation, time_us })) => {
+                let send_time = worker.find_checked_request(&client).map(|checked| checked.earliest_send_time);
+                let max_age = send_time.map_or(Duration::ZERO, |time| worker.now - time);
+                let earliest_send_time_us = time_us.saturating_sub(max_age.as_micros() as u64);
+                PlacementRequest::ChangeInOrder { reservation, earliest_send_time_us, change: Box::new(change) }
             }
             result => return respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
         };
-        call_placement(worker, context, region, request, move |worker, context, result| match result {
-            Ok(Response::Placement(PlacementResponse::Outdated)) => {
-                change_placement(worker, context, client, region, change, respond);
-            }
-            result => respond(worker, context, result.and_then(build_placement_reply)),
+        call_placement(worker, context, region, request, move |worker, context, result| {
+            let now = worker.now;
+            let reply = result.and_then(|response| match (response, worker.find_checked_request(&client)) {
+                (Response::Placement(PlacementResponse::Late), Some(checked)) => Err(checked.refuse_command(now, None)),
+                // A change can be repeated without harm, so it does not matter that an earlier delivery may have made it.
+                (Response::Placement(PlacementResponse::Outdated), Some(checked)) if checked.will_be_repeated => {
+                    Err(checked.refuse_command(now, None))
+                }
+                (Response::Placement(PlacementResponse::Late | PlacementResponse::Outdated), _) => {
+                    let message = "the outcome is unknown: the region has had another change or an election meanwhile";
+                    Err(CommandError::new(ErrorCode::HostUnreachable, message))
+                }
+                (response, _) => build_placement_reply(response),
+            });
+            respond(worker, context, reply);
         });
     });
 }

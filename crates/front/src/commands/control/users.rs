@@ -1,6 +1,7 @@
 //! The commands that change users. A password never leaves the front: the catalog receives its SCRAM verifier.
 
-use super::{ClientRequest, ControlRequest, FrontWorker, Responder, Result, split_bulk_responder, validate_name};
+use super::bulk::{BulkItem, run_bulk_command};
+use super::{ClientRequest, ControlRequest, FrontWorker, Responder, Result, validate_name};
 use crate::authorization::{ADMIN_DATABASE, ROLES, get_role_name, validate_database_name};
 use crate::commands::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::connection::scram::{MECHANISM, MIN_ITERATION_COUNT, derive_verifier};
@@ -10,7 +11,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bson::raw::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Command, Role, RoleGrant, ScramVerifier, User, UserChange};
+use hearthdb_protocol::catalog::{Command, EntryKey, Role, RoleGrant, ScramVerifier, User, UserChange};
 use hearthdb_protocol::worker::Context;
 use std::ops::RangeInclusive;
 
@@ -22,18 +23,18 @@ const IMPORTED_SALT_BYTES: RangeInclusive<usize> = 8..=256;
 const USER_FIELDS: [&str; 7] =
     ["user", "pwd", "credentials", "roles", "autoCreateRegion", "mechanisms", "digestPassword"];
 
-enum Secret<'a> {
-    Password(&'a str),
+enum Secret {
+    Password(String),
     /// As `usersInfo` exports it.
     Verifier(Box<ScramVerifier>),
 }
 
-impl<'a> Secret<'a> {
-    fn parse(arguments: Arguments<'a>) -> Result<Option<Self>> {
+impl Secret {
+    fn parse(arguments: Arguments<'_>) -> Result<Option<Self>> {
         check_password_options(arguments)?;
-        match (arguments.get_optional("pwd")?, arguments.get_optional("credentials")?) {
+        match (arguments.get_optional::<&str>("pwd")?, arguments.get_optional("credentials")?) {
             (Some(_), Some(_)) => Err(CommandError::new(ErrorCode::BadValue, "give only one of pwd and credentials")),
-            (Some(password), None) => Ok(Some(Self::Password(password))),
+            (Some(password), None) => Ok(Some(Self::Password(String::from(password)))),
             (None, credentials) => Ok(credentials.map(parse_credentials).transpose()?.map(Self::Verifier)),
         }
     }
@@ -51,7 +52,7 @@ impl<'a> Secret<'a> {
             Self::Verifier(verifier) => {
                 return worker.run_catalog_command(context, client, build_command(verifier), respond);
             }
-            Self::Password(password) => password.to_owned(),
+            Self::Password(password) => password,
         };
         let salt = generate_random_bytes::<SALT_BYTES>(context);
         let iteration_count = worker.shared.settings.options.scram_iteration_count.max(MIN_ITERATION_COUNT);
@@ -63,21 +64,21 @@ impl<'a> Secret<'a> {
     }
 }
 
-struct NewUser<'a> {
-    name: &'a str,
-    secret: Secret<'a>,
+struct NewUser {
+    name: String,
+    secret: Secret,
     roles: Vec<RoleGrant>,
     auto_create_region: Option<String>,
 }
 
-impl<'a> NewUser<'a> {
-    fn parse(arguments: Arguments<'a>, name_field: &str) -> Result<Self> {
-        let name = arguments.get_required(name_field)?;
-        validate_name("user", name)?;
+impl NewUser {
+    fn parse(arguments: Arguments<'_>, name_field: &str) -> Result<Self> {
         Ok(Self {
-            name,
-            secret: Secret::parse(arguments)?
-                .map_or_else(|| arguments.get_required("pwd").map(Secret::Password), Ok)?,
+            name: validate_name("user", arguments.get_required(name_field)?)?,
+            secret: Secret::parse(arguments)?.map_or_else(
+                || arguments.get_required("pwd").map(|password: &str| Secret::Password(password.into())),
+                Ok,
+            )?,
             roles: parse_roles(arguments.get_required("roles")?)?,
             auto_create_region: parse_auto_create_region(arguments)?,
         })
@@ -92,7 +93,7 @@ impl<'a> NewUser<'a> {
         respond: Responder,
     ) {
         let Self { secret, roles, auto_create_region, .. } = self;
-        let (actor, name) = (creator.to_actor(), self.name.into());
+        let (actor, name) = (creator.to_actor(), self.name);
         secret.run_command(worker, context, client, respond, |verifier| Command::ChangeUser {
             actor,
             name,
@@ -116,13 +117,13 @@ pub fn create_users(worker: &mut FrontWorker, context: &mut dyn Context, request
     let parse_user =
         |document| NewUser::parse(Arguments::from_document("createUsers", document, &USER_FIELDS)?, "user");
     let users = documents.into_iter().map(parse_user).collect::<Result<Vec<_>>>()?;
-    let names: Vec<_> = users.iter().map(|user| user.name).collect();
-    let responders = split_bulk_responder(worker, context, request.client, &names, request.respond)?;
-    for (user, respond) in users.into_iter().zip(responders) {
-        let Some(respond) = respond else { continue };
-        user.submit_command(worker, context, &request.user, request.client, respond);
-    }
-    Ok(())
+    let build_item = |user: NewUser| {
+        let (name, creator, client) = (user.name.clone(), request.user.clone(), request.client);
+        BulkItem::new(&name, Some(EntryKey::User(name.clone())), move |worker, context, respond| {
+            user.submit_command(worker, context, &creator, client, respond);
+        })
+    };
+    run_bulk_command(worker, context, request.client, users.into_iter().map(build_item).collect(), request.respond)
 }
 
 pub fn update_user(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
