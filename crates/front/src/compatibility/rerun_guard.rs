@@ -5,6 +5,9 @@
 //! error. The first is prevented by removing the label. For the second, the reply to a write has a *marked*
 //! `operationTime`. A session object keeps its highest time and sends it with its next transaction, on any front.
 //!
+//! A rerun is also unsafe if the refused write itself saves array changes of a document from outside the callback: they stay
+//! pending, and the callback adds to them. Mongoose increments `__v` in such a save.
+//!
 //! # Invariants
 //! - After an acknowledged write, or if this front cannot rule one out, no error of the transaction invites a rerun.
 //! - Only two replies in a transaction have a time above its mark: that of a successful commit, and that of an abort that
@@ -16,9 +19,10 @@ use super::driver::{ObjectMapper, STATELESS_CALLBACKS_NAME};
 use crate::failure::Failure;
 use bson::Timestamp;
 use hearthdb_base::Instant;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{Document, ErrorCode};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A time is marked if its increment has all of these bits.
 const MARK_BITS: u32 = 0xff;
@@ -26,6 +30,9 @@ const MARK_BITS: u32 = 0xff;
 const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
 /// The increment of a clock reading is its milliseconds, shifted by this many bits.
 const MILLISECOND_SHIFT: u32 = 20;
+const MAX_INSPECTED_UPDATES: usize = 1000;
+/// Further collections count as unread.
+const MAX_READ_COLLECTIONS: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Action {
@@ -46,6 +53,8 @@ pub struct SessionRequest {
     pub action: Action,
     /// The request's `afterClusterTime`.
     pub session_time: Option<Timestamp>,
+    /// Set by `RerunGuard::record_statement`.
+    saves_unloaded_array: bool,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -66,6 +75,8 @@ pub struct RerunGuard {
     /// At least the time that the session had at the transaction's start.
     start_time: Timestamp,
     has_acknowledged_write: bool,
+    /// The hashes of the collections that the transaction has read before its first write.
+    read_collections: Vec<u64>,
     /// The transaction has failed in a way after which an application or its driver is likely to repeat it.
     is_interrupted: bool,
     /// `ConnectionUse::last_request_time_us` of the latest statement's connection.
@@ -80,7 +91,21 @@ fn convert_unix_time(unix_time_ms: i64) -> Timestamp {
     Timestamp { time: (unix_time_ms / 1000) as u32, increment: ((unix_time_ms % 1000) as u32) << MILLISECOND_SHIFT }
 }
 
+/// Returns whether one of the first updates of `command` increments Mongoose's version key.
+fn has_version_increment(command: Document<'_>) -> bool {
+    let updates = command.get("updates").as_array().into_iter().flat_map(Document::iter_values);
+    updates.take(MAX_INSPECTED_UPDATES).any(|update| {
+        let increments =
+            update.as_document().and_then(|update| update.get("u").as_document()?.get("$inc").as_document());
+        increments.is_some_and(|paths| paths.get("__v").is_number())
+    })
+}
+
 impl SessionRequest {
+    pub fn new(action: Action, session_time: Option<Timestamp>) -> Self {
+        Self { action, session_time, saves_unloaded_array: false }
+    }
+
     /// Refuses the request of a session whose transaction has ended without a commit after an acknowledged write.
     pub fn check_session(&self, mapper: ObjectMapper, is_first_statement: bool) -> Result<(), Failure> {
         let message = match mapper {
@@ -149,14 +174,27 @@ impl RerunGuard {
             mapper,
             start_time: start_time.unwrap_or(MIN_TIME),
             has_acknowledged_write: follows_interruption,
+            read_collections: Vec::new(),
             is_interrupted: follows_interruption,
             last_request_time_us: Weak::new(),
         }
     }
 
-    pub fn record_statement(&mut self, now: Instant, connection: &mut ConnectionUse) {
+    pub fn record_connection(&mut self, now: Instant, connection: &mut ConnectionUse) {
         self.last_request_time_us = Arc::downgrade(connection.last_request_time_us.get_or_insert_default());
         connection.record_request(now);
+    }
+
+    pub fn record_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) {
+        let collection = xxh3_64(command.get(command.get_first_name()).as_str().unwrap_or_default().as_bytes());
+        if self.has_acknowledged_write || self.read_collections.contains(&collection) {
+            return;
+        }
+        if request.action == Action::Write {
+            request.saves_unloaded_array = has_version_increment(command);
+        } else if self.read_collections.len() < MAX_READ_COLLECTIONS {
+            self.read_collections.push(collection);
+        }
     }
 
     pub fn adjust_failure(&mut self, request: SessionRequest, failure: Failure) -> Failure {
@@ -165,7 +203,9 @@ impl RerunGuard {
         }
         self.is_interrupted = true;
         match self.mapper {
-            ObjectMapper::ChangeTracking if self.has_acknowledged_write => remove_labels(failure),
+            ObjectMapper::ChangeTracking if self.has_acknowledged_write || request.saves_unloaded_array => {
+                remove_labels(failure)
+            }
             _ => failure,
         }
     }

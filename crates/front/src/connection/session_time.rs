@@ -1,11 +1,13 @@
 //! Connects requests and replies to the `RerunGuard` of their transaction, and selects the `operationTime` of a reply.
 
+use super::ActiveRequest;
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::{Command, TransactionRole};
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use bson::Timestamp;
+use hearthdb_document::Document;
 use hearthdb_protocol::worker::Context;
 
 impl FrontWorker {
@@ -19,16 +21,18 @@ impl FrontWorker {
     ) -> Result<(), Failure> {
         let session_time =
             command.generic.read_concern.and_then(|fields| fields.get_timestamp("afterClusterTime").ok());
-        let session_request = SessionRequest { action, session_time };
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return Ok(()) };
-        connection.request.iter_mut().for_each(|active| active.session_request = session_request);
+        let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
+        *session_request = SessionRequest::new(action, session_time);
         let Some(mapper) = request.driver.mapper else { return Ok(()) };
         let is_first = matches!(request.role, TransactionRole::First(_));
         if let Some((user, number)) = request.transaction {
             self.sessions.update_attempt(user, number, |attempt| {
-                let create_guard = || RerunGuard::new(mapper, session_request, is_first, context.get_unix_time_ms());
-                attempt.rerun_guard.get_or_insert_with(create_guard).record_statement(self.now, &mut connection.usage);
+                let create_guard = || RerunGuard::new(mapper, *session_request, is_first, context.get_unix_time_ms());
+                let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
+                guard.record_connection(self.now, &mut connection.usage);
+                guard.record_statement(session_request, Document::new(command.body.as_bytes()));
             });
         }
         session_request.check_session(mapper, is_first)
