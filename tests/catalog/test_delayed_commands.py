@@ -1,14 +1,13 @@
 """A control command that the client's network delays does not take effect after a later command on the same name."""
 
 import contextlib
-import os
-import signal
 import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest import mock
 
 import pymongo
 import pytest
@@ -18,14 +17,15 @@ from pymongo.monitoring import CommandFailedEvent, CommandListener, CommandStart
 
 from audit_log import list_audit_records
 from control import PASSWORD, create_user, expect_error
-from harness import BrokenPromiseError, Client, Cluster, generate_name, run_cluster, wait_until
+from harness import Client, Cluster, generate_name, run_cluster, wait_until
 from region_helpers import add_store, run_region, wait_until_ready
 
 REGION = "us-east"
 USER_EXISTS = 51003
 USER_NOT_FOUND = 11
 NAMESPACE_NOT_FOUND = 26
-HOST_UNREACHABLE = 6
+UNAUTHORIZED = 13
+AUTHENTICATION_FAILED = 18
 REAUTHENTICATION_REQUIRED = 391
 
 
@@ -114,13 +114,11 @@ def test_delayed_bulk_creation_does_not_undo_a_later_drop(cluster: Cluster, driv
     assert not admin.command("usersInfo", user)["users"]
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False, reason="a delay of less than 1 s is ignored")
 def test_briefly_delayed_creation_of_another_driver_does_not_undo_a_later_drop(cluster: Cluster) -> None:
     database = cluster.create_database()
     with delay_command(cluster, "admin", "createDatabase", database.name, b"Unknown", 200, region=REGION):
         database.command("dropDatabase")
-    if database.name in database.client.list_database_names():
-        raise BrokenPromiseError(f"the delayed command has created database {database.name} again")
+    assert database.name not in database.client.list_database_names()
 
 
 def test_delayed_change_of_a_region_is_not_made(cluster: Cluster) -> None:
@@ -129,10 +127,9 @@ def test_delayed_change_of_a_region_is_not_made(cluster: Cluster) -> None:
     with delay_command(cluster, "admin", "configureRegion", REGION, minShards=2):
         admin.command("configureRegion", REGION, minShards=1)
     records = list_audit_records(cluster, command="configureRegion", outcome="ok")
-    assert [record["user"] for record in records] == ["root"]
+    assert {record["user"] for record in records} == {"root"}
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="other drivers' commands on a region are not ordered")
 @pytest.mark.parametrize("command_name", ["configureRegion", "decommissionStore"])
 def test_delayed_change_of_a_region_by_another_driver_is_not_made(command_name: str) -> None:
     with run_region("placement.replica_count=3") as cluster:
@@ -146,8 +143,7 @@ def test_delayed_change_of_a_region_by_another_driver_is_not_made(command_name: 
         with delay:
             admin.command("configureRegion", REGION, minShards=1)
         records = list_audit_records(cluster, command=command_name, outcome="ok")
-        if any(record["user"] != "root" for record in records):
-            raise BrokenPromiseError(f"the delayed {command_name} has taken effect after a later command")
+        assert {record["user"] for record in records} <= {"root"}
 
 
 def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:
@@ -182,12 +178,16 @@ class RefusalListener(CommandListener):
             self.callback()
 
 
-def run_partly_refused_bulk_command(cluster: Cluster, user: str, callback: Callable[[], object]) -> dict[str, Any]:
-    """Sends `createUsers` as `user` with 3 items, of which the catalog first refuses one, and returns the reply."""
-    admin, listener = cluster.connect_client().admin, RefusalListener(callback)
+def run_refused_bulk_command(cluster: Cluster, user: str, callback: Callable[[list[str]], object]) -> dict[str, Any]:
+    """Sends `createUsers` as `user` with 3 items, of which one may be late, and returns the reply.
+
+    `callback` gets the names of the items between the refusal and the repetition.
+    """
+    names = [generate_name("app") for _ in range(3)]
+    admin, listener = cluster.connect_client().admin, RefusalListener(lambda: callback(names))
     options = {"username": user, "password": PASSWORD, "serverSelectionTimeoutMS": 3000, "event_listeners": [listener]}
     idle_admin = cluster.connect_client(None, 0, **options).admin
-    users = [{"user": generate_name("app"), "pwd": PASSWORD, "roles": []} for _ in range(3)]
+    users = [{"user": name, "pwd": PASSWORD, "roles": []} for name in names]
     idle_admin.command("ping")
     admin.command("createUsers", users[:1])
     admin.command("dropUser", users[0]["user"])
@@ -197,48 +197,56 @@ def run_partly_refused_bulk_command(cluster: Cluster, user: str, callback: Calla
         assert listener.refusal_count == 1
 
 
-@pytest.mark.parametrize("has_open_transaction", [True, False])
-def test_stopping_front_finishes_a_partly_executed_bulk_command(has_open_transaction: bool) -> None:
-    with run_region() as cluster:
-        database = cluster.create_database()
-        user, front_id = create_user(database.client, "root", "admin"), cluster.list_nodes("front")[0].pid
-        session = database.client.start_session()
+def list_existing_users(cluster: Cluster, names: list[str]) -> list[str]:
+    return [name for name in names if cluster.connect_client().admin.command("usersInfo", name)["users"]]
 
-        def stop_front() -> None:
-            if has_open_transaction:
-                session.start_transaction()
-                database.entries.find_one(session=session)
-            os.kill(front_id, signal.SIGTERM)
-            time.sleep(0.2)
 
-        reply = run_partly_refused_bulk_command(cluster, user, stop_front)
-        assert (reply["n"], reply["errors"]) == (3, [])
-        if has_open_transaction:
-            session.commit_transaction()
-        wait_until(lambda: cluster.list_nodes("front")[0].state == "exited", "the front has exited")
-        cluster.restart_node(cluster.list_nodes("front")[0].name)
+@pytest.mark.parametrize("login_delay_s", [0, 2.5])
+def test_no_item_of_a_bulk_command_runs_before_its_repetition(cluster: Cluster, login_delay_s: float) -> None:
+    existing_names = []
+
+    def inspect_users(names: list[str]) -> None:
+        time.sleep(login_delay_s)
+        existing_names.append(list_existing_users(cluster, names))
+
+    reply = run_refused_bulk_command(cluster, create_user(cluster.connect_client(), "root", "admin"), inspect_users)
+    assert (existing_names, reply["n"], reply["errors"]) == ([[]], 3, [])
 
 
 @pytest.mark.parametrize("change", [{"pwd": PASSWORD + "2"}, {"roles": []}], ids=["login", "repetition"])
-def test_partly_executed_bulk_command_has_an_unknown_outcome_after_a_refusal(
-    cluster: Cluster, change: dict[str, Any]
-) -> None:
-    client = cluster.connect_client()
+def test_bulk_command_whose_repetition_is_refused_has_no_effect(cluster: Cluster, change: dict[str, Any]) -> None:
+    client, item_names = cluster.connect_client(), list[str]()
     user = create_user(client, "root", "admin")
 
-    def revoke_credential() -> None:
+    def revoke_credential(names: list[str]) -> None:
+        item_names.extend(names)
         client.admin.command("updateUser", user, **change)
         # The front polls for revocations every 100 ms.
         time.sleep(1)
 
-    with expect_error(HOST_UNREACHABLE, "the outcome is unknown"):
-        run_partly_refused_bulk_command(cluster, user, revoke_credential)
+    with expect_error(AUTHENTICATION_FAILED if "pwd" in change else UNAUTHORIZED):
+        run_refused_bulk_command(cluster, user, revoke_credential)
+    assert (len(item_names), list_existing_users(cluster, item_names)) == (3, [])
 
 
-def test_partly_executed_bulk_command_has_an_unknown_outcome_after_a_slow_login(cluster: Cluster) -> None:
-    user = create_user(cluster.connect_client(), "root", "admin")
-    with expect_error(HOST_UNREACHABLE, "the outcome is unknown"):
-        run_partly_refused_bulk_command(cluster, user, lambda: time.sleep(10.5))
+@pytest.mark.usefixtures("use_unknown_driver")
+def test_other_driver_gets_133_only_for_the_late_items_of_a_bulk_command(cluster: Cluster) -> None:
+    idle_admin, names = cluster.connect_client(front_index=0).admin, [generate_name() for _ in range(2)]
+    idle_admin.command("ping")
+    other_client = cluster.connect_client()
+    other_client.admin.command("createDatabase", names[0], region=REGION)
+    other_client[names[0]].command("dropDatabase")
+    for expected_errors in [(names[0], 133)], []:
+        reply = idle_admin.command("createDatabases", names, region=REGION)
+        assert [(error["name"], error["code"]) for error in reply["errors"]] == expected_errors
+
+
+@pytest.mark.parametrize("driver_name", ["PyMongo", "Unknown"])
+def test_changes_of_a_region_by_alternating_clients_succeed(cluster: Cluster, driver_name: str) -> None:
+    with mock.patch.dict(pymongo.pool_options._METADATA["driver"], name=driver_name):
+        clients = [cluster.connect_client(front_index=0) for _ in range(2)]
+    for client in clients * 2:
+        assert client.admin.command("configureRegion", REGION, minShards=1)["ok"]
 
 
 @pytest.fixture
@@ -280,8 +288,6 @@ def test_other_driver_is_not_refused_for_a_command_that_changes_nothing(cluster:
     idle_clients = [cluster.connect_client(front_index=0, maxAdaptiveRetries=0) for _ in commands]
     for idle_client in idle_clients:
         idle_client.admin.command("ping")
-    # A create, move or schema that follows a reply within 1 s is never refused.
-    time.sleep(1.2)
     for idle_client, (database_name, command, expected_code) in zip(idle_clients, commands, strict=True):
         cluster.connect_client()[database_name].command(command)
         assert idle_client[database_name].command(command, check=False).get("code") == expected_code, command

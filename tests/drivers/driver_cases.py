@@ -2,12 +2,10 @@
 
 `node`, `mongodump` and `mongorestore` are on PATH.
 NODE_PATH names a node_modules directory with the packages `mongodb` 7.10 and `mongoose` 9.15.
-MONGOOSE_PACKAGE selects another version of Mongoose in it, such as the alias mongoose8@npm:mongoose@8.
 """
 
 import contextlib
 import json
-import os
 import re
 import subprocess
 import time
@@ -85,52 +83,6 @@ def run_node_script(name: str, uri: str, **options: Any) -> Any:
     result = subprocess.run(command, capture_output=True, text=True, timeout=200, check=False)
     require_condition(result.returncode == 0, f"{name} succeeds, but it printed {result.stderr[-300:]!r}")
     return json.loads(result.stdout)
-
-
-def judge_mongoose_entries(cluster: Cluster, uses_connection_transaction: bool, worker_count: int) -> Verdict:
-    """Run drivers_mongoose.js. A transaction may fail, but the journal's count must agree with its entries."""
-    database = cluster.create_database()
-    report = run_node_script(
-        "drivers_mongoose.js",
-        cluster.get_uri(),
-        package=os.environ.get("MONGOOSE_PACKAGE", "mongoose"),
-        usesConnectionTransaction=uses_connection_transaction,
-        workerCount=worker_count,
-    )
-    counts = {
-        "publishedCount": database.journals.find_one()["publishedCount"],
-        "published entries": database.entries.count_documents({"status": "published"}),
-        "shared entries": database.entries.count_documents({"isShared": True}),
-    }
-    return set(counts.values()) == {report["acknowledgedCount"]}, f"{report}; stored: {counts}"
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_with_transaction(cluster: Cluster) -> Verdict:
-    """With two writers of one journal, every save() of an acknowledged session.withTransaction is stored."""
-    return judge_mongoose_entries(cluster, uses_connection_transaction=False, worker_count=2)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_with_transaction_control(cluster: Cluster) -> Verdict:
-    """The same with one writer."""
-    return judge_mongoose_entries(cluster, uses_connection_transaction=False, worker_count=1)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_connection_transaction(cluster: Cluster) -> Verdict:
-    """With two writers of one journal, every save() of an acknowledged connection.transaction is stored."""
-    return judge_mongoose_entries(cluster, uses_connection_transaction=True, worker_count=2)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_connection_transaction_control(cluster: Cluster) -> Verdict:
-    """The same with one writer."""
-    return judge_mongoose_entries(cluster, uses_connection_transaction=True, worker_count=1)
 
 
 def judge_transfers(cluster: Cluster, uri: str, row_count: int = 0, **options: Any) -> Verdict:

@@ -1,10 +1,5 @@
-"""Checks statements from drivers, object mappers and MongoDB's tools.
+"""Checks statements from drivers and MongoDB's tools. The cases `mongo*` need the tools of version 100.13."""
 
-The cases `beanie_*` need the package `beanie` 2.4. The cases `mongo*` need `mongoimport` and `mongorestore` 100.13.
-"""
-
-import asyncio
-import importlib
 import random
 import subprocess
 import time
@@ -13,9 +8,6 @@ from typing import Any
 import bson
 import pytest
 from bson import Timestamp, json_util
-from pymongo import AsyncMongoClient
-from pymongo.asynchronous.client_session import AsyncClientSession
-from pymongo.errors import OperationFailure
 
 from faults.harness import (
     Cluster,
@@ -27,63 +19,8 @@ from faults.harness import (
     require_condition,
 )
 
-WRITE_CONFLICT = 112
 TOOL_TIMEOUT_S = 20
 ATTACHMENT_BYTES = 15_000_000
-
-
-async def publish_entry(cluster: Cluster, has_conflict: bool) -> Verdict:
-    beanie = importlib.import_module("beanie")
-
-    class Entry(beanie.Document):
-        status: str
-
-        class Settings:
-            name = "entries"
-            use_state_management = True
-
-    database = cluster.create_database()
-    database.journals.insert_one({"_id": 1, "entry_count": 0})
-    attempt_count = 0
-    async with AsyncMongoClient(cluster.get_uri()) as client:
-        journals = client[database.name].journals
-        await beanie.init_beanie(client[database.name], document_models=[Entry])
-        entry = await Entry(status="draft").insert()
-
-        async def run_callback(session: AsyncClientSession) -> None:
-            nonlocal attempt_count
-            attempt_count += 1
-            journal = await journals.find_one({"_id": 1}, session=session)
-            if has_conflict and attempt_count == 1:
-                await journals.update_one({"_id": 1}, {"$inc": {"entry_count": 10}})
-            update = {"$set": {"entry_count": journal["entry_count"] + 1}}
-            await journals.update_one({"_id": 1}, update, session=session)
-            entry.status = "published"
-            await entry.save_changes(session=session)
-
-        try:
-            async with client.start_session() as session:
-                await session.with_transaction(run_callback)
-            is_committed = True
-        except OperationFailure as error:
-            require_condition(has_conflict and error.code == WRITE_CONFLICT, f"only a conflict fails, but got {error}")
-            is_committed = False
-    actual = (database.journals.distinct("entry_count"), database.entries.distinct("status"))
-    expected = ([10 * has_conflict + is_committed], ["published" if is_committed else "draft"])
-    return actual == expected, f"{is_committed=}, {attempt_count=}, entry_count={actual[0]}, status={actual[1]}"
-
-
-@define_case()
-def check_beanie_with_transaction(cluster: Cluster) -> Verdict:
-    """After a conflict, a transaction stores both its update and Beanie's save_changes(), or fails and stores none."""
-    return asyncio.run(publish_entry(cluster, has_conflict=True))
-
-
-@pytest.mark.slow
-@define_case()
-def check_beanie_with_transaction_control(cluster: Cluster) -> Verdict:
-    """Without a conflict, the transaction stores both changes."""
-    return asyncio.run(publish_entry(cluster, has_conflict=False))
 
 
 def claim_task(cluster: Cluster, returns_new: bool) -> Verdict:

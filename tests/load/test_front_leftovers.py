@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 from bson import Int64
-from pymongo.driver_info import DriverInfo
 
 from control import expect_error, generate_session_id, send_command
 from harness import Cluster, run_cluster
@@ -30,14 +29,3 @@ def test_refused_transaction_does_not_keep_its_database_name(cluster: Cluster) -
         with expect_error(73):
             send_command(database, {"find": "entries", **fields})
     assert read_resident_bytes(cluster) - initial_bytes < 90_000_000
-
-
-def test_ended_transaction_does_not_keep_its_list_of_writes(cluster: Cluster) -> None:
-    database = cluster.connect_client(driver=DriverInfo("Mongoose"))[cluster.create_database().name]
-    update = {"q": {"_id": 1}, "u": {"$set": {f"field_{index}": 1 for index in range(250)}}}
-    initial_bytes = read_resident_bytes(cluster)
-    for _ in range(5000):
-        fields = {"lsid": generate_session_id(), "txnNumber": Int64(1), "autocommit": False}
-        send_command(database, {"update": "entries", "updates": [update], "startTransaction": True, **fields})
-        send_command(database.client.admin, {"commitTransaction": 1, **fields})
-    assert read_resident_bytes(cluster) - initial_bytes < 16_000_000

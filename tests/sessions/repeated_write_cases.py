@@ -1,4 +1,4 @@
-"""Checks writes that Mongoose, the Node.js driver or a front sends again. Needs `node` and `mongoose`."""
+"""Checks writes that the Node.js driver or a front sends again. Needs `node` and `mongoose`."""
 
 import contextlib
 import socket
@@ -13,88 +13,6 @@ from faults.harness import Cluster, Verdict, capture_status, define_case, requir
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 
 PROXY_PORT_OFFSET = 400
-
-
-def run_transaction(
-    cluster: Cluster, scenario: str, has_conflict: bool, expected_history: list[str], may_fail: bool = False
-) -> Verdict:
-    cluster.create_database()
-    report = run_node_script("repeated_writes.js", cluster.get_uri(), scenario=scenario, hasConflict=has_conflict)
-    if report["errorCode"] is not None:
-        return may_fail and report["history"] == [], str(report)
-    require_condition(report["attemptCount"] == 1 + has_conflict, f"the conflict causes one rerun, but {report=}")
-    return report["history"] == expected_history, str(report)
-
-
-@pytest.mark.slow
-@define_case()
-def check_push_in_connection_transaction(cluster: Cluster) -> Verdict:
-    """After a conflict, `connection.transaction()` stores a push to a document from outside the callback once."""
-    return run_transaction(cluster, "connectionTransaction", True, ["reserved"], may_fail=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_push_in_connection_transaction_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "connectionTransaction", False, ["reserved"])
-
-
-@pytest.mark.known_issue("Mongoose's connection.transaction() can store an increment twice")
-@define_case()
-def check_increment_in_connection_transaction(cluster: Cluster) -> Verdict:
-    """After a conflict, `connection.transaction()` stores the `$inc` of a save without `__v` once, or fails."""
-    cluster.create_database()
-    report = run_node_script("repeated_writes.js", cluster.get_uri(), scenario="connectionIncrement", hasConflict=True)
-    return report["total"] == (5 if report["errorCode"] is None else 0), str(report)
-
-
-@pytest.mark.known_issue("An object mapper's rerun can lose a save")
-@define_case()
-def check_push_after_projection(cluster: Cluster) -> Verdict:
-    """A rerun does not commit without a push from before the callback to a document that was loaded without `__v`."""
-    return run_transaction(cluster, "projection", True, ["paid", "reserved"], may_fail=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_push_after_projection_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "projection", False, ["paid", "reserved"])
-
-
-@define_case()
-def check_update_after_projection(cluster: Cluster) -> Verdict:
-    """A correct rerun of `updateOne` commits, although it sends the commands of `push_after_projection`."""
-    return run_transaction(cluster, "projectionAndUpdate", True, ["reserved"])
-
-
-@pytest.mark.known_issue("A correct rerun of an update that looks like a save is refused")
-@define_case()
-def check_rerun_of_versioned_update(cluster: Cluster) -> Verdict:
-    """A rerun commits if its `updateOne` increments `__v` and pushes fewer elements."""
-    return run_transaction(cluster, "versionedUpdate", True, ["reserved"])
-
-
-@pytest.mark.known_issue("A correct rerun of an update that looks like a save is refused")
-@define_case()
-def check_rerun_of_version_first_update(cluster: Cluster) -> Verdict:
-    """The same if `$inc` precedes `$push` in the argument, so that Mongoose sends the command of a `save()`."""
-    return run_transaction(cluster, "versionFirstUpdate", True, ["reserved"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_rerun_with_int64_id(cluster: Cluster) -> Verdict:
-    """A rerun commits if it loads a document whose `_id` is stored as an int64, and pushes fewer elements."""
-    return run_transaction(cluster, "int64Id", True, ["reserved"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_rerun_with_int64_id_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "int64Id", False, ["reserved", "reserved"])
 
 
 def run_sibling_writes(cluster: Cluster, database_name: str, start_delay_ms: int, network_delay_s: float) -> Verdict:

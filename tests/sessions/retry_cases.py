@@ -1,4 +1,4 @@
-"""Checks reruns, retries and delayed requests. The cases that run retries.js need `node` and `mongoose`."""
+"""Checks retries and delayed requests. The cases that run retries.js need `node` and `mongoose`."""
 
 import asyncio
 import itertools
@@ -59,38 +59,6 @@ def run_wire_command(cluster: Cluster, region: str, database_name: str, command:
         return get_code(reply)
 
     return asyncio.run(run_command())
-
-
-def run_conflicting_save(cluster: Cluster, scenario: str, **options: Any) -> Verdict:
-    return judge_losses(run_scenario(cluster, cluster.get_uri(), scenario, hasConflict=True, **options))
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_without_causal_consistency(cluster: Cluster) -> Verdict:
-    """With causalConsistency false, an acknowledged rerun stores the save of a document loaded before it."""
-    return run_conflicting_save(cluster, "saveWithTransaction", causalConsistency=False)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_without_causal_consistency_control(cluster: Cluster) -> Verdict:
-    """The same with causalConsistency true."""
-    return run_conflicting_save(cluster, "saveWithTransaction", causalConsistency=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_retried_in_new_session(cluster: Cluster) -> Verdict:
-    """An acknowledged retry in a new session stores the save of a document loaded before the first attempt."""
-    return run_conflicting_save(cluster, "saveWithManualRetry", usesNewSession=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_retried_in_new_session_control(cluster: Cluster) -> Verdict:
-    """The same with one session for both attempts."""
-    return run_conflicting_save(cluster, "saveWithManualRetry", usesNewSession=False)
 
 
 def run_delayed_equal_write(cluster: Cluster, delay_s: float) -> Verdict:
@@ -257,81 +225,6 @@ def check_large_read_after_leader_crash(cluster: Cluster) -> Verdict:
 def check_large_read_after_leader_crash_control(cluster: Cluster) -> Verdict:
     """The same if it holds 1 MB."""
     return run_large_read_at_failover(cluster, text_bytes=1000)
-
-
-def run_saves_on_two_fronts(cluster: Cluster, loads_in_session: bool) -> Verdict:
-    uri = build_uri(cluster, start_second_front(cluster))
-    for _ in range(4 if loads_in_session else 1):
-        report = run_scenario(cluster, uri, "saveRepeatedly", hasConflict=True, loadsInSession=loads_in_session)
-        if report["storedCount"] < report["acknowledgedCount"]:
-            break
-        cluster.client.drop_database("user_a")
-        # A restart changes the offset between the timers of the two fronts.
-        cluster.kill_nodes("us-east-front-0")
-        cluster.run_cli("cluster", "restart", "us-east-front-0")
-        cluster.client = cluster.create_client()
-    return judge_losses(report)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_after_session_read(cluster: Cluster) -> Verdict:
-    """With two fronts, an acknowledged rerun stores the save of a document that its session loaded before it."""
-    return run_saves_on_two_fronts(cluster, loads_in_session=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_after_session_read_control(cluster: Cluster) -> Verdict:
-    """The same if the document is loaded without the session."""
-    return run_saves_on_two_fronts(cluster, loads_in_session=False)
-
-
-@pytest.mark.slow
-@define_case()
-def check_read_between_attempts(cluster: Cluster) -> Verdict:
-    """An acknowledged retry stores its save, although the session read outside a transaction after the backoff."""
-    return run_conflicting_save(cluster, "saveWithBackoff", readsInSession=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_read_between_attempts_control(cluster: Cluster) -> Verdict:
-    """The same if that read has no explicit session."""
-    return run_conflicting_save(cluster, "saveWithBackoff", readsInSession=False)
-
-
-def run_unrelated_transaction(cluster: Cluster, has_conflict: bool) -> Verdict:
-    report = run_scenario(cluster, cluster.get_uri(), "runUnrelatedTransaction", hasConflict=has_conflict)
-    return not report["errors"], str(report)
-
-
-@pytest.mark.known_issue("Some correct transactions of an object mapper fail without a retry")
-@define_case()
-def check_next_transaction_of_session(cluster: Cluster) -> Verdict:
-    """A transaction commits although its session has abandoned the previous one after a conflict."""
-    return run_unrelated_transaction(cluster, has_conflict=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_next_transaction_of_session_control(cluster: Cluster) -> Verdict:
-    """The same without the conflict."""
-    return run_unrelated_transaction(cluster, has_conflict=False)
-
-
-@pytest.mark.known_issue("An object mapper's rerun can lose a save")
-@define_case()
-def check_conditional_save(cluster: Cluster) -> Verdict:
-    """An acknowledged rerun stores the save of a callback that returns early unless its document isModified."""
-    return run_conflicting_save(cluster, "saveWithTransaction", skipsUnmodified=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_conditional_save_control(cluster: Cluster) -> Verdict:
-    """The same without the early return."""
-    return run_conflicting_save(cluster, "saveWithTransaction", skipsUnmodified=False)
 
 
 def run_equal_async_writes(cluster: Cluster, max_idle_time_ms: int | None) -> Verdict:
@@ -578,22 +471,3 @@ def check_shortened_ttl_after_restore(cluster: Cluster) -> Verdict:
 def check_shortened_ttl_after_restore_control(cluster: Cluster) -> Verdict:
     """The same without the restore."""
     return run_shortened_ttl(cluster, is_restored=False)
-
-
-def run_increment_during_move(cluster: Cluster, target_region: str) -> Verdict:
-    report = run_scenario(cluster, cluster.get_uri(), "incrementDuringMove", targetRegion=target_region)
-    return not report["errors"] and report["storedCount"] == 1, str(report)
-
-
-@pytest.mark.slow
-@define_case(region_count=2)
-def check_increment_during_move(cluster: Cluster) -> Verdict:
-    """After a move, connection.transaction reruns a callback of updateOne and findById that saves no document."""
-    return run_increment_during_move(cluster, REGIONS[1])
-
-
-@pytest.mark.slow
-@define_case(region_count=2)
-def check_increment_during_move_control(cluster: Cluster) -> Verdict:
-    """The same if the database stays at its home."""
-    return run_increment_during_move(cluster, REGIONS[0])

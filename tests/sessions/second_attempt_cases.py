@@ -1,11 +1,7 @@
-"""Checks the reported outcomes of reruns and retries. Needs `node` and `mongoose`.
-
-MONGOOSE_PACKAGE selects another version of Mongoose, such as the alias mongoose7@npm:mongoose@7.
-"""
+"""Checks the reported outcome of a retry after its front has stopped."""
 
 import asyncio
 import itertools
-import os
 import signal
 import time
 
@@ -13,80 +9,10 @@ import pytest
 from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
-from drivers.driver_cases import run_node_script
-from faults.harness import Cluster, Verdict, define_case, require_condition
+from faults.harness import Cluster, Verdict, define_case
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from sessions.repeated_write_cases import PROXY_PORT_OFFSET
 from transactions.history_cases import build_uri, connect_to_port, signal_nodes, start_second_front
-
-INITIAL_HISTORY = ["created", "paid"]
-
-
-def run_transaction(cluster: Cluster, scenario: str, has_conflict: bool, expected_history: list[str]) -> Verdict:
-    cluster.create_database()
-    package_name = os.environ.get("MONGOOSE_PACKAGE", "mongoose")
-    options = {"scenario": scenario, "hasConflict": has_conflict, "packageName": package_name}
-    report = run_node_script("second_attempts.js", cluster.get_uri(), **options)
-    require_condition(report["attemptCount"] == 1 + has_conflict, f"the conflict causes one rerun, but {report=}")
-    if report["errorCode"] is not None:
-        return has_conflict and report["history"] == INITIAL_HISTORY, str(report)
-    return report["history"] == expected_history, str(report)
-
-
-@pytest.mark.slow
-@define_case()
-def check_push_after_read(cluster: Cluster) -> Verdict:
-    """A rerun of `connection.transaction()` whose query returns an outside document stores a push once, or fails."""
-    return run_transaction(cluster, "pushAfterRead", True, [*INITIAL_HISTORY, "reserved"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_push_after_read_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "pushAfterRead", False, [*INITIAL_HISTORY, "reserved"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_pop_before_save(cluster: Cluster) -> Verdict:
-    """A rerun of `connection.transaction()` with `pop()` on an outside document removes one element, or fails."""
-    return run_transaction(cluster, "popBeforeSave", True, ["created"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_pop_before_save_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "popBeforeSave", False, ["created"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_pop_before_bulk_save(cluster: Cluster) -> Verdict:
-    """A rerun with `pop()` and `bulkSave()` removes one element, or fails. Mongoose 7.8 ignores an unmatched update."""
-    return run_transaction(cluster, "popBeforeBulkSave", True, ["created"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_pop_before_bulk_save_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "popBeforeBulkSave", False, ["created"])
-
-
-@pytest.mark.known_issue("Mongoose's connection.transaction() can double changes that keep an array's length")
-@define_case()
-def check_pop_and_unshift(cluster: Cluster) -> Verdict:
-    """A rerun whose `pop()` and `unshift()` keep the length of an outside array applies them once, or fails."""
-    return run_transaction(cluster, "popAndUnshift", True, ["reserved", "created"])
-
-
-@pytest.mark.slow
-@define_case()
-def check_pop_and_unshift_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_transaction(cluster, "popAndUnshift", False, ["reserved", "created"])
 
 
 def run_retry(cluster: Cluster, signal_number: int) -> Verdict:

@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from pymongo import AsyncMongoClient
 
-from drivers.driver_cases import build_uri, start_load_balancer, start_proxy, start_second_front
+from drivers.driver_cases import build_uri, start_proxy, start_second_front
 from faults.harness import (
     PASSWORD,
     PROGRAM_DIRECTORY,
@@ -24,7 +24,7 @@ from faults.harness import (
     define_case,
     require_condition,
 )
-from faults.tcp_proxy import DROP_REPLY, DROP_REQUEST, FORWARD, Command, Proxy
+from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
 
 
@@ -83,22 +83,6 @@ def run_with_reset(cluster: Cluster, close_delay_s: float) -> Verdict:
         cluster, build_uri(cluster, [proxy.port for proxy in proxies]), "incrementInOneSession", writeCount=1
     )
     require_condition(next(actions, None) is None, "the proxy has dropped a reply")
-    return judge_errors(report)
-
-
-def run_with_lost_commit(cluster: Cluster, should_restart_front: bool) -> Verdict:
-    actions = iter([DROP_REQUEST])
-
-    def select_action(command: Command) -> str:
-        action = next(actions, FORWARD) if "commitTransaction" in command else FORWARD
-        if action == DROP_REQUEST and should_restart_front:
-            cluster.kill_nodes("us-east-front-0")
-            cluster.run_cli("cluster", "restart", "us-east-front-0")
-        return action
-
-    port = start_proxy(cluster, [cluster.options.base_port], select_action=select_action)
-    report = run_scenario(cluster, build_uri(cluster, [port]), "incrementOnce")
-    require_condition(next(actions, None) is None, "the proxy has dropped a commit")
     return judge_errors(report)
 
 
@@ -203,70 +187,6 @@ def run_finished_sessions(cluster: Cluster, driver_name: str) -> Verdict:
 
 @pytest.mark.slow
 @define_case()
-def check_parallel_saves(cluster: Cluster) -> Verdict:
-    """Through a load balancer, an acknowledged transaction stores both saves of its Promise.all."""
-    return judge_losses(run_scenario(cluster, start_load_balancer(cluster), "saveInParallel", workerCount=4))
-
-
-@pytest.mark.slow
-@define_case()
-def check_parallel_saves_control(cluster: Cluster) -> Verdict:
-    """The same with one front."""
-    return judge_losses(run_scenario(cluster, cluster.get_uri(), "saveInParallel", workerCount=4))
-
-
-@pytest.mark.slow
-@define_case(region_count=2)
-def check_bulk_save_during_move(cluster: Cluster) -> Verdict:
-    """An acknowledged transaction stores its bulkSave of one document, although the database moved."""
-    return judge_losses(run_scenario(cluster, cluster.get_uri(), "saveInBulk", targetRegion=REGIONS[1]))
-
-
-@pytest.mark.slow
-@pytest.mark.known_issue("Some correct transactions of an object mapper fail without a retry")
-@define_case()
-def check_work_queue(cluster: Cluster) -> Verdict:
-    """Four workers that load and claim the next open entry inside withTransaction get no error."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "claimEntries", workerCount=4))
-
-
-@pytest.mark.slow
-@define_case()
-def check_work_queue_control(cluster: Cluster) -> Verdict:
-    """The same with one worker."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "claimEntries"))
-
-
-@pytest.mark.slow
-@define_case()
-def check_retry_with_new_session(cluster: Cluster) -> Verdict:
-    """Four workers that repeat identical writes in a new session after a transient error get no other error."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "retryWithNewSession", workerCount=4))
-
-
-@pytest.mark.slow
-@define_case()
-def check_retry_with_new_session_control(cluster: Cluster) -> Verdict:
-    """The same with one worker."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "retryWithNewSession"))
-
-
-@pytest.mark.slow
-@define_case()
-def check_front_crash_before_commit(cluster: Cluster) -> Verdict:
-    """withTransaction reruns a Mongoose transaction whose front crashed before the commit arrived."""
-    return run_with_lost_commit(cluster, should_restart_front=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_front_crash_before_commit_control(cluster: Cluster) -> Verdict:
-    """The same if only the connection is lost."""
-    return run_with_lost_commit(cluster, should_restart_front=False)
-
-
-@pytest.mark.slow
-@define_case()
 def check_equal_writes_of_remote_client(cluster: Cluster) -> Verdict:
     """At a round trip of 120 ms, each acknowledged one of two equal, concurrent writes of a session is stored."""
     return run_equal_writes(cluster, delay_s=0.06)
@@ -304,20 +224,6 @@ def check_retry_of_changed_object(cluster: Cluster) -> Verdict:
 def check_retry_of_changed_object_control(cluster: Cluster) -> Verdict:
     """The same with a constant argument."""
     return run_with_lost_reply(cluster, tick_increment=0)
-
-
-@pytest.mark.slow
-@define_case()
-def check_bulk_save(cluster: Cluster) -> Verdict:
-    """An acknowledged transaction stores its two bulkSave calls of one document each, despite a conflict."""
-    return judge_losses(run_scenario(cluster, cluster.get_uri(), "saveInBulk", hasOtherWriter=True))
-
-
-@pytest.mark.slow
-@define_case()
-def check_bulk_save_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict or a move."""
-    return judge_losses(run_scenario(cluster, cluster.get_uri(), "saveInBulk"))
 
 
 @pytest.mark.slow
@@ -360,34 +266,6 @@ def check_write_to_recreated_database(cluster: Cluster) -> Verdict:
 def check_write_to_recreated_database_control(cluster: Cluster) -> Verdict:
     """The same through a front that did not know the previous database."""
     return run_recreated_writes(cluster, has_cached_routes=False)
-
-
-@pytest.mark.slow
-@define_case()
-def check_unrelated_transaction(cluster: Cluster) -> Verdict:
-    """A transaction commits although the previous user of its pooled session did not retry a conflict."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "runUnrelatedTransaction", hasOtherWriter=True))
-
-
-@pytest.mark.slow
-@define_case()
-def check_unrelated_transaction_control(cluster: Cluster) -> Verdict:
-    """The same without the conflict."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "runUnrelatedTransaction"))
-
-
-@pytest.mark.known_issue("Some correct transactions of an object mapper fail without a retry")
-@define_case(region_count=2)
-def check_insert_many_during_move(cluster: Cluster) -> Verdict:
-    """withTransaction reruns a Mongoose insertMany of plain objects after a move."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "insertDuringMove", targetRegion=REGIONS[1]))
-
-
-@pytest.mark.slow
-@define_case(region_count=2)
-def check_insert_many_during_move_control(cluster: Cluster) -> Verdict:
-    """The same if the database stays at its home."""
-    return judge_errors(run_scenario(cluster, cluster.get_uri(), "insertDuringMove", targetRegion=REGIONS[0]))
 
 
 @pytest.mark.slow

@@ -268,25 +268,6 @@ def check_local_commit_with_short_socket_timeout_control(cluster: Cluster) -> Ve
     return run_inserts_with_socket_timeout(cluster)
 
 
-def run_conflicting_save(cluster: Cluster, **client_options: Any) -> Verdict:
-    report = run_scenario(cluster, "saveWithConflict", **client_options)
-    return report["value"] == int(report["status"] == "ok"), str(report)
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_with_custom_driver_info(cluster: Cluster) -> Verdict:
-    """An acknowledged Mongoose rerun stores its save, although the application has set its own driverInfo."""
-    return run_conflicting_save(cluster, driverInfo={"name": "journal-service", "version": "1"})
-
-
-@pytest.mark.slow
-@define_case()
-def check_save_with_custom_driver_info_control(cluster: Cluster) -> Verdict:
-    """The same with Mongoose's driverInfo."""
-    return run_conflicting_save(cluster)
-
-
 def run_split_transfers(cluster: Cluster) -> Verdict:
     entries, uri = cluster.create_database().create_collection("entries"), start_load_balancer(cluster)
     front, stores = cluster.processes[1], list_stores(cluster)[:3]

@@ -8,9 +8,9 @@ from bson import Int64
 
 from control import expect_error, send_command
 from harness import Cluster, Database
-from mappers.test_reruns import send_increments
 from sessions.test_registry_loss import disconnect_client
 from sessions.test_session_identity import connect_named_driver
+from sessions.test_write_numbers import send_increments
 
 ASYNC_PYMONGO = "PyMongo|c|async"
 

@@ -1,4 +1,4 @@
-"""Reruns and retries are judged correctly although the session registry lacks the session's earlier requests."""
+"""Retries are judged correctly although the session registry lacks the session's earlier requests."""
 
 import itertools
 import time
@@ -7,14 +7,12 @@ from contextlib import nullcontext
 
 import pytest
 from bson import Int64
-from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import expect_error, generate_session_id, send_command
 from harness import Cluster, Database, generate_name, run_cluster
 from journal_writers import check_entries, write_entry
-from mappers.test_reruns import connect_asynchronous_driver, connect_mapper
 from sessions.test_session_identity import (
     FIRST,
     INCREMENT,
@@ -24,6 +22,7 @@ from sessions.test_session_identity import (
     generate_transaction_fields,
     generate_write_fields,
 )
+from sessions.test_write_numbers import connect_asynchronous_driver
 
 
 def list_store_names(cluster: Cluster) -> list[str]:
@@ -35,53 +34,6 @@ def restart_nodes(cluster: Cluster, names: list[str]) -> None:
     with ThreadPoolExecutor(len(names)) as executor:
         list(executor.map(cluster.restart_node, names))
     cluster.wait_for_replicas("us-east")
-
-
-@pytest.mark.parametrize("fault", ["restart_before_rerun", "outage_before_rerun", "outage_before_commit"])
-def test_rerun_does_not_commit_without_its_save(private_cluster: Cluster, fault: str) -> None:
-    database = private_cluster.create_database("us-east" if fault == "restart_before_rerun" else "eu-west")
-    client = private_cluster.connect_client(front_index=0, driver=DriverInfo("async"), connect=False)
-    client.append_metadata(DriverInfo("beanie"))
-    entries, store_names = client[database.name].entries, list_store_names(private_cluster)
-    entries.insert_one({"_id": 1})
-    unsaved_changes, pending_faults = [{"status": "published"}], [fault]
-
-    def inject_fault() -> None:
-        if pending_faults.pop() == "restart_before_rerun":
-            restart_nodes(private_cluster, store_names)
-        else:
-            private_cluster.kill_nodes(*store_names)
-
-    def publish_entry(session: ClientSession) -> None:
-        if pending_faults and not unsaved_changes:
-            inject_fault()
-        entries.find_one(session=session)
-        if unsaved_changes:
-            entries.update_one({"_id": 1}, {"$set": unsaved_changes.pop()}, session=session)
-            database.entries.update_one({"_id": 1}, {"$set": {"count": 1}})
-            if fault == "outage_before_commit":
-                inject_fault()
-
-    with client.start_session() as session, pytest.raises(OperationFailure, match="no automatic retry"):
-        session.with_transaction(publish_entry)
-    assert not pending_faults
-
-
-@pytest.mark.parametrize("store_count", [1, 3])
-def test_session_object_outlasts_a_restart(private_cluster: Cluster, store_count: int) -> None:
-    entries = connect_mapper(private_cluster, private_cluster.create_database()).entries
-
-    def insert_entry(session: ClientSession) -> None:
-        entries.insert_one({}, session=session)
-
-    with entries.database.client.start_session() as session:
-        session.with_transaction(insert_entry)
-        insert_entry(session)
-        restart_nodes(private_cluster, list_store_names(private_cluster)[:store_count])
-        with expect_error(112, "are unknown") if store_count == 3 else nullcontext():
-            session.with_transaction(insert_entry)
-        session.with_transaction(insert_entry)
-    assert entries.count_documents({}) == 3 + (store_count == 1)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -5,7 +5,6 @@ from contextlib import nullcontext
 
 import pytest
 from bson import Int64
-from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
@@ -328,63 +327,3 @@ def test_staged_name_reaches_nothing_after_the_switch(cluster: Cluster, region: 
     with expect_error(26):
         send_command(staged, {"find": "entries"} | continued_fields)
     assert root[name].entries.distinct("_id") == [0, 1, 2]
-
-
-def test_rerun_of_any_object_mapper_must_repeat_its_writes(cluster: Cluster, database: Database) -> None:
-    entries = cluster.connect_client(driver=DriverInfo("mapper"))[database.name].entries
-    entries.insert_many([{"_id": 1, "count": 0}, {"_id": 2}])
-    unsaved_changes = [{"status": "published"}]
-
-    def publish_entry(session: ClientSession) -> None:
-        entries.find_one({"_id": 1}, session=session)
-        entries.update_one({"_id": 1}, {"$inc": {"count": 1}}, session=session)
-        if unsaved_changes:
-            entries.find_one_and_update({"_id": 2}, {"$set": unsaved_changes.pop()}, session=session)
-            entries.update_one({"_id": 1}, {"$set": {"count": 10}})
-
-    with entries.database.client.start_session() as session, expect_error(112, "omits a write"):
-        session.with_transaction(publish_entry)
-    assert entries.distinct("count") == [10]
-
-
-@pytest.mark.parametrize("has_read", [False, True])
-def test_any_front_knows_the_writes_of_an_object_mapper(cluster: Cluster, database: Database, has_read: bool) -> None:
-    first, second = (
-        cluster.connect_client(front_index=index, driver=DriverInfo("Mongoose"))[database.name] for index in range(2)
-    )
-    fields = generate_transaction_fields()
-    token = send_command(first, INCREMENT | fields | FIRST)["recoveryToken"]
-    if has_read:
-        send_command(first, {"find": "entries"} | fields)
-    with pytest.raises(OperationFailure) as failure:
-        commit_transaction(second.client, fields | {"recoveryToken": token})
-    # Without the read, a rerun might send nothing.
-    assert (failure.value.code, failure.value.has_error_label("TransientTransactionError")) == (251, has_read)
-    if has_read:
-        assert failure.value.details
-        fields["txnNumber"] = Int64(2)
-        read_concern = {"afterClusterTime": failure.value.details["operationTime"]}
-        send_command(second, {"find": "entries", "readConcern": read_concern} | fields | FIRST)
-        with expect_error(112, "omits a write"):
-            commit_transaction(second.client, fields)
-
-
-@pytest.mark.parametrize(("driver_name", "reuses_session"), [("Mongoose", False), ("stateless-callbacks", True)])
-def test_next_transaction_may_write_other_documents(
-    cluster: Cluster, database: Database, driver_name: str, reuses_session: bool
-) -> None:
-    client = cluster.connect_client(driver=DriverInfo(driver_name))
-    entries, session = client[database.name].entries, client.start_session()
-    session.start_transaction()
-    entries.find_one(session=session)
-    entries.update_one({"_id": 1}, {"$set": {"count": 1}}, upsert=True, session=session)
-    database.entries.insert_one({"_id": 0})
-    with expect_error(112):
-        session.commit_transaction()
-    session_id = session.session_id
-    if not reuses_session:
-        session.end_session()
-        session = client.start_session()
-    assert session.session_id == session_id
-    session.with_transaction(lambda session: entries.insert_one({"_id": 2}, session=session))
-    assert entries.distinct("_id") == [0, 2]

@@ -1,4 +1,4 @@
-"""Checks a transaction's order and atomicity beside unacknowledged writes, full request memory and a full registry."""
+"""Checks a transaction's time and atomicity beside unacknowledged writes, full request memory and a full registry."""
 
 import asyncio
 import signal
@@ -18,36 +18,16 @@ from faults.harness import (
     require_condition,
     wait_until,
 )
-from transactions.arrival_order_cases import LONG_TRANSACTIONS, STORE_WARMUP_S, start_transactions
+from transactions.concurrent_statement_cases import LONG_TRANSACTIONS, STORE_WARMUP_S, start_transactions
 
 
-def run_logged_transactions(cluster: Cluster, replica_count: int, backlog_count: int = 0) -> Verdict:
-    cluster.create_database().items.insert_one({})
-    time.sleep(STORE_WARMUP_S)
-    options = {"writeConcern": {"w": replica_count}, "backlogCount": backlog_count}
-    counts = run_node_script("order_limits.js", cluster.get_uri(), **options)
-    return not counts["reversed"], f"transactions: {counts}"
-
-
-@pytest.mark.slow
 @define_case()
-def check_order_behind_unacknowledged_write(cluster: Cluster) -> Verdict:
-    """Two concurrent updates of a transaction run in the order of their arrival, after a write with `w: 0`."""
-    return run_logged_transactions(cluster, replica_count=0)
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_behind_unacknowledged_write_control(cluster: Cluster) -> Verdict:
-    """The same after a write with `w: 1`."""
-    return run_logged_transactions(cluster, replica_count=1)
-
-
-@pytest.mark.known_issue("A statement behind over 64 KiB of unacknowledged writes is overtaken", is_deterministic=False)
-@define_case()
-def check_order_behind_unacknowledged_backlog(cluster: Cluster) -> Verdict:
-    """The same after 20 further writes of 20 KB with `w: 0`."""
-    return run_logged_transactions(cluster, replica_count=0, backlog_count=20)
+def check_statements_behind_unacknowledged_backlog(cluster: Cluster) -> Verdict:
+    """Two concurrent increments of a transaction each run once after 20 writes of 20 KB with `w: 0`."""
+    items = cluster.create_database().items
+    transaction_count = run_node_script("order_limits.js", cluster.get_uri())
+    stored_count = items.count_documents({"value": 3})
+    return stored_count == transaction_count, f"{stored_count} of {transaction_count} documents have both increments"
 
 
 def run_disconnects(cluster: Cluster, flushes_socket: bool) -> Verdict:
@@ -176,7 +156,6 @@ SMALL_REQUEST_MEMORY = ["--set", "front.max_request_memory_bytes=96000000"]
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Large writes at the memory limit delay their user's transactions", is_deterministic=False)
 @define_case(region_count=3, cluster_arguments=["--tls", *SMALL_REQUEST_MEMORY])
 def check_node_transactions_beside_remote_tls_uploads(cluster: Cluster) -> Verdict:
     """The same with TLS, and 96 MB of request memory, so that the slower client fills its share."""

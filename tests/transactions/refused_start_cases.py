@@ -1,4 +1,4 @@
-"""Checks transactions whose first statement follows a rolling restart. Some cases need `node` with `mongoose`."""
+"""Checks transactions whose first statement follows a rolling restart."""
 
 import asyncio
 import json
@@ -57,33 +57,6 @@ def check_concurrent_statements_after_rolling_restart(cluster: Cluster) -> Verdi
 def check_concurrent_statements_after_rolling_restart_control(cluster: Cluster) -> Verdict:
     """The same if only one store has restarted."""
     return run_transfers_after_restarts(cluster, store_count=1)
-
-
-def run_reruns_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
-    cluster.create_database()
-    time.sleep(STORE_WARMUP_S)
-    command = ["node", PROGRAM_DIRECTORY / "refused_starts_reruns.js", cluster.get_uri()]
-    client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    cluster.cleanup.callback(client.kill)
-    require_condition(client.stdout.readline(), "every transaction has had its conflict")
-    for index in range(store_count):
-        cluster.run_cli("cluster", "restart", f"us-east-store-{index}")
-        time.sleep(STORE_WARMUP_S)
-    report = json.loads(client.communicate(timeout=60)[0])
-    return report["acknowledgedCount"] == report["storedCount"], str(report)
-
-
-@define_case()
-def check_rerun_after_two_restarts(cluster: Cluster) -> Verdict:
-    """A Mongoose rerun does not commit without its save if two of three stores have restarted before it."""
-    return run_reruns_after_restarts(cluster, store_count=2)
-
-
-@pytest.mark.slow
-@define_case()
-def check_rerun_after_two_restarts_control(cluster: Cluster) -> Verdict:
-    """The same if only one store has restarted."""
-    return run_reruns_after_restarts(cluster, store_count=1)
 
 
 def run_split_after_restarts(cluster: Cluster, store_count: int) -> Verdict:

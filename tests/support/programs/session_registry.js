@@ -41,20 +41,6 @@ const scenarios = {
     );
     return ids.filter((id) => results[id].status === "fulfilled");
   },
-
-  async saveWithConflict() {
-    const [savedEntry, readEntry] = await Entry.insertMany([{ value: 0 }, { value: 0 }]);
-    const session = await connection.startSession();
-    let attemptCount = 0;
-    savedEntry.value = 1;
-    const saveEntry = async () => {
-      await Entry.findById(readEntry._id).session(session);
-      await savedEntry.save({ session });
-      if (attemptCount++ === 0) await Entry.updateOne({ _id: readEntry._id }, { $inc: { value: 1 } });
-    };
-    const status = await captureStatus(session.withTransaction(saveEntry));
-    return { status, value: (await Entry.findById(savedEntry._id)).value };
-  },
 };
 
 async function main() {

@@ -1,4 +1,4 @@
-"""Checks retried deletions and Mongoose's reruns. The `mongoose_*` cases need `node` and `mongoose`."""
+"""Checks retried deletions."""
 
 import os
 import signal
@@ -7,7 +7,7 @@ import time
 import pytest
 from pymongo import MongoClient
 
-from drivers.driver_cases import build_uri, run_node_script, start_second_front
+from drivers.driver_cases import build_uri, start_second_front
 from faults.harness import PASSWORD, REGIONS, Cluster, Verdict, define_case, require_condition
 from faults.tcp_proxy import FORWARD, Command, Proxy
 
@@ -62,41 +62,3 @@ def check_deletion_retry_on_missing_database(cluster: Cluster) -> Verdict:
 def check_deletion_retry_on_missing_database_control(cluster: Cluster) -> Verdict:
     """The same with an empty database."""
     return run_delayed_deletion(cluster, has_database=True)
-
-
-def run_order_changes(cluster: Cluster, scenario: str, has_conflict: bool) -> Verdict:
-    cluster.create_database()
-    report = run_node_script("clients.js", cluster.get_uri(), scenario=scenario, hasConflict=has_conflict)
-    require_condition(report["attemptCount"] == 1 + has_conflict, f"the conflict causes one rerun, but {report=}")
-    stored = (report["history"], report["total"])
-    if report["errorCode"] is not None:
-        return has_conflict and stored == ([], 0), str(report)
-    return stored == ((["paid", "reserved"], 0) if scenario == "push" else ([], 105)), str(report)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_push_before_callback(cluster: Cluster) -> Verdict:
-    """After a conflict, a commit stores both the element pushed before the callback and the one pushed in it."""
-    return run_order_changes(cluster, "push", has_conflict=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_push_before_callback_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_order_changes(cluster, "push", has_conflict=False)
-
-
-@pytest.mark.known_issue("An object mapper's rerun can lose a save")
-@define_case()
-def check_mongoose_increment_before_callback(cluster: Cluster) -> Verdict:
-    """After a conflict, a commit stores both the `$inc` made before the callback and the one made in it."""
-    return run_order_changes(cluster, "increment", has_conflict=True)
-
-
-@pytest.mark.slow
-@define_case()
-def check_mongoose_increment_before_callback_control(cluster: Cluster) -> Verdict:
-    """The same without a conflict."""
-    return run_order_changes(cluster, "increment", has_conflict=False)

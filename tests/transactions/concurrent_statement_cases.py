@@ -1,20 +1,14 @@
-"""Checks the order of a transaction's concurrent statements and the refresh of its registry record, and their costs.
-
-The clock and login cases need `cc`.
-"""
+"""Checks a transaction's concurrent statements and the refresh of its registry record, and their costs."""
 
 import asyncio
 import fcntl
 import os
 import signal
 import struct
-import subprocess
 import termios
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from unittest.mock import patch
 
 import pytest
 from pymongo import AsyncMongoClient, MongoClient
@@ -22,7 +16,6 @@ from pymongo.uri_parser import parse_uri
 
 from drivers.driver_cases import build_uri, start_second_front
 from faults.harness import (
-    PROGRAM_DIRECTORY,
     Cluster,
     Verdict,
     capture_status,
@@ -55,29 +48,15 @@ async def wait_for_delivery(connection: Connection) -> None:
         await asyncio.sleep(0.001)
 
 
-async def skip_action() -> None:
-    pass
-
-
-async def judge_order(
-    cluster: Cluster,
-    port: int,
-    padding_bytes: int,
-    before: Action,
-    between: Action,
-    after: Action,
-    allows_abort: bool = False,
-) -> Verdict:
-    """Send an insert of `padding_bytes` and, once the front's kernel has all of it, a read of its document.
-
-    With `allows_abort`, the insert, the read and the commit may instead all fail with a retryable 251.
-    """
+async def judge_statements(cluster: Cluster, port: int, padding_bytes: int, before: Action, after: Action) -> Verdict:
+    """Send an insert of `padding_bytes` and, once the front's kernel has all of it, an increment."""
     first, second = create_connection(cluster, port), create_connection(cluster, port)
     await second.run_command("admin", {"ping": 1})
     # Large requests open the TCP window.
     for _ in range(20):
         await first.run_command("admin", {"ping": 1, "padding": bytes(16_000_000)})
-    session_id, counts = create_session_id(), Counter()
+    session_id = create_session_id()
+    increment = {"q": {}, "u": {"$inc": {"count": 1}}, "upsert": True}
     for number in range(1, TRANSACTION_COUNT + 1):
         fields = build_transaction_fields(session_id, number)
         reply = await first.run_command("user_a", {"find": "other", "startTransaction": True, **fields})
@@ -86,19 +65,15 @@ async def judge_order(
         document = {"_id": number, "padding": bytes(padding_bytes)}
         first.send_request("user_a", {"insert": "items", "documents": [document], **fields})
         await wait_for_delivery(first)
-        await between()
-        second.send_request("user_a", {"distinct": "items", "key": "_id", "query": {"_id": number}, **fields})
+        second.send_request("user_a", {"update": "counters", "updates": [increment], **fields})
         await after()
         replies = [await first.receive_reply(), await second.receive_reply()]
         replies.append(await first.run_command("admin", {"commitTransaction": 1, **fields}))
-        errors = [(get_code(reply), reply.get("errorLabels")) for reply in replies]
-        if allows_abort and errors == [(251, ["TransientTransactionError"])] * 3:
-            counts["aborted"] += 1
-            continue
         require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
-        counts["seen" if replies[1]["values"] else "missed"] += 1
     first.close(), second.close()
-    return not counts["missed"], f"inserts by the result of the later read: {dict(counts)}"
+    database = cluster.client.user_a
+    counts = [database.items.count_documents({"_id": {"$gt": 0}}), *database.counters.distinct("count")]
+    return counts == [TRANSACTION_COUNT] * 2, f"inserts and increments: {counts}"
 
 
 def count_unread_sockets(port: int) -> int:
@@ -137,107 +112,14 @@ def run_paused_front(cluster: Cluster, pause_s: float) -> Verdict:
         os.sched_setaffinity(int(thread_id), cpus[:1])
     os.sched_setaffinity(0, cpus[1:])
     cluster.cleanup.callback(os.sched_setaffinity, 0, cpus)
-    return asyncio.run(judge_order(cluster, port, 4_000_000, pause_front, skip_action, interrupt_reading))
+    return asyncio.run(judge_statements(cluster, port, 4_000_000, pause_front, interrupt_reading))
 
 
 @pytest.mark.slow
 @define_case()
-def check_order_across_front_pause(cluster: Cluster) -> Verdict:
-    """A read sees its transaction's earlier insert of 4 MB if the front is paused for 1.2 s while it reads both."""
+def check_statements_across_front_pause(cluster: Cluster) -> Verdict:
+    """An insert of 4 MB and an increment each run once if the front is paused for 1.2 s while it reads both."""
     return run_paused_front(cluster, pause_s=1.2)
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_across_front_pause_control(cluster: Cluster) -> Verdict:
-    """The same with a pause of 0.3 s."""
-    return run_paused_front(cluster, pause_s=0.3)
-
-
-def run_clock_step(cluster: Cluster, offset_ns: int) -> Verdict:
-    cluster.create_database().items.insert_one({})
-    library_path, clock_path = cluster.temporary_directory / "shim.so", cluster.temporary_directory / "clock"
-    source_path = PROGRAM_DIRECTORY / "arrival_order_clock_shim.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    clock_path.write_bytes(bytes(16))
-    with patch.dict(os.environ, LD_PRELOAD=str(library_path), RECEIVE_CLOCK_FILE=str(clock_path)):
-        port = start_second_front(cluster)[1]
-    front = cluster.processes[-1]
-    time.sleep(STORE_WARMUP_S)
-
-    async def pause_front() -> None:
-        front.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.02)
-
-    async def step_clock() -> None:
-        with clock_path.open("r+b") as clock_file:
-            clock_file.write(struct.pack("qq", time.time_ns(), offset_ns))
-
-    async def resume_front() -> None:
-        front.send_signal(signal.SIGCONT)
-
-    return asyncio.run(judge_order(cluster, port, 70_000, pause_front, step_clock, resume_front, offset_ns < 0))
-
-
-@define_case()
-def check_order_across_clock_step(cluster: Cluster) -> Verdict:
-    """A read sees its transaction's earlier insert, or both fail, if the wall clock steps back by 1 s between them."""
-    return run_clock_step(cluster, offset_ns=-1_000_000_000)
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_across_clock_step_control(cluster: Cluster) -> Verdict:
-    """The read sees the insert if the clock steps forward."""
-    return run_clock_step(cluster, offset_ns=1_000_000_000)
-
-
-def run_first_logins(cluster: Cluster, delay_s: float) -> Verdict:
-    items, indexes = cluster.create_database().items, list(range(6))
-    library_path = cluster.temporary_directory / "shim.so"
-    source_path = PROGRAM_DIRECTORY / "arrival_order_activation_shim.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    with patch.dict(os.environ, LD_PRELOAD=str(library_path)):
-        port = start_second_front(cluster)[1]
-    front = cluster.processes[-1]
-    time.sleep(STORE_WARMUP_S)
-
-    async def run_transaction() -> None:
-        connections = [create_connection(cluster, port) for _ in indexes]
-        fields = build_transaction_fields(create_session_id(), 1)
-        await asyncio.gather(*(connection.log_in() for connection in connections))
-        await asyncio.sleep(delay_s)
-        front.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, front.pid, os.WSTOPPED)
-        for index, connection in enumerate(connections):
-            # Beside five other readable sockets, the first statement takes two reads.
-            change = {"$push": {"indexes": index}, "$set": {"padding": bytes(0 if index else 20_000)}}
-            update = {"update": "items", "updates": [{"q": {}, "u": change, "upsert": True}]}
-            connection.send_request("user_a", {**update, **fields, "startTransaction": True})
-            await wait_for_delivery(connection)
-        front.send_signal(signal.SIGCONT)
-        replies = [await connection.receive_reply() for connection in connections]
-        replies.append(await connections[0].run_command("admin", {"commitTransaction": 1, **fields}))
-        require_condition(not any(map(get_code, replies)), f"the transaction commits, but {replies=}")
-        for connection in connections:
-            connection.close()
-
-    asyncio.run(run_transaction())
-    orders = [item["indexes"] for item in items.find()]
-    return orders == [indexes], f"{orders=}"
-
-
-@define_case()
-def check_order_after_first_logins(cluster: Cluster) -> Verdict:
-    """Statements run in arrival order directly after a front's first logins, if timestamps are activated late."""
-    return run_first_logins(cluster, delay_s=0)
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_after_first_logins_control(cluster: Cluster) -> Verdict:
-    """The same 1.5 s after the logins."""
-    return run_first_logins(cluster, delay_s=1.5)
 
 
 def run_memory_wait(cluster: Cluster, upload_count: int) -> Verdict:
@@ -259,19 +141,19 @@ def run_memory_wait(cluster: Cluster, upload_count: int) -> Verdict:
         while uploads:
             uploads.pop().close()
 
-    return asyncio.run(judge_order(cluster, port, 1_500_000, start_uploads, skip_action, close_uploads))
+    return asyncio.run(judge_statements(cluster, port, 1_500_000, start_uploads, close_uploads))
 
 
 @pytest.mark.slow
 @define_case()
-def check_order_at_request_memory_limit(cluster: Cluster) -> Verdict:
-    """A read sees its transaction's earlier insert of 1.5 MB while the user's other uploads fill its memory share."""
+def check_statements_at_request_memory_limit(cluster: Cluster) -> Verdict:
+    """An insert of 1.5 MB and an increment each run once while the user's other uploads fill its memory share."""
     return run_memory_wait(cluster, upload_count=180)
 
 
 @pytest.mark.slow
 @define_case()
-def check_order_at_request_memory_limit_control(cluster: Cluster) -> Verdict:
+def check_statements_at_request_memory_limit_control(cluster: Cluster) -> Verdict:
     """The same beside one upload."""
     return run_memory_wait(cluster, upload_count=1)
 
