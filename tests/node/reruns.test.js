@@ -64,6 +64,10 @@ const UNSAFE_PROGRAMS = {
   conditionalSave: { before: [setState], steps: [saveIfModified], stock: "unused" },
   onlyBulkSave: { steps: [setState, bulkSave], stock: "unused" },
   pushAsFirstWrite: { steps: [push, save], stock: "read" },
+  pushAfterCountAsFirstWrite: { steps: [(order, session) => order.constructor.exists({}).session(session), push, save], stock: "read" },
+  pushWithoutVersionAsFirstWrite: { steps: [push, save], projection: "tags", stock: "read" },
+  popAsFirstWrite: { steps: [pop, save], stock: "read" },
+  incrementAsFirstWrite: { steps: [increment, save], stock: "read" },
   push: { steps: [push, save] },
   pushAfterEarlierPush: { before: [push], steps: [push, save] },
   pushAfterEarlierPull: { before: [pullFirst], steps: [push, save] },
@@ -217,13 +221,26 @@ test("a transaction that saves a document from outside its callback is never sil
       const runs = selectedPrograms.map(async ({ name, program, dbName, expectedOrders }) => {
         const options = { dbName, ...(driverName && { driverInfo: { name: driverName } }) };
         const { errorCode, initialOrders, orders } = await runUnsafeProgram(uri, options, program, RUNNERS[runnerName], fault);
-        const allowedCodes = fault === "earlyConflict" && name !== "pushAsFirstWrite" ? [null] : [null, 112, 251];
+        const allowedCodes = fault === "earlyConflict" && !name.endsWith("AsFirstWrite") ? [null] : [null, 112, 251];
         const isStoredOnce = JSON.stringify(orders) === JSON.stringify(errorCode ? initialOrders : expectedOrders);
         return allowedCodes.includes(errorCode) && isStoredOnce ? [] : [`${name}: ${errorCode}, ${JSON.stringify(orders)}`];
       });
       assert.deepEqual((await Promise.all(runs)).flat(), []);
     });
   }
+});
+
+test("a client whose sessions share a read concern continues after an interrupted transaction", async (context) => {
+  const dbName = await createDatabase(connectClient(context, "us-east"), "us-east");
+  await useModels(await startProxy(context), { dbName, readConcernLevel: "majority" }, [], async (connection, _, Order) => {
+    const interruptedTransaction = connection.transaction(async (session) => {
+      await Order.create([{ _id: 0 }], { session });
+      await connection.collection("reset").findOne({}, { session });
+    });
+    await assert.rejects(interruptedTransaction, { code: 112 });
+    for (const _id of [1, 2, 3]) await connection.transaction((session) => Order.create([{ _id }], { session }));
+    assert.deepEqual(await Order.distinct("_id"), [1, 2, 3]);
+  });
 });
 
 /**
@@ -244,6 +261,11 @@ const CORRECT_PROGRAMS = {
   async workQueue(Stock, Order, session) {
     await (await Order.findOne({ state: "new" }).session(session)).set({ state: "paid" }).save();
     await Stock.updateOne({ _id: 1 }, { $inc: { count: 1 } }, { session });
+  },
+  async incrementAfterContendedRead(Stock, Order, session, id) {
+    const stock = await Stock.findById(1).session(session);
+    await Order.updateOne({ _id: id }, { state: "paid", $inc: { total: 5 } }, { session });
+    await stock.set({ count: stock.count + 1 }).save();
   },
   async onlyUpdates(Stock, Order, session, id) {
     await Stock.updateOne({ _id: 1 }, { $inc: { count: 1 } }, { session });

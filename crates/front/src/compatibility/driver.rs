@@ -54,8 +54,10 @@ fn iterate_libraries(driver_name: &str) -> impl Iterator<Item = &str> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectMapper {
-    /// It may remember which changes of a document it has saved.
-    ChangeTracking,
+    /// Any Node.js library, because Mongoose omits its name if the application sets `driverInfo`.
+    Mongoose,
+    /// Like Mongoose, it may remember which changes of a document it has saved.
+    Other,
     /// It saves whole documents, but sends its writes outside any transaction once a commit has failed.
     Django,
 }
@@ -63,7 +65,6 @@ pub enum ObjectMapper {
 impl ObjectMapper {
     fn from_driver_name(name: &str) -> Option<Self> {
         let mut libraries = iterate_libraries(name).filter(|library| *library != STATELESS_CALLBACKS_NAME);
-        // Mongoose omits its name if the application sets `driverInfo`, so any Node.js library may stand for it.
         let is_nodejs = name.starts_with("nodejs|");
         let library = libraries.find(|library| {
             if is_nodejs {
@@ -74,7 +75,11 @@ impl ObjectMapper {
                 C_DRIVER_MAPPER_NAMES.iter().any(|mapper_name| library.to_ascii_lowercase().contains(mapper_name))
             }
         })?;
-        Some(if library == "django-mongodb-backend" { Self::Django } else { Self::ChangeTracking })
+        Some(match library {
+            "django-mongodb-backend" => Self::Django,
+            _ if is_nodejs => Self::Mongoose,
+            _ => Self::Other,
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use super::wire::{ReplyFormat, ReplyHeader, get_elements};
 use super::{Connection, Login};
 use crate::commands::parser::{SessionNumber, TransactionRole, append_element_header};
 use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::session_mark::convert_to_bits;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
@@ -47,7 +48,7 @@ pub struct ReplyEncoder {
     buffer: Vec<u8>,
     /// `$clusterTime`, which drivers expect. They send the highest one back on all connections.
     time_fields: RawDocumentBuf,
-    pub unix_time_s: u32,
+    unix_time_s: u32,
     /// From a front whose clock may be ahead.
     client_time_s: u32,
     catalog_position: u64,
@@ -182,7 +183,6 @@ impl FrontWorker {
         append_elements: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(operation_time) = self.compute_operation_time(context, request, document) else { return };
-        let operation_time = u64::from(operation_time.time) << u32::BITS | u64::from(operation_time.increment);
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
         if let Some(active) = &connection.request
@@ -194,7 +194,7 @@ impl FrontWorker {
             let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
                 append_element_header(output, ElementType::Timestamp, "operationTime");
-                output.extend_from_slice(&operation_time.to_le_bytes());
+                output.extend_from_slice(&convert_to_bits(operation_time).to_le_bytes());
                 if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
                     output.extend_from_slice(get_elements(fields.as_bytes()));
                 }

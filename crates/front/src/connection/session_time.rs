@@ -2,7 +2,7 @@
 
 use super::ActiveRequest;
 use super::reply::{ClientRequest, is_success};
-use crate::commands::parser::{Command, TransactionRole};
+use crate::commands::parser::Command;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
@@ -19,23 +19,22 @@ impl FrontWorker {
         command: &Command<'_>,
         action: Action,
     ) -> Result<(), Failure> {
-        let session_time =
-            command.generic.read_concern.and_then(|fields| fields.get_timestamp("afterClusterTime").ok());
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return Ok(()) };
         let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
-        *session_request = SessionRequest::new(action, session_time);
-        let Some(mapper) = request.driver.mapper else { return Ok(()) };
-        let is_first = matches!(request.role, TransactionRole::First(_));
+        *session_request = SessionRequest::new(action, request.role, request.driver, command.generic.read_concern);
+        let Some(mapper) = session_request.find_mapper(request.driver) else { return Ok(()) };
         if let Some((user, number)) = request.transaction {
-            self.sessions.update_attempt(user, number, |attempt| {
-                let create_guard = || RerunGuard::new(mapper, *session_request, is_first, context.get_unix_time_ms());
+            let unix_time_ms = context.get_unix_time_ms();
+            let result = self.sessions.update_attempt(user, number, |attempt| {
+                let create_guard = || RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms);
                 let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
                 guard.record_connection(self.now, &mut connection.usage);
-                guard.record_statement(session_request, Document::new(command.body.as_bytes()));
+                guard.check_statement(session_request, Document::new(command.body.as_bytes()))
             });
+            result.transpose()?;
         }
-        session_request.check_session(mapper, is_first)
+        session_request.check_session(mapper)
     }
 
     /// Returns `None` if the request's transaction has no guard on this front. A pool's older connections may lack the
@@ -49,13 +48,12 @@ impl FrontWorker {
     pub(super) fn adjust_mapper_failure(&mut self, request: &ClientRequest, failure: Failure) -> Failure {
         let active = self.find_connection(request).and_then(|connection| connection.request.as_ref());
         let Some(session_request) = active.map(|active| active.session_request) else { return failure };
-        let is_first = matches!(request.role, TransactionRole::First(_));
         match (
             self.update_guard(request, |guard| guard.adjust_failure(session_request, failure.clone())),
             request.driver.mapper,
         ) {
             (Some(failure), _) => failure,
-            (None, Some(mapper)) => session_request.adjust_unguarded_failure(mapper, is_first, failure),
+            (None, Some(mapper)) => session_request.adjust_unguarded_failure(request.role, mapper, failure),
             (None, None) => failure,
         }
     }
@@ -69,17 +67,12 @@ impl FrontWorker {
     ) -> Option<Timestamp> {
         let connection = self.find_connection(request)?;
         let (session_request, open_time) = (connection.request.as_ref()?.session_request, connection.open_time);
-        let guarded_time = self.update_guard(request, |guard| {
-            guard.record_reply(session_request, is_success(reply), open_time, context.get_unix_time_ms())
-        });
-        // A request can fail before its `afterClusterTime` is read.
-        let may_hide_mark = || request.role.get_transaction().is_some() || !is_success(reply);
-        Some(match guarded_time {
-            Some(time) => time,
-            None if request.driver.mapper.is_some() && may_hide_mark() => {
-                session_request.get_unguarded_time(is_success(reply), context.get_unix_time_ms())
-            }
-            None => session_request.get_plain_time(self.reply_encoder.unix_time_s),
+        let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
+        let time =
+            self.update_guard(request, |guard| guard.record_reply(session_request, reply, open_time, unix_time_ms));
+        let is_mapper = request.driver.mapper.is_some();
+        time.or_else(|| {
+            Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), unix_time_ms))
         })
     }
 }

@@ -1,0 +1,123 @@
+//! The facts that a session object carries from one transaction to the next in its `operationTime`.
+//!
+//! A session object keeps the highest time that it has received, and sends it as the `afterClusterTime` of its next
+//! transaction. Bits 18 and 19 of a time's increment tell its kind. A time with neither is an ordinary one, and a commit
+//! may have any ordinary time above its transaction's mark.
+//!
+//! A mark names its session and `txnNumber`, because another session can send it too: the Node.js driver stores
+//! `afterClusterTime` in a read concern that a client's sessions share, and drivers pool an `lsid`.
+
+use crate::commands::parser::SessionNumber;
+use bson::Timestamp;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Changes no session's time. Some drivers take 0 seconds for a missing time.
+pub const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
+
+const PAYLOAD_BITS: u32 = 18;
+const PAYLOAD_MASK: u32 = (1 << PAYLOAD_BITS) - 1;
+/// The payload and the kind.
+const MARK_BITS: u32 = PAYLOAD_BITS + 2;
+const REFUSED_CHANGE_KIND: u32 = 2;
+const WRITE_KIND: u32 = 3;
+/// The increment of a clock reading is its milliseconds, shifted by this many bits.
+const MILLISECOND_SHIFT: u32 = 22;
+/// A mark that another session may have sent applies to this many later `txnNumber`s.
+pub const SHORT_MARK_RANGE: u32 = 8;
+/// Exceeds the attempts that `withTransaction` can lose to network errors within its 120 s.
+pub const LONG_MARK_RANGE: u32 = 1 << 14;
+
+pub fn convert_to_bits(time: Timestamp) -> u64 {
+    u64::from(time.time) << u32::BITS | u64::from(time.increment)
+}
+
+fn convert_from_bits(bits: u64) -> Timestamp {
+    Timestamp { time: (bits >> u32::BITS) as u32, increment: bits as u32 }
+}
+
+pub fn convert_unix_time(unix_time_ms: i64) -> Timestamp {
+    Timestamp { time: (unix_time_ms / 1000) as u32, increment: ((unix_time_ms % 1000) as u32) << MILLISECOND_SHIFT }
+}
+
+fn get_kind(time: Timestamp) -> u32 {
+    (time.increment >> PAYLOAD_BITS) % 4
+}
+
+/// Is true for the mark of any session.
+pub fn is_write_mark(time: Timestamp) -> bool {
+    get_kind(time) == WRITE_KIND
+}
+
+/// Returns an ordinary time above `time`, and above every write mark that differs from it only in its payload.
+pub fn build_next_time(time: Timestamp) -> Timestamp {
+    convert_from_bits((convert_to_bits(time) | ((1 << MARK_BITS) - 1)).saturating_add(1))
+}
+
+/// Consecutive transactions of a session have consecutive results.
+fn compute_payload(transaction: SessionNumber, seed: u64) -> u32 {
+    let session_hash = xxh3_64_with_seed(&transaction.session.to_le_bytes(), seed) as u32;
+    session_hash.wrapping_add(transaction.number as u32) & PAYLOAD_MASK
+}
+
+fn is_in_range(mark: Timestamp, transaction: SessionNumber, seed: u64, range: u32) -> bool {
+    (1..=range).contains(&(compute_payload(transaction, seed).wrapping_sub(mark.increment) & PAYLOAD_MASK))
+}
+
+/// Returns the time that shows an acknowledged write of `transaction`, whose session had `start_time`.
+pub fn build_write_mark(start_time: Timestamp, transaction: SessionNumber) -> Timestamp {
+    let Timestamp { time, increment } = build_next_time(start_time);
+    Timestamp { time, increment: increment | WRITE_KIND << PAYLOAD_BITS | compute_payload(transaction, 0) }
+}
+
+/// Returns whether `time` is the write mark of one of the `range` transactions before `transaction`.
+pub fn follows_write(time: Timestamp, transaction: SessionNumber, range: u32) -> bool {
+    is_write_mark(time) && is_in_range(time, transaction, 0, range)
+}
+
+/// Returns the time that shows the refusal of a change to the document `document_hash`, by the amounts `amount_hash`.
+pub fn build_refused_change_mark(
+    start_time: Timestamp,
+    transaction: SessionNumber,
+    document_hash: u64,
+    amount_hash: u64,
+) -> Timestamp {
+    let low_bits = REFUSED_CHANGE_KIND << PAYLOAD_BITS | compute_payload(transaction, document_hash);
+    Timestamp { time: start_time.time.saturating_add(1), increment: (amount_hash as u32) << MARK_BITS | low_bits }
+}
+
+/// Returns whether `time` shows that a recent transaction was refused a change to that document by other amounts.
+pub fn follows_other_change(time: Timestamp, transaction: SessionNumber, document_hash: u64, amount_hash: u64) -> bool {
+    get_kind(time) == REFUSED_CHANGE_KIND
+        && is_in_range(time, transaction, document_hash, SHORT_MARK_RANGE)
+        && time.increment >> MARK_BITS != (amount_hash as u32) << MARK_BITS >> MARK_BITS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn order_marks_between_ordinary_times_and_bind_them_to_their_session() {
+        let (mut random, mut foreign_count) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..10_000 {
+            let start_time = convert_from_bits(random.random_range(1 << 32..1 << 63));
+            let (session, number) = (random.random(), random.random_range(0..1 << 40));
+            let advance = |count: u32| SessionNumber { session, number: number + u64::from(count) };
+            let mark = build_write_mark(start_time, advance(0));
+            let end_time = build_next_time(mark);
+            assert!(start_time < mark && mark < end_time && get_kind(end_time) == 0, "start_time={start_time:?}");
+            let results = [0, 1, SHORT_MARK_RANGE, SHORT_MARK_RANGE + 1]
+                .map(|count| follows_write(mark, advance(count), SHORT_MARK_RANGE));
+            assert_eq!(results, [false, true, true, false]);
+            let other_transaction = SessionNumber { session: random.random(), ..advance(1) };
+            foreign_count += usize::from(follows_write(mark, other_transaction, SHORT_MARK_RANGE));
+
+            let mark = build_refused_change_mark(start_time, advance(0), 1, 5);
+            assert!(start_time < mark && !is_write_mark(mark));
+            assert_eq!([5, 10].map(|amount| follows_other_change(mark, advance(1), 1, amount)), [false, true]);
+        }
+        assert!(foreign_count < 5, "foreign_count={foreign_count}");
+    }
+}
