@@ -23,6 +23,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Drivers
 
 - [An object mapper's rerun committed without its saves](drivers/rerun-without-saved-changes.md): the check of reruns.
+- [No rerun of an object mapper's transaction after a write](drivers/no-rerun-after-a-write.md): one rule in place of that check.
 - [Libraries mishandle a conflict at the commit](drivers/libraries-after-a-failed-commit.md): Django, MikroORM, and what was tried.
 - [Defects of drivers](drivers/driver-defects.md): why no server can fix each.
 - [Bugs](drivers/bugs.md)
@@ -30,6 +31,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Front
 
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
+- [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.

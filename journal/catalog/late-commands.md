@@ -39,3 +39,17 @@ still counted as waiting. A front now asks the kernel (`POLLRDHUP`) before each 
 That order is inferred. Seven tries with a real front, a pause of 8 s and up to 8,000 other connections did not
 reproduce it, so the regression tests set the order in a mock context and check the kernel's answer separately. The
 simulator reports a disconnect in order, and could not have found it.
+
+## One rule without exemptions
+
+Creates, moves and schemas were exempt for delays below 1 s, and other drivers' changes of a region for any delay. A create that
+was delayed by 200 ms undid a later drop. The exemption was meant for concurrent clients, but they do not need it: a command that
+changes nothing runs however late it is, and the others are resent.
+
+- **Bulk commands.** Answering 391 after some items had run needed their saved results, a longer shutdown and an unknown outcome
+  for a failed login. Reporting 133 per item instead would fail an idle PyMongo client that moves databases which others have created.
+  Answering 391 whenever the catalog has advanced would resend nearly every batch on a busy cluster. So the front first asks the
+  catalog whether any name is late, which costs one query per bulk command. Its effect on throughput was not measured.
+- **Regions.** Ordering them in the catalog would make them depend on it. The placement leader's reservation now has its
+  monotonic time, from which the front subtracts the time since the previous reply. The leader refuses a change that may have been
+  sent before its last change or its election. Checking at the reservation is wrong: an earlier reservation can still execute in between.

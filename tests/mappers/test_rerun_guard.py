@@ -5,6 +5,8 @@
 
 import asyncio
 import importlib
+import os
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import nullcontext, suppress
@@ -18,7 +20,7 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import DuplicateKeyError, OperationFailure
 
 from control import expect_error, generate_session_id, send_command
-from harness import Cluster, Database, Document, run_cluster
+from harness import REPOSITORY_DIRECTORY, Cluster, Database, Document, run_cluster
 
 WRITE_CONFLICT = 112
 TRANSIENT_LABEL = "TransientTransactionError"
@@ -208,8 +210,8 @@ def test_driver_reruns_after_a_reset_only_without_a_write(
     assert database.entries.count_documents({}) == (not has_write)
 
 
-@pytest.mark.parametrize("has_write", [False, True])
-def test_failover_permits_a_rerun_only_without_a_write(has_write: bool) -> None:
+@pytest.mark.parametrize(("role", "has_write"), [("store", False), ("store", True), ("front", True)])
+def test_crash_permits_a_rerun_only_without_a_write(role: str, has_write: bool) -> None:
     with run_cluster(["us-east"], ["--fronts", 1]) as cluster:
         target, attempt_counts = connect_library(cluster, cluster.create_database()), [0]
 
@@ -217,10 +219,11 @@ def test_failover_permits_a_rerun_only_without_a_write(has_write: bool) -> None:
             attempt_counts[0] += 1
             target.entries.insert_one({}, session=session) if has_write else target.entries.find_one(session=session)
             if attempt_counts == [1]:
-                names = [node.name for node in cluster.list_nodes("store")]
+                names = [node.name for node in cluster.list_nodes(role)]
                 cluster.kill_nodes(*names)
                 cluster.restart_nodes(*names)
-            target.entries.insert_one({}, session=session)
+            if role == "store":
+                target.entries.insert_one({}, session=session)
 
         session = target.client.start_session(causal_consistency=False)
         with session, expect_error(251, "no automatic retry") if has_write else nullcontext():
@@ -286,3 +289,11 @@ def test_sessions_are_reused_on_connections_that_predate_the_mappers_name(cluste
     database.entries.insert_many([{"_id": index} for index in range(8)])
     asyncio.run(run_sessions())
     assert database.entries.distinct("count") == [50]
+
+
+@pytest.mark.slow
+@pytest.mark.exclusive
+def test_every_correct_mongoose_transaction_commits_under_contention(cluster: Cluster) -> None:
+    environment = {**os.environ, "HEARTHDB_TEST_CLUSTER": str(cluster.directory), "REQUIRES_ALL_COMMITS": "1"}
+    test_path = REPOSITORY_DIRECTORY / "tests/node/reruns.test.js"
+    subprocess.run(["node", "--test", "--test-name-pattern=contending", test_path], env=environment, check=True)

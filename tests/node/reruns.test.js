@@ -1,4 +1,5 @@
 // A Mongoose transaction is stored as if it had run once, or fails and stores nothing.
+// REQUIRES_ALL_COMMITS, for an idle machine, permits no failure of a correct transaction.
 // MONGOOSE_PACKAGE selects another version of Mongoose, such as the alias mongoose7@npm:mongoose@7.
 
 import assert from "node:assert/strict";
@@ -31,6 +32,8 @@ const save = (order, session) => order.save({ session });
 const bulkSave = (order, session) => order.constructor.bulkSave([order], { session });
 /** @type {Step} */
 const query = (order, session) => order.constructor.find().session(session);
+/** @type {Step} */
+const insertEvent = (order, session) => order.db.collection("events").insertOne({}, { session });
 /** @type {Step} */
 const setState = (order) => order.set({ state: "paid" });
 /** @type {Step} */
@@ -68,6 +71,9 @@ const UNSAFE_PROGRAMS = {
   pushWithoutVersionAsFirstWrite: { steps: [push, save], projection: "tags", stock: "read" },
   popAsFirstWrite: { steps: [pop, save], stock: "read" },
   incrementAsFirstWrite: { steps: [increment, save], stock: "read" },
+  pushAfterQueryAsFirstWrite: { steps: [query, push, save], stock: "read" },
+  pushBeforeFirstWrite: { steps: [push, insertEvent, save], stock: "read" },
+  popBeforeFirstWrite: { steps: [pop, insertEvent, save], stock: "read" },
   push: { steps: [push, save] },
   pushAfterEarlierPush: { before: [push], steps: [push, save] },
   pushAfterEarlierPull: { before: [pullFirst], steps: [push, save] },
@@ -89,6 +95,9 @@ const UNSAFE_PROGRAMS = {
   editAfterUnchangedSave: { steps: [save, editItem, pushItem, save] },
   elementBeforeBulkPush: { steps: [(order) => order.tags.set(0, "g"), bulkSave, push, bulkSave] },
 };
+
+// After a conflict at the first write, these must commit.
+const RERUN_PROGRAM_NAMES = ["save", "bulkSave", "deletion", "newDocument", "earlierChange", "push", "pushAfterQuery", "addToSet", "increment"];
 
 /**
  * Returns a runner with the core API, which repeats a transient failure in the session that `selectSession` returns.
@@ -126,12 +135,15 @@ const RUNNERS = {
 };
 
 /**
- * Returns the URI of a proxy to one front. It resets a connection instead of forwarding a read of the collection `reset`.
+ * Returns the URI of a proxy that passes its connections to `frontCount` fronts in turn. It resets a connection instead
+ * of forwarding a read of the collection `reset`.
  * @param {import("node:test").TestContext} context
  */
-async function startProxy(context) {
-  const [, prefix, host, port, suffix] = regions["us-east"].uri.match(/^(.*@)([^:]+):(\d+)[^/]*(.*)$/) ?? [];
+async function startProxy(context, frontCount = 1) {
+  const [, prefix, addresses, suffix] = regions["us-east"].uri.match(/^(.*@)([^/]*)(.*)$/) ?? [];
+  let connectionCount = 0;
   const server = net.createServer({ noDelay: true }, (client) => {
+    const [host, port] = addresses.split(",")[connectionCount++ % frontCount].split(":");
     const front = net.connect({ host, port: Number(port), noDelay: true });
     client.on("data", (data) => (data.includes("\0reset\0") ? client.destroy() : front.write(data)));
     client.on("error", () => {}).on("close", () => front.destroy());
@@ -221,13 +233,35 @@ test("a transaction that saves a document from outside its callback is never sil
       const runs = selectedPrograms.map(async ({ name, program, dbName, expectedOrders }) => {
         const options = { dbName, ...(driverName && { driverInfo: { name: driverName } }) };
         const { errorCode, initialOrders, orders } = await runUnsafeProgram(uri, options, program, RUNNERS[runnerName], fault);
-        const allowedCodes = fault === "earlyConflict" && !name.endsWith("AsFirstWrite") ? [null] : [null, 112, 251];
+        const allowedCodes = fault === "earlyConflict" && RERUN_PROGRAM_NAMES.includes(name) ? [null] : [null, 112, 251];
         const isStoredOnce = JSON.stringify(orders) === JSON.stringify(errorCode ? initialOrders : expectedOrders);
         return allowedCodes.includes(errorCode) && isStoredOnce ? [] : [`${name}: ${errorCode}, ${JSON.stringify(orders)}`];
       });
       assert.deepEqual((await Promise.all(runs)).flat(), []);
     });
   }
+});
+
+test("concurrent saves through two fronts are both stored, or neither", async (context) => {
+  const dbName = await createDatabase(connectClient(context, "us-east"), "us-east");
+  const orders = Array.from({ length: 120 }, (_, index) => ({ ...INITIAL_ORDER, _id: index }));
+  await useModels(await startProxy(context, 2), { dbName }, orders, async (connection, _, Order) => {
+    await Promise.all(orders.slice(0, 8).map(() => Order.findOne()));
+    const errorCodes = new Set();
+    for (let id = 0; id < orders.length; id += 2) {
+      const pair = await Order.find({ _id: [id, id + 1] });
+      const errorCode = await RUNNERS.withTransaction(connection, async (session) => {
+        const results = await Promise.allSettled(pair.map((/** @type {any} */ order) => order.set({ state: "paid" }).save({ session })));
+        for (const result of results) if (result.status === "rejected") throw result.reason;
+      }).then(
+        () => null,
+        (error) => error.code,
+      );
+      errorCodes.add(errorCode);
+      assert.equal(await Order.countDocuments({ _id: [id, id + 1], state: "paid" }), errorCode ? 0 : 2, `id=${id}`);
+    }
+    assert.ok(errorCodes.has(251) || errorCodes.has(112), "a transaction has reached both fronts");
+  });
 });
 
 test("a client whose sessions share a read concern continues after an interrupted transaction", async (context) => {
@@ -287,8 +321,16 @@ const CORRECT_PROGRAMS = {
     const [{ count, orders }] = await Stock.aggregate([{ $lookup }]).session(session);
     await Stock.updateOne({ _id: 1 }, { count: count + 1 }, { session });
     const order = Order.hydrate(orders[0]).set({ state: "paid" });
-    order.tags.push(...(count % 2 ? ["d"] : ["d", "e"]));
+    order.tags.push("d");
     await Order.bulkSave([order], { session });
+  },
+  async arraysOfInsertedAndReturnedDocuments(Stock, Order, session, id) {
+    const stock = await Stock.findById(1).session(session);
+    await stock.set({ count: stock.count + 1 }).save();
+    const insertedOrder = await new Order({ _id: -id }).save({ session });
+    const returnedOrder = await Order.findByIdAndUpdate(id, { state: "paid" }, { session });
+    for (const order of [insertedOrder, returnedOrder]) order.tags.push("d", "e");
+    await Order.bulkSave([insertedOrder, returnedOrder], { session });
   },
   async outsideDocumentAfterContendedWrite(Stock, Order, session, id) {
     const [stock, order] = [await Stock.findById(1).session(session), await Order.findById(id).session(null)];
@@ -316,15 +358,17 @@ for (const [name, runProgram] of Object.entries(CORRECT_PROGRAMS)) {
             });
             commitCount++;
           } catch (error) {
-            // Only an attempt that has outlasted its priority may fail.
-            if (performance.now() - startTimeMs < PRIORITY_TIMEOUT_MS) throw error;
+            // Only an attempt that has outlasted its priority may have a conflict.
+            const isConflict = error instanceof mongoose.mongo.MongoServerError && error.code === 112;
+            if (!isConflict || performance.now() - startTimeMs < PRIORITY_TIMEOUT_MS) throw error;
           }
         }
       };
       await Promise.all(Array.from({ length: 8 }, (_, index) => runWorker(runners[index % runners.length])));
       const storedCounts = [(await Stock.findById(1)).count, await Order.countDocuments({ state: "paid" })];
       assert.deepEqual(storedCounts, [commitCount, commitCount]);
-      assert.ok(commitCount > 48, `commitCount=${commitCount}`);
+      // One pause of this process can cost each worker a transaction.
+      assert.ok(commitCount >= (process.env.REQUIRES_ALL_COMMITS ? 96 : 88), `commitCount=${commitCount}`);
     });
   });
 }

@@ -1,6 +1,7 @@
 //! Recognizes a write that may save the changes of a Mongoose document from outside the transaction's callback.
 //!
-//! If such a write is refused, its changes stay pending in the document, and a rerun of the callback adds its own again.
+//! An attempt that fails before such a save succeeds leaves its changes pending in the document, and a rerun of the
+//! callback adds its own again.
 
 use hearthdb_document::key_encoding::encode_key;
 use hearthdb_document::{Document, Value};
@@ -8,65 +9,93 @@ use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MAX_INSPECTED_UPDATES: usize = 1000;
-/// Further documents in a transaction's replies do not count as loaded.
+/// Further documents of a transaction do not count as loaded.
 const MAX_INSPECTED_DOCUMENTS: usize = 4096;
+const ARRAY_OPERATORS: [&str; 4] = ["$push", "$addToSet", "$pull", "$pullAll"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PendingChange {
-    /// It increments `__v`, as Mongoose's save of an array does.
-    Array,
-    /// A `$inc` or `$push` without that, which `updateOne` sends too.
-    Amount { document_hash: u64, amount_hash: u64 },
+/// What the updates of one statement could accumulate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PendingChanges {
+    /// One of them increments `__v` of a document that is not loaded, as Mongoose's save of an array does.
+    pub saves_outside_array: bool,
+    /// Such a save replaces an array, or adds or removes several elements.
+    pub may_be_doubled: bool,
+    /// Of the first update with `$push`, or with `$inc` of a document that is not loaded. `updateOne` sends those too.
+    pub amounts: Option<Amounts>,
 }
 
-/// The documents that a transaction has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Amounts {
+    pub document_hash: u64,
+    pub amount_hash: u64,
+}
+
+/// The documents that a transaction has read or inserted.
 #[derive(Default)]
 pub struct LoadedDocuments {
     hashes: FxHashSet<u64>,
     inspected_count: usize,
 }
 
-/// Returns `None` if `_id` is missing or a condition. Equal numbers of any type have the same hash.
-fn hash_document_id(collection_name: &str, document: Document<'_>) -> Option<u64> {
-    let id = document.get("_id");
-    (!id.is_missing() && id.as_document().is_none_or(|id| !id.starts_with_operator()))
-        .then(|| xxh3_64_with_seed(&encode_key(id, None), xxh3_64(collection_name.as_bytes())))
+pub fn hash_collection_name(command: Document<'_>) -> u64 {
+    let name = command.get(command.get_first_name()).as_str().or_else(|| command.get("collection").as_str());
+    xxh3_64(name.unwrap_or_default().as_bytes())
 }
 
-/// Covers the increments of `update`, and the number of elements that it pushes. Returns `None` if it has neither.
-fn hash_amounts(update: Document<'_>) -> Option<u64> {
-    let [increments, pushes] = ["$inc", "$push"].map(|operator| update.get(operator).as_document());
-    let count_elements =
-        |operand: Value<'_>| Some(operand.as_document()?.get("$each").as_array()?.iter_values().count());
-    let element_count: usize = pushes.into_iter().flat_map(Document::iter_values).filter_map(count_elements).sum();
-    let increment_bytes = increments.unwrap_or_default().as_bytes();
-    increments.or(pushes).map(|_| xxh3_64_with_seed(increment_bytes, element_count as u64))
+/// Returns `None` if `_id` is missing or a condition. Equal numbers of any type have the same hash.
+fn hash_document_id(collection_hash: u64, document: Document<'_>) -> Option<u64> {
+    let id = document.get("_id");
+    (!id.is_missing() && id.as_document().is_none_or(|id| !id.starts_with_operator()))
+        .then(|| xxh3_64_with_seed(&encode_key(id, None), collection_hash))
+}
+
+fn iterate_operands<'a>(update: Document<'a>, operator: &str) -> impl Iterator<Item = Value<'a>> + use<'a> {
+    update.get(operator).as_document().into_iter().flat_map(Document::iter_values)
+}
+
+/// Counts the array in an operand such as `[..]`, `{$each: [..]}` or `{_id: {$in: [..]}}`.
+fn count_elements(operand: Value<'_>) -> usize {
+    let first_values = std::iter::successors(Some(operand), |value| value.as_document()?.iter_values().next());
+    first_values.take(3).find_map(Value::as_array).map_or(1, |array| array.iter_values().count())
 }
 
 impl LoadedDocuments {
-    pub fn record_reply(&mut self, reply: Document<'_>) {
-        let Some(cursor) = reply.get("cursor").as_document() else { return };
-        let (_, collection_name) = cursor.get("ns").as_str().and_then(|name| name.split_once('.')).unwrap_or_default();
-        let batch = cursor.iter_values().find_map(Value::as_array).into_iter().flat_map(Document::iter_values);
-        for document in batch.take(MAX_INSPECTED_DOCUMENTS - self.inspected_count).filter_map(Value::as_document) {
+    fn record_documents<'a>(&mut self, collection_hash: u64, values: impl Iterator<Item = Value<'a>>) {
+        for document in values.take(MAX_INSPECTED_DOCUMENTS - self.inspected_count).filter_map(Value::as_document) {
             self.inspected_count += 1;
             // The `save` of an unchanged document reads only its `_id`.
             if document.iter_values().nth(1).is_some() {
-                self.hashes.extend(hash_document_id(collection_name, document));
+                self.hashes.extend(hash_document_id(collection_hash, document));
             }
         }
     }
 
-    /// Returns the first change in `command` that would accumulate in a document that is not loaded.
-    pub fn find_pending_change(&self, command: Document<'_>) -> Option<PendingChange> {
-        let (collection_name, updates) = (command.get("update").as_str()?, command.get("updates").as_array()?);
-        updates.iter_values().take(MAX_INSPECTED_UPDATES).filter_map(Value::as_document).find_map(|entry| {
-            let document_hash = hash_document_id(collection_name, entry.get("q").as_document()?)?;
-            let update = entry.get("u").as_document().filter(|_| !self.hashes.contains(&document_hash))?;
-            if update.get("$inc").as_document().is_some_and(|paths| paths.get("__v").is_number()) {
-                return Some(PendingChange::Array);
+    pub fn record_reply(&mut self, collection_hash: u64, reply: Document<'_>) {
+        let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
+        let values = batch.into_iter().flat_map(Document::iter_values).chain([reply.get("value")]);
+        self.record_documents(collection_hash, values);
+    }
+
+    pub fn inspect_command(&mut self, collection_hash: u64, command: Document<'_>) -> PendingChanges {
+        let iterate_array = |name| command.get(name).as_array().into_iter().flat_map(Document::iter_values);
+        self.record_documents(collection_hash, iterate_array("documents"));
+        let mut changes = PendingChanges::default();
+        for entry in iterate_array("updates").take(MAX_INSPECTED_UPDATES).filter_map(Value::as_document) {
+            let document_hash = entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));
+            let Some((document_hash, update)) = document_hash.zip(entry.get("u").as_document()) else { continue };
+            let increments = update.get("$inc").as_document().filter(|_| !self.hashes.contains(&document_hash));
+            if increments.is_some_and(|paths| paths.get("__v").is_number()) {
+                let mut operands = ARRAY_OPERATORS.into_iter().flat_map(|operator| iterate_operands(update, operator));
+                changes.saves_outside_array = true;
+                changes.may_be_doubled |= operands.any(|operand| count_elements(operand) > 1)
+                    || iterate_operands(update, "$set").any(|operand| operand.as_array().is_some());
             }
-            Some(PendingChange::Amount { document_hash, amount_hash: hash_amounts(update)? })
-        })
+            let pushed_count: usize = iterate_operands(update, "$push").map(count_elements).sum();
+            if changes.amounts.is_none() && (increments.is_some() || pushed_count > 0) {
+                let amount_hash = xxh3_64_with_seed(increments.unwrap_or_default().as_bytes(), pushed_count as u64);
+                changes.amounts = Some(Amounts { document_hash, amount_hash });
+            }
+        }
+        changes
     }
 }

@@ -5,7 +5,8 @@
 //! error. The first is prevented by removing the label. For the second, the reply to a write has a mark in its
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
-//! The rerun after a refused first write is safe unless that write has a `PendingChange`.
+//! The rerun after an earlier failure is permitted. With Mongoose, it is refused at a save whose `PendingChanges` may
+//! include those of the failed attempt.
 //!
 //! # Invariants
 //! - After an acknowledged write, or if this front cannot rule one out, no error of the transaction invites a rerun.
@@ -13,7 +14,7 @@
 //!   no failure of a connection or of the cluster has preceded.
 
 use super::driver::{DriverProperties, ObjectMapper, STATELESS_CALLBACKS_NAME};
-use super::pending_changes::{LoadedDocuments, PendingChange};
+use super::pending_changes::{LoadedDocuments, PendingChanges, hash_collection_name};
 use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, SHORT_MARK_RANGE, convert_unix_time};
 use crate::commands::parser::{SessionNumber, TransactionRole};
 use crate::failure::Failure;
@@ -45,7 +46,9 @@ pub struct SessionRequest {
     session_time: Option<Timestamp>,
     /// It starts a transaction in a session whose previous one has ended, uncommitted, after an acknowledged write.
     follows_interruption: bool,
-    pending_change: Option<PendingChange>,
+    /// Set by `RerunGuard::check_statement`.
+    pending_changes: PendingChanges,
+    collection_hash: u64,
     /// Another front has started the transaction too, and may have acknowledged a write.
     pub is_split: bool,
 }
@@ -66,7 +69,7 @@ pub struct RerunGuard {
     has_changed_objects: bool,
     /// The transaction has failed in a way after which an application or its driver is likely to repeat it.
     is_interrupted: bool,
-    /// Only for Mongoose, and until the first acknowledged write or the transaction's end.
+    /// Only for Mongoose. Outside a rerun it is dropped at the first acknowledged write.
     loaded_documents: Option<LoadedDocuments>,
     /// `ConnectionUse::last_request_time_us` of the latest statement's connection.
     last_request_time_us: Weak<AtomicU64>,
@@ -190,18 +193,23 @@ impl RerunGuard {
         connection.record_request(now);
     }
 
-    /// Refuses a first write that may add to the changes of the previous attempt's refused one.
+    /// Refuses a rerun's write that may add to the changes of a failed attempt.
     pub fn check_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) -> Result<(), Failure> {
-        request.pending_change = self.loaded_documents.as_ref().and_then(|loaded| loaded.find_pending_change(command));
-        if let Some(PendingChange::Amount { document_hash, amount_hash }) = request.pending_change
-            && session_mark::follows_other_change(self.start_time, self.transaction, document_hash, amount_hash)
-        {
+        let Some(loaded_documents) = &mut self.loaded_documents else { return Ok(()) };
+        request.collection_hash = hash_collection_name(command);
+        request.pending_changes = loaded_documents.inspect_command(request.collection_hash, command);
+        let PendingChanges { may_be_doubled, amounts, .. } = request.pending_changes;
+        let has_other_amounts = amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
+        if self.is_rerun() && (may_be_doubled || has_other_amounts) {
             (self.has_changed_objects, self.is_interrupted) = (true, true);
-            let message =
-                "the rerun changes a document that it has not loaded by another amount than its previous attempt";
+            let message = "this rerun's update may include the unsaved changes of the previous attempt";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
         }
         Ok(())
+    }
+
+    fn is_rerun(&self) -> bool {
+        session_mark::is_rerun(self.start_time, self.transaction)
     }
 
     pub fn adjust_failure(&mut self, request: SessionRequest, failure: Failure) -> Failure {
@@ -209,7 +217,7 @@ impl RerunGuard {
             return failure;
         }
         self.is_interrupted = true;
-        self.has_changed_objects |= request.is_split || request.pending_change == Some(PendingChange::Array);
+        self.has_changed_objects |= request.is_split || request.pending_changes.saves_outside_array;
         if self.mapper != ObjectMapper::Django && self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 
@@ -221,25 +229,27 @@ impl RerunGuard {
         open_time: Instant,
         unix_time_ms: i64,
     ) -> Timestamp {
-        match (request.action, reply, &mut self.loaded_documents) {
-            (Action::Read, Some(reply), Some(loaded_documents)) => loaded_documents.record_reply(reply),
-            (Action::Write, None, _) => {}
+        self.has_changed_objects |= reply.is_some() && request.action == Action::Write;
+        let is_open = reply.is_some() && matches!(request.action, Action::Read | Action::Write);
+        let needs_documents = is_open && (!self.has_changed_objects || self.is_rerun());
+        match (&mut self.loaded_documents, reply.filter(|_| needs_documents)) {
+            (Some(loaded_documents), Some(reply)) => loaded_documents.record_reply(request.collection_hash, reply),
             _ => self.loaded_documents = None,
         }
-        self.has_changed_objects |= reply.is_some() && request.action == Action::Write;
         let removes_mark = match request.action {
             Action::Commit { .. } => reply.is_some(),
             Action::Abort => !self.is_interrupted && !self.may_follow_network_error(open_time),
             Action::Read | Action::Write => false,
         };
         let mark = session_mark::build_write_mark(self.start_time, self.transaction);
-        match request.pending_change {
-            _ if removes_mark => session_mark::build_next_time(mark).max(convert_unix_time(unix_time_ms)),
-            _ if self.has_changed_objects => mark,
-            Some(PendingChange::Amount { document_hash, amount_hash }) if self.is_interrupted => {
-                session_mark::build_refused_change_mark(self.start_time, self.transaction, document_hash, amount_hash)
-            }
-            _ => MIN_TIME,
+        if removes_mark {
+            session_mark::build_next_time(mark).max(convert_unix_time(unix_time_ms))
+        } else if self.has_changed_objects {
+            mark
+        } else if self.is_interrupted && self.mapper == ObjectMapper::Mongoose {
+            session_mark::build_rerun_mark(self.start_time, self.transaction, request.pending_changes.amounts)
+        } else {
+            MIN_TIME
         }
     }
 

@@ -1,15 +1,16 @@
 //! The facts that a session object carries from one transaction to the next in its `operationTime`.
 //!
 //! A session object keeps the highest time that it has received, and sends it as the `afterClusterTime` of its next
-//! transaction. Bits 18 and 19 of a time's increment tell its kind. A time with neither is an ordinary one, and a commit
+//! transaction. Bits 18 and 19 of a time's increment tell its kind. A time without them is an ordinary one, and a commit
 //! may have any ordinary time above its transaction's mark.
 //!
 //! A mark names its session and `txnNumber`, because another session can send it too: the Node.js driver stores
 //! `afterClusterTime` in a read concern that a client's sessions share, and drivers pool an `lsid`.
 
+use super::pending_changes::Amounts;
 use crate::commands::parser::SessionNumber;
 use bson::Timestamp;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes no session's time. Some drivers take 0 seconds for a missing time.
 pub const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
@@ -18,7 +19,11 @@ const PAYLOAD_BITS: u32 = 18;
 const PAYLOAD_MASK: u32 = (1 << PAYLOAD_BITS) - 1;
 /// The payload and the kind.
 const MARK_BITS: u32 = PAYLOAD_BITS + 2;
-const REFUSED_CHANGE_KIND: u32 = 2;
+/// The transaction has failed with a retry label.
+const RERUN_KIND: u32 = 1;
+/// The same, at a write with `Amounts`, whose hashes are in the 12 bits above the kind.
+const AMOUNTS_KIND: u32 = 2;
+/// The transaction has an acknowledged write.
 const WRITE_KIND: u32 = 3;
 /// The increment of a clock reading is its milliseconds, shifted by this many bits.
 const MILLISECOND_SHIFT: u32 = 22;
@@ -54,42 +59,50 @@ pub fn build_next_time(time: Timestamp) -> Timestamp {
 }
 
 /// Consecutive transactions of a session have consecutive results.
-fn compute_payload(transaction: SessionNumber, seed: u64) -> u32 {
-    let session_hash = xxh3_64_with_seed(&transaction.session.to_le_bytes(), seed) as u32;
-    session_hash.wrapping_add(transaction.number as u32) & PAYLOAD_MASK
+fn compute_payload(transaction: SessionNumber) -> u32 {
+    xxh3_64(&transaction.session.to_le_bytes()).wrapping_add(transaction.number) as u32 & PAYLOAD_MASK
 }
 
-fn is_in_range(mark: Timestamp, transaction: SessionNumber, seed: u64, range: u32) -> bool {
-    (1..=range).contains(&(compute_payload(transaction, seed).wrapping_sub(mark.increment) & PAYLOAD_MASK))
+fn is_in_range(mark: Timestamp, transaction: SessionNumber, range: u32) -> bool {
+    (1..=range).contains(&(compute_payload(transaction).wrapping_sub(mark.increment) & PAYLOAD_MASK))
+}
+
+fn add_mark(time: Timestamp, kind: u32, transaction: SessionNumber) -> Timestamp {
+    Timestamp { increment: time.increment | kind << PAYLOAD_BITS | compute_payload(transaction), ..time }
 }
 
 /// Returns the time that shows an acknowledged write of `transaction`, whose session had `start_time`.
 pub fn build_write_mark(start_time: Timestamp, transaction: SessionNumber) -> Timestamp {
-    let Timestamp { time, increment } = build_next_time(start_time);
-    Timestamp { time, increment: increment | WRITE_KIND << PAYLOAD_BITS | compute_payload(transaction, 0) }
+    add_mark(build_next_time(start_time), WRITE_KIND, transaction)
 }
 
 /// Returns whether `time` is the write mark of one of the `range` transactions before `transaction`.
 pub fn follows_write(time: Timestamp, transaction: SessionNumber, range: u32) -> bool {
-    is_write_mark(time) && is_in_range(time, transaction, 0, range)
+    is_write_mark(time) && is_in_range(time, transaction, range)
 }
 
-/// Returns the time that shows the refusal of a change to the document `document_hash`, by the amounts `amount_hash`.
-pub fn build_refused_change_mark(
-    start_time: Timestamp,
-    transaction: SessionNumber,
-    document_hash: u64,
-    amount_hash: u64,
-) -> Timestamp {
-    let low_bits = REFUSED_CHANGE_KIND << PAYLOAD_BITS | compute_payload(transaction, document_hash);
-    Timestamp { time: start_time.time.saturating_add(1), increment: (amount_hash as u32) << MARK_BITS | low_bits }
+/// Returns 4 bits for the document, and 8 for the amounts.
+fn truncate_hashes(amounts: Amounts) -> [u32; 2] {
+    [amounts.document_hash as u32 % 16, amounts.amount_hash as u32 % 256]
 }
 
-/// Returns whether `time` shows that a recent transaction was refused a change to that document by other amounts.
-pub fn follows_other_change(time: Timestamp, transaction: SessionNumber, document_hash: u64, amount_hash: u64) -> bool {
-    get_kind(time) == REFUSED_CHANGE_KIND
-        && is_in_range(time, transaction, document_hash, SHORT_MARK_RANGE)
-        && time.increment >> MARK_BITS != (amount_hash as u32) << MARK_BITS >> MARK_BITS
+/// Returns the time that shows a failure with a retry label. `amounts` are those of the refused write.
+pub fn build_rerun_mark(start_time: Timestamp, transaction: SessionNumber, amounts: Option<Amounts>) -> Timestamp {
+    let Some([document_bits, amount_bits]) = amounts.map(truncate_hashes) else {
+        return add_mark(build_next_time(start_time), RERUN_KIND, transaction);
+    };
+    let increment = (document_bits * 256 + amount_bits) << MARK_BITS;
+    add_mark(Timestamp { time: start_time.time.saturating_add(1), increment }, AMOUNTS_KIND, transaction)
+}
+
+pub fn is_rerun(time: Timestamp, transaction: SessionNumber) -> bool {
+    matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, SHORT_MARK_RANGE)
+}
+
+/// Returns whether the rerun mark `time` shows a refused write to the same document with other amounts.
+pub fn has_other_amounts(time: Timestamp, amounts: Amounts) -> bool {
+    let ([document_bits, amount_bits], previous_bits) = (truncate_hashes(amounts), time.increment >> MARK_BITS);
+    get_kind(time) == AMOUNTS_KIND && previous_bits / 256 == document_bits && previous_bits % 256 != amount_bits
 }
 
 #[cfg(test)]
@@ -114,9 +127,12 @@ mod tests {
             let other_transaction = SessionNumber { session: random.random(), ..advance(1) };
             foreign_count += usize::from(follows_write(mark, other_transaction, SHORT_MARK_RANGE));
 
-            let mark = build_refused_change_mark(start_time, advance(0), 1, 5);
-            assert!(start_time < mark && !is_write_mark(mark));
-            assert_eq!([5, 10].map(|amount| follows_other_change(mark, advance(1), 1, amount)), [false, true]);
+            let amounts = [5, 10].map(|amount_hash| Amounts { document_hash: 1, amount_hash });
+            for refused_amounts in [None, Some(amounts[0])] {
+                let mark = build_rerun_mark(start_time, advance(0), refused_amounts);
+                assert!(start_time < mark && !is_write_mark(mark) && is_rerun(mark, advance(1)));
+                assert_eq!(amounts.map(|amounts| has_other_amounts(mark, amounts)), [false, refused_amounts.is_some()]);
+            }
         }
         assert!(foreign_count < 5, "foreign_count={foreign_count}");
     }
