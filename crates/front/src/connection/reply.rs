@@ -5,6 +5,7 @@ use super::wire::{ReplyFormat, ReplyHeader, get_elements};
 use super::{Connection, Login};
 use crate::commands::parser::{SessionNumber, TransactionRole, append_element_header};
 use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::session_mark::convert_to_bits;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
@@ -25,8 +26,6 @@ const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// The reply to a write reports its true outcome for this long after the request was authorized, even if the credential
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
 const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
-/// Marks the `operationTime` of a reply in a transaction.
-const TRANSACTION_TIME_INCREMENT: u32 = 2;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// Identifies a request that awaits its reply.
@@ -86,7 +85,7 @@ impl ReplyEncoder {
 
     fn encode_time_fields(&mut self) {
         // Within one second, a later position makes a higher time.
-        let increment = TRANSACTION_TIME_INCREMENT + (self.catalog_position % (1 << 30)) as u32;
+        let increment = 2 + (self.catalog_position % (1 << 30)) as u32;
         let time = Timestamp { time: self.unix_time_s.max(self.client_time_s), increment };
         let mut hash = [0; 20];
         hash[..16].copy_from_slice([self.history_nonce, self.catalog_position].map(u64::to_le_bytes).as_flattened());
@@ -139,16 +138,12 @@ pub fn build_binary(bytes: impl Into<Vec<u8>>) -> Binary {
     Binary { subtype: BinarySubtype::Generic, bytes: bytes.into() }
 }
 
-pub fn get_session_time(read_concern: &RawDocument) -> Option<Timestamp> {
-    read_concern.get_timestamp("afterClusterTime").ok()
-}
-
 pub fn build_revoked_failure() -> Failure {
     Failure::new(ErrorCode::Unauthorized, "the credential of this connection has been revoked")
 }
 
 impl Connection {
-    fn is_awaiting(&self, request: &ClientRequest) -> bool {
+    pub(super) fn is_awaiting(&self, request: &ClientRequest) -> bool {
         self.request.is_some() && self.request_count == request.serial
     }
 }
@@ -187,6 +182,7 @@ impl FrontWorker {
         owner: Option<(Bytes, Charge)>,
         append_elements: impl FnOnce(&mut Vec<u8>),
     ) {
+        let Some(operation_time) = self.compute_operation_time(context, request, document) else { return };
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return };
         if let Some(active) = &connection.request
@@ -195,15 +191,10 @@ impl FrontWorker {
         {
             connection.recent_reply_bytes += document.len();
             self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
-            // A session keeps its highest time, so neither a later read nor another front's clock may hide the mark.
-            let Timestamp { time, increment } = active.session_time.unwrap_or(Timestamp { time: 0, increment: 1 });
-            let is_marked = request.kind.is_in_transaction() || increment == TRANSACTION_TIME_INCREMENT;
-            let increment = if is_marked { TRANSACTION_TIME_INCREMENT } else { 1 };
-            let operation_time = [increment, time.max(self.reply_encoder.unix_time_s)].map(u32::to_le_bytes);
             let append_elements = |output: &mut Vec<u8>| {
                 append_elements(output);
                 append_element_header(output, ElementType::Timestamp, "operationTime");
-                output.extend_from_slice(operation_time.as_flattened());
+                output.extend_from_slice(&convert_to_bits(operation_time).to_le_bytes());
                 if let Some(fields) = active.extra_fields.as_ref().filter(|_| is_success(document)) {
                     output.extend_from_slice(get_elements(fields.as_bytes()));
                 }
@@ -268,7 +259,7 @@ impl FrontWorker {
             || request.transaction.is_some())
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
-        let mut failure = connection.origin.adjust_bulk_failure(request, failure);
+        let mut failure = self.adjust_mapper_failure(request, failure);
         if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_refusal {
             failure = failure.replace_temporary_refusal();
         }
@@ -315,6 +306,6 @@ pub fn check_credential(
     }
 }
 
-fn is_success(reply: &[u8]) -> bool {
+pub fn is_success(reply: &[u8]) -> bool {
     bson::RawDocument::from_bytes(reply).and_then(|reply| reply.get_f64("ok")).is_ok_and(|ok| ok != 0.0)
 }
