@@ -6,13 +6,15 @@ import json
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
 from pymongo.errors import OperationFailure
 
-from faults.harness import PROGRAM_DIRECTORY
 from harness import REGIONS, Cluster, Database, run_cluster
+
+PROGRAM_DIRECTORY = Path(__file__).parents[1] / "support" / "programs"
 
 
 @pytest.fixture(scope="module")
