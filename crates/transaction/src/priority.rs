@@ -72,6 +72,11 @@ impl Waiter {
         Self { footprint, started_at: now, overtaken_count: 0 }
     }
 
+    /// The waiter may be a commit that deletes a document of a commutative update.
+    fn is_delayed_by(&self, footprint: &Footprint) -> bool {
+        footprint.conflicts_with(&self.footprint) || footprint.shares_written_key(&self.footprint)
+    }
+
     fn is_overdue(&self, now: Instant) -> bool {
         self.overtaken_count >= MAX_OVERTAKEN_COUNT || now - self.started_at >= MAX_HOLD_DURATION
     }
@@ -132,8 +137,8 @@ impl Priorities {
         self.remove_waiter(task);
         let held = index.map(|index| &self.holders[index].footprint);
         for (_, waiter) in self.waiters.range_mut(..task) {
-            let is_conflict = |other: &Rc<Footprint>| other.conflicts_with(&waiter.footprint);
-            waiter.overtaken_count += usize::from(is_conflict(&footprint) && !held.is_some_and(is_conflict));
+            let is_overtaken = waiter.is_delayed_by(&footprint) && !held.is_some_and(|held| waiter.is_delayed_by(held));
+            waiter.overtaken_count += usize::from(is_overtaken);
             self.has_changed |= waiter.overtaken_count == MAX_OVERTAKEN_COUNT && !self.retries.is_empty();
         }
         let unopposed_at = index.map_or(now, |index| self.holders[index].unopposed_at);
@@ -267,9 +272,7 @@ impl Priorities {
 
     fn may_delay_others(&self, task: TaskId, held: &Footprint) -> bool {
         let has_deadlock_keys = self.deadlock_keys.as_ref().is_some_and(|keys| keys.overlaps_footprint(held));
-        let is_delayed = |waiter: &Waiter| {
-            has_deadlock_keys || held.conflicts_with(&waiter.footprint) || held.shares_written_key(&waiter.footprint)
-        };
+        let is_delayed = |waiter: &Waiter| has_deadlock_keys || waiter.is_delayed_by(held);
         self.holders.len() >= MAX_HOLDER_COUNT
             || self.retries.overlaps_footprint(held)
             || self.waiters.iter().any(|(other, waiter)| *other != task && is_delayed(waiter))

@@ -106,12 +106,15 @@ fn delay_neither_readers_nor_other_keys_nor_anyone_for_a_plain_transaction() {
 fn run_blind_increments_and_inserts_concurrently() {
     let shard = &mut create_habits(Limits::default(), 1);
     let append = |id: i32| [build_insert([doc! {"_id": id}]), build_increment(0)];
-    let sessions = Vec::from_iter(
+    let mut sessions = Vec::from_iter(
         (1..=10).map(|id| open_transaction(shard, Session::with_early_conflicts(id as u64), &append(id))),
     );
     Session::new(99).run_write(shard, &build_increment(0));
     let deletion = Session::new(98).build_write(&build_delete(doc! {"_id": 0}), Default::default());
     let deletion = send_delayed_operation(shard, deletion);
+    // Four more overtake the deletion, and the fifth waits.
+    sessions.extend((11..15).map(|id| open_transaction(shard, Session::with_early_conflicts(id as u64), &append(id))));
+    send_delayed_operation(shard, Session::with_early_conflicts(15).build_begin(&append(15)[0]));
     for session in sessions.iter().rev() {
         assert!(shard.get_response(deletion).is_none());
         assert_eq!(session.commit_transaction(shard), None);
