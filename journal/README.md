@@ -7,6 +7,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Transactions
 
 - [Abort storms](transactions/abort-storms.md): repair and retry scheduling for 150 writers on one document, each measured alone.
+- [Conflicts at the statement](transactions/early-conflicts.md): an expiring priority for libraries that mishandle a failed commit.
 - [Conflict detection, old versions and outcome records](transactions/conflict-detection.md): serializable commits without locks.
 - [Read versions: the leader's applied index, confirmed by the caller's probes](transactions/read-versions.md): no stale read, without clocks or another hop.
 - [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.
@@ -23,6 +24,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Drivers
 
 - [An object mapper's rerun committed without its saves](drivers/rerun-without-saved-changes.md): the check of reruns.
+- [No rerun of an object mapper's transaction after a write](drivers/no-rerun-after-a-write.md): one rule in place of that check.
 - [Libraries mishandle a conflict at the commit](drivers/libraries-after-a-failed-commit.md): Django, MikroORM, and what was tried.
 - [Defects of drivers](drivers/driver-defects.md): why no server can fix each.
 - [Bugs](drivers/bugs.md)
@@ -30,6 +32,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Front
 
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
+- [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.

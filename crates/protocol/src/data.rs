@@ -44,6 +44,9 @@ pub struct Statement {
     /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
+    /// The connection's handshake names a library that mishandles a failed commit. If a transaction's first statement
+    /// has this, the leader reports its conflicts at its statements, and gives it priority from its first write.
+    pub needs_early_conflicts: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -65,7 +68,16 @@ pub struct RetryIdentity {
 
 impl Statement {
     pub fn new(command: Bytes, cursor_id: i64, user: UserId, origin: Bytes) -> Self {
-        Self { command, cursor_id, user, origin, uses_staged_name: false, copy_token: 0, retry_identity: None }
+        Self {
+            command,
+            cursor_id,
+            user,
+            needs_early_conflicts: false,
+            origin,
+            uses_staged_name: false,
+            copy_token: 0,
+            retry_identity: None,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use crate::failure::Failure;
 use crate::origin::Origin;
 use crate::session::table::{
     EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
-    derive_version_1_key, is_repeated_statement,
+    derive_version_1_key,
 };
 use crate::worker::{FrontWorker, generate_random_bytes};
 use bson::raw::RawDocumentBuf;
@@ -75,12 +75,6 @@ impl FrontWorker {
         class: CommandClass,
         driver_id: Option<TransactionId>,
     ) -> Result<(), Failure> {
-        if let (Some(mapper), TransactionRole::Later(_)) = (request.driver.mapper, command.role)
-            && is_repeated_statement(command.body.as_bytes(), mapper)
-            && let Some(connection) = self.find_connection(&request)
-        {
-            connection.repeated_statement_serial = Some(request.serial);
-        }
         match command.role {
             TransactionRole::Later(_) => self.continue_transaction(context, request, user, command, class, None),
             _ => self.run_statement(context, request, user, command, class, SessionUse::New(driver_id)),
@@ -187,6 +181,7 @@ impl FrontWorker {
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
         let is_dump_write = super::dump_writes::is_dump_write(application_name, class);
+        statement.needs_early_conflicts = request.driver.needs_early_conflicts;
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =

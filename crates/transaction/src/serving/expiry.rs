@@ -4,7 +4,6 @@ use super::read::OpenCursor;
 use super::transaction::{Transaction, build_lost_transaction_response};
 use super::{ServingCopy, build_rejection};
 use crate::shard::Shard;
-use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::limits::Limits;
@@ -51,15 +50,11 @@ impl ServingCopy {
         transactions.chain(cursors).sum::<usize>() + self.versions.get_version_bytes()
     }
 
-    pub fn has_transaction_within(&self, max_age: Duration, now: Instant) -> bool {
-        self.transactions.values().any(|open| now - open.started_at < max_age)
-    }
-
     pub fn remove_expired(&mut self, shard: &Shard<'_>) {
         let (limits, now) = (&shard.resources.limits, shard.now);
         let cursor_idle_timeout = Duration::from_millis(limits.cursor_idle_timeout_ms);
         self.remove_cursors(|open| now - open.last_used_at >= cursor_idle_timeout || open.has_revoked_snapshot());
-        self.retry_queues.remove_expired(now);
+        self.priorities.retries.remove_expired(now);
         let timeout = Duration::from_millis(limits.max_transaction_duration_ms);
         self.abort_transactions(shard, |open| {
             now - open.timeout_started_at >= timeout || open.view.snapshot.is_revoked()
