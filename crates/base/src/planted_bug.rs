@@ -42,6 +42,10 @@ define_planted_bugs! {
     ExpiryOutsideSerialOrder,
     /// A request whose outcome record has expired is treated as new.
     OutcomeExpiryWithoutTrace,
+    /// The session registry grants the claim of a transaction to every front.
+    NoClaimConflict,
+    /// A front reports the abort of a transaction while another front's lease still lets that commit it.
+    NoLeaseWait,
 }
 
 impl std::str::FromStr for PlantedBug {

@@ -25,7 +25,7 @@ use crate::compatibility::driver::DriverProperties;
 use crate::compatibility::rerun_guard::{ConnectionUse, SessionRequest};
 use crate::fair_pool::{Charge, FairPool};
 use crate::quota::Reservation;
-use crate::session::duplicate_writes::WriteAttempt;
+use crate::session::coordinator::CheckState;
 use crate::worker::FrontWorker;
 use crate::worker::continuation::{RequestJob, TimerId};
 use bson::raw::RawDocumentBuf;
@@ -61,6 +61,8 @@ pub struct ActiveRequest {
     pub max_time_timer: Option<TimerId>,
     pub memory_charge: Option<Charge>,
     pub job: Option<RequestJob>,
+    /// Has the claim of a first statement, which its failure awaits.
+    pub checks: CheckState,
     pub session_request: SessionRequest,
 }
 
@@ -76,8 +78,8 @@ pub struct Connection {
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
     pub driver: DriverProperties,
-    /// The latest request, if the registry must learn of its failure.
-    pub last_write: Option<WriteAttempt>,
+    /// `WriteAttempt::time_us` of the latest request, until that has failed.
+    pub last_write_time_us: Option<u64>,
     pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
@@ -166,7 +168,7 @@ impl FrontWorker {
             conversation: None,
             application_name: None,
             driver: DriverProperties::default(),
-            last_write: None,
+            last_write_time_us: None,
             origin: RequestOrigin::new(self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
@@ -196,7 +198,7 @@ impl FrontWorker {
     }
 
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
-        self.report_disconnect(id);
+        self.record_request_failure(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         (connection.is_closed, connection.input, connection.usage) =
             (true, InputBuffer::default(), ConnectionUse::default());

@@ -4,6 +4,7 @@ pub mod concerns;
 pub mod cursors;
 pub mod empty_database;
 pub mod forwarding;
+pub mod operation;
 pub mod outcome;
 pub mod quarantine;
 pub mod recovery_token;

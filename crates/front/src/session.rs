@@ -1,8 +1,9 @@
-//! The state of driver sessions, and the checks that keep two fronts from splitting one transaction.
+//! The state of driver sessions, and the checks that keep two fronts from splitting a transaction or merging two writes.
 
-pub mod checks;
-pub mod duplicate_writes;
-pub mod region_notices;
-pub mod registry;
-pub mod statement_queue;
+pub mod coordinator;
+mod registration;
+mod registry_client;
+mod statement_queue;
 pub mod table;
+mod write_attempts;
+mod write_inquiry;

@@ -26,14 +26,21 @@ impl<K, V> Default for ShardedMap<K, V> {
     }
 }
 
-impl<K: Ord + std::hash::Hash, V> ShardedMap<K, V> {
+impl<K: Ord, V> ShardedMap<K, V> {
     pub fn get_entry_count(&self) -> usize {
         self.entry_count.load(Ordering::Relaxed)
     }
 
-    /// Runs `update` on the partition that holds `key`, under its lock.
-    pub fn update_partition<R>(&self, key: &K, update: impl FnOnce(&mut BTreeMap<K, V>) -> R) -> R {
-        self.update_at_index(std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, key) as usize, update)
+    /// Runs `update` on the partition of `partition_key`, under its lock. Each key must have one partition key.
+    pub fn update_partition<R>(
+        &self,
+        partition_key: &impl std::hash::Hash,
+        update: impl FnOnce(&mut BTreeMap<K, V>) -> R,
+    ) -> R {
+        self.update_at_index(
+            std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, partition_key) as usize,
+            update,
+        )
     }
 
     /// Applies `retain` to one partition. Successive calls cover all partitions in turn.

@@ -2,6 +2,7 @@
 //! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
 
 pub mod continuation;
+mod session_checks;
 mod shutdown;
 
 pub(crate) use crate::commands::control::resends_after_reauthentication;
@@ -13,12 +14,13 @@ use crate::connection::Connection;
 use crate::connection::reply::ReplyEncoder;
 use crate::connection::wire::MAX_MESSAGE_BYTES;
 use crate::data::cursors::CursorTable;
-use crate::data::forwarding::{CallOutcome, Operation};
+use crate::data::forwarding::CallOutcome;
+use crate::data::operation::Operation;
 use crate::data::quarantine::Quarantine;
 use crate::fair_pool::FairPool;
 use crate::metrics::FrontMetrics;
 use crate::quota::Quota;
-use crate::session::registry::RegistryClient;
+use crate::session::coordinator::SessionCoordinator;
 use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
@@ -32,8 +34,8 @@ use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStat
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use session_checks::SessionWaiter;
 use shutdown::Shutdown;
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicI32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -52,6 +54,8 @@ pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories o
 pub struct SharedState {
     pub(crate) settings: FrontSettings,
     pub(crate) sessions: Arc<SessionMap>,
+    /// `ClaimOwner::front`, which the first worker draws.
+    front_id: OnceLock<u32>,
     pub(crate) cursors: CursorTable,
     pub(crate) connection_quota: Quota,
     pub(crate) created_connection_count: AtomicI32,
@@ -71,6 +75,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            front_id: OnceLock::new(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),
@@ -102,7 +107,7 @@ pub struct FrontWorker {
     pub(crate) router: Router<CallOwner>,
     pub(crate) directory: DirectoryClient,
     pub(crate) sessions: SessionTable,
-    pub(crate) registry: RegistryClient,
+    pub(crate) coordinator: SessionCoordinator<SessionWaiter>,
     /// The `Statement::copy_token` of each staged database.
     pub(crate) copy_tokens: FxHashMap<DatabaseId, u64>,
     /// The idle sessions under which writes without a `txnNumber` are sent.
@@ -119,10 +124,6 @@ pub struct FrontWorker {
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
-    /// The scheduled or running registrations of a write's end. Without them, an equal write would count as a retry.
-    pub(crate) pending_write_end_count: usize,
-    /// In the order of their times.
-    pub(crate) pending_answers: VecDeque<crate::session::duplicate_writes::PendingAnswer>,
     pub(crate) reply_encoder: ReplyEncoder,
     pub(crate) metrics: FrontMetrics,
 }
@@ -134,13 +135,14 @@ impl FrontWorker {
         let mut router = Router::new(settings.topology.clone());
         router.set_own_region(settings.region);
         let max_connection_count = settings.options.max_connections.min(context.get_max_client_count());
+        let front_id = *shared.front_id.get_or_init(|| context.generate_random() as u32);
         Self {
             now,
             start_time: now,
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), settings),
-            registry: RegistryClient::default(),
+            coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
@@ -152,8 +154,6 @@ impl FrontWorker {
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
-            pending_write_end_count: 0,
-            pending_answers: VecDeque::new(),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,
@@ -184,7 +184,7 @@ impl FrontWorker {
                     }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }
-            } else {
+            } else if !self.resume_session_waiter(context) {
                 return has_progressed;
             }
             has_progressed = true;
@@ -257,8 +257,9 @@ impl Worker for FrontWorker {
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
                 self.router.record_long_run(call);
             }
-            Event::Message { from, message: Message::SessionRegistered { call, record, coverage } } => {
-                self.handle_registry_reply(context, from.node, call, record, coverage);
+            Event::Message { from, message: Message::Session(message) } => {
+                let (coordinator, mut environment) = self.borrow_coordinator(context);
+                coordinator.handle_message(&mut environment, from, message);
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
@@ -281,9 +282,10 @@ impl Worker for FrontWorker {
             self.next_control_time = now + CONTROL_INTERVAL;
             self.finish_control_interval(context);
             self.poll_memory_waiters(context);
-            self.resend_registrations(context);
             self.advance_shutdown(context);
         }
+        let (coordinator, mut environment) = self.borrow_coordinator(context);
+        coordinator.handle_tick(&mut environment);
         self.resume_due_continuations(context);
         for connection in std::mem::take(&mut self.resumable_connections) {
             self.process_buffered_input(context, connection);
@@ -308,16 +310,17 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
-        if self.handle_completions(context) || !self.resumable_connections.is_empty() {
+        let (has_progressed, is_stopping) = (self.handle_completions(context), self.shutdown.is_some());
+        let (coordinator, mut environment) = self.borrow_coordinator(context);
+        let session_deadline = coordinator.flush_messages(&mut environment, is_stopping);
+        if has_progressed || !self.resumable_connections.is_empty() {
             return now;
         }
-        let needs_control = !self.admission.is_idle()
-            || !self.registry.is_idle()
-            || !self.memory_waiters.is_empty()
-            || self.shutdown.is_some();
+        let needs_control = !self.admission.is_idle() || !self.memory_waiters.is_empty() || self.shutdown.is_some();
         [
             self.continuations.get_next_deadline(),
             self.admission.get_deadline(),
+            session_deadline,
             needs_control.then_some(self.next_control_time),
         ]
         .into_iter()

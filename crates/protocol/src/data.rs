@@ -2,6 +2,7 @@
 
 use crate::catalog::UserId;
 use crate::message::CallId;
+use crate::write_inquiry::{Numbering, WriteAttempt};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,12 @@ pub struct RetryIdentity {
     pub command_hash: u64,
     /// The session's key in outcome records of version 1.
     pub version_1_session: SessionKey,
+    /// Set if the driver can give one `txnNumber` to concurrent writes. Outcome records store it.
+    pub attempt: Option<WriteAttempt>,
+    /// What the front knows. Outcome records store it too.
+    pub numbering: Numbering,
+    /// The front has handled a `DataResponse::RepeatedWrite`.
+    pub allows_repetition: bool,
 }
 
 impl Statement {
@@ -224,6 +231,18 @@ pub enum DataResponse {
     /// This delivery of a `Read`, `Write` or `Begin` was not executed, because documents are due and the directory has not
     /// confirmed the schema's version. Resend the request with `SchemaHint::confirmation`.
     SchemaUnconfirmed(LeaderTime),
+    /// `reply` is that of the equal `Write` with the same id that `first_attempt` has run.
+    Replayed {
+        reply: Bytes,
+        first_attempt: WriteAttempt,
+        numbering: Numbering,
+    },
+    /// This delivery of a `Write` was not executed, because it may be a retry of `previous_attempt`, which has an equal
+    /// command and a lower `txnNumber`. Resend the request with `RetryIdentity::allows_repetition`.
+    RepeatedWrite {
+        previous_attempt: WriteAttempt,
+        numbering: Numbering,
+    },
 }
 
 /// The state of the transaction after a statement.

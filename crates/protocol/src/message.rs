@@ -10,7 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
-use crate::session_registry::{CopyPage, CopyRequest, RecordCoverage, SessionRecord};
+use crate::session_registry::SessionMessage;
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
@@ -65,20 +65,7 @@ pub enum Message {
         region: RegionId,
         delta: Box<RegionMapDelta>,
     },
-    /// Adds `record` to the session registry of a store.
-    RegisterSession {
-        call: CallId,
-        record: SessionRecord,
-    },
-    /// `record` is all that the store now knows about the session.
-    SessionRegistered {
-        call: CallId,
-        record: SessionRecord,
-        coverage: RecordCoverage,
-    },
-    /// Asks another voter of the directory for a page of its session registry.
-    CopyRegistry(CopyRequest),
-    RegistryCopied(Box<CopyPage>),
+    Session(SessionMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

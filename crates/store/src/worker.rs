@@ -18,7 +18,6 @@ use crate::recovery::disk_check::DiskCheck;
 use crate::recovery::loss_declaration::LossDeclaration;
 use crate::recovery::quorum_override::QuorumOverride;
 use crate::recovery::rebuild::{Grant, RebuildArbiter};
-use crate::registry_recovery::RegistryRecovery;
 use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
 use crate::snapshot::sender::SnapshotSender;
@@ -39,12 +38,12 @@ use hearthdb_storage::EngineEvent;
 use maintenance::Shutdown;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
     session_registry: SessionRegistry,
-    registry_recovery: RegistryRecovery,
     applier: Applier,
     founding: Option<Founding>,
     founding_guard: FoundingGuard,
@@ -82,10 +81,10 @@ impl StoreWorker {
         let declaration = LossDeclaration::load(&host, directory.clone())?;
         let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
         let now = context.get_time();
+        let max_transaction_duration = Duration::from_millis(host.settings.limits.max_transaction_duration_ms);
         Ok(Self {
             leaders: Leaders::new(&host.settings),
-            session_registry: SessionRegistry::new(now),
-            registry_recovery: RegistryRecovery::default(),
+            session_registry: SessionRegistry::new(host.region, max_transaction_duration, now),
             applier: Applier::new(),
             founding: Founding::start(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory.clone())?,
@@ -144,15 +143,10 @@ impl StoreWorker {
                 delta.changes.founding_id = host.founding_id.or(delta.changes.founding_id);
                 context.send_message(from, &Message::MapReply { region, delta });
             }
-            Message::RegisterSession { call, record } => {
-                let (record, coverage) = self.session_registry.add_record(record, context.get_time());
-                context.send_message(from, &Message::SessionRegistered { call, record, coverage });
-            }
-            Message::CopyRegistry(request) => {
-                self.registry_recovery.handle_request(context, &mut self.session_registry, from, request);
-            }
-            Message::RegistryCopied(page) => {
-                self.registry_recovery.handle_page(context, host, &mut self.session_registry, from.node, *page);
+            Message::Session(message) => {
+                if self.session_registry.handle_message(context, host.get_map(), from, message) {
+                    self.placement_client.request_heartbeat();
+                }
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),

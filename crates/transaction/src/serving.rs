@@ -184,7 +184,7 @@ impl ServingCopy {
                 (response, validity, self.versions.has_pending_commits())
             }
         };
-        if let DataResponse::Executed { reply, .. } = &mut response {
+        if let DataResponse::Executed { reply, .. } | DataResponse::Replayed { reply, .. } = &mut response {
             self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
         }
         let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));

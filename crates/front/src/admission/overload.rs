@@ -2,7 +2,7 @@
 
 use super::{Arrival, Decision};
 use crate::connection::reply::ClientRequest;
-use crate::data::forwarding::Operation;
+use crate::data::operation::Operation;
 use crate::failure::{Failure, RequestKind};
 use crate::worker::FrontWorker;
 use hearthdb_protocol::catalog::Route;
@@ -84,7 +84,7 @@ impl FrontWorker {
         let operations = self.admission.remove_abandoned(self.now, |operation| {
             let request = &operation.request;
             let is_closed = || self.connections.get(&request.connection).is_some_and(|connection| connection.is_closed);
-            (is_stopping && !operation.was_sent) || (!request.kind.has_durable_effect() && is_closed())
+            (is_stopping && !operation.delivery.was_sent) || (!request.kind.has_durable_effect() && is_closed())
         });
         for operation in operations {
             self.shed_operation(context, operation);
@@ -93,7 +93,7 @@ impl FrontWorker {
 
     pub(crate) fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         const CAUSE: &str = "the database's shard is overloaded";
-        if operation.was_sent && operation.request.kind.has_durable_effect() {
+        if operation.delivery.was_sent && operation.request.kind.has_durable_effect() {
             return self.retry_operation(context, operation, CAUSE);
         }
         let ClientRequest { kind, driver, transaction, .. } = operation.request;

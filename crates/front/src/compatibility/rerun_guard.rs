@@ -138,6 +138,15 @@ fn remove_labels(Failure { mut error, .. }: Failure) -> Failure {
     error.into()
 }
 
+/// Returns the error for a statement of a transaction in which another front may have acknowledged a write.
+pub fn adjust_split_failure(mapper: Option<ObjectMapper>, failure: Failure) -> Failure {
+    if mapper == Some(ObjectMapper::ChangeTracking) && failure.is_transient() {
+        remove_labels(failure)
+    } else {
+        failure
+    }
+}
+
 impl RerunGuard {
     /// Without `is_first_statement`, earlier statements have used a connection that predates the mapper's name, and
     /// have given the session a time of the clock.

@@ -15,6 +15,7 @@ use crate::data::concerns::{check_read_concern, check_write_concern};
 use crate::data::recovery_token::RecoveryToken;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
+use crate::session::coordinator::CheckState;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::JobClass;
@@ -233,11 +234,12 @@ impl FrontWorker {
             max_time_timer: None,
             memory_charge,
             job: None,
+            checks: CheckState::default(),
             session_request: SessionRequest::default(),
         });
         connection.request_count += 1;
         connection.usage.record_request(self.now);
-        connection.last_write = None;
+        connection.last_write_time_us = None;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
             connection: id,
@@ -375,10 +377,7 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return match is_commit {
-                    true => self.start_commit(context, *request, user, command),
-                    false => self.end_transaction(context, *request, user, command, false, None),
-                };
+                return self.end_transaction(context, *request, user, command, is_commit, None);
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;

@@ -142,7 +142,7 @@ pub fn build_revoked_failure() -> Failure {
 }
 
 impl Connection {
-    pub(super) fn is_awaiting(&self, request: &ClientRequest) -> bool {
+    pub(crate) fn is_awaiting(&self, request: &ClientRequest) -> bool {
         self.request.is_some() && self.request_count == request.serial
     }
 }
@@ -231,7 +231,7 @@ impl FrontWorker {
     /// Aborts the transaction of a statement too, however early it has failed.
     pub(crate) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
-        let user = connection.get_session_user().cloned();
+        let (user, is_revoked) = (connection.get_session_user().cloned(), matches!(connection.login, Login::Revoked));
         let mut request = *request;
         if let (None, Some(number), Some(user)) = (request.transaction, request.role.get_transaction(), &user)
             && request.kind != RequestKind::TransactionEnd
@@ -244,9 +244,12 @@ impl FrontWorker {
         if let Some((user, transaction)) = request.transaction {
             self.sessions.abort_transaction(user, transaction);
         }
+        if let (true, Some(user), Some((_, number))) = (is_revoked, &user, request.transaction) {
+            self.sessions.abort_transaction_by_name(&user.name, number);
+        }
         match (user, request.transaction.map(|(_, number)| number)) {
             (Some(user), Some(number)) if !request.driver.is_sequential => {
-                self.register_abort(context, request, &user, number, failure);
+                self.send_statement_failure(context, request, (user, number), failure);
             }
             _ => self.send_error_reply(context, &request, failure),
         }
@@ -275,7 +278,7 @@ impl FrontWorker {
             return;
         }
         self.metrics.record_failure(code);
-        self.report_failed_write(request.connection);
+        self.record_request_failure(request.connection);
         self.send_reply(context, request, &failure.build_reply(request.driver), |_| {});
         if should_close {
             self.close_connection(context, request.connection, "revoked");

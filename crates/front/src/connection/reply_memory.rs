@@ -5,7 +5,7 @@
 //! any node.
 
 use crate::admission::CONTROL_INTERVAL;
-use crate::data::forwarding::Operation;
+use crate::data::operation::Operation;
 use crate::failure::Failure;
 use crate::fair_pool::{Account, Charge};
 use crate::worker::FrontWorker;

@@ -9,122 +9,32 @@
 //! - The credential is checked before every delivery.
 //! - Only a store that has its outcome record acknowledges a retryable write.
 
+use super::operation::{Operation, Stage};
 use super::quarantine::{Quarantine, Verdict};
-use super::write_deliveries::WriteDeliveries;
-use crate::commands::parser::{GenericFields, SessionId};
 use crate::connection::reply::ClientRequest;
 use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
 use crate::failure::{Failure, RequestKind};
-use crate::fair_pool::Charge;
-use crate::session::duplicate_writes::{DuplicateCheck, build_reused_number_failure};
+use crate::session::coordinator::{Decision, build_reused_number_failure};
 use crate::worker::continuation::Continuation;
 use crate::worker::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_catalog::{RefreshReason, Ticket};
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::activity::RequestTrace;
 use hearthdb_protocol::catalog::{
-    self, CatalogRequest, CatalogResponse, Query, Reply, Role, Route, STAGED_NAME_PREFIX, Schema, User,
+    self, CatalogRequest, CatalogResponse, Query, Reply, Role, Route, STAGED_NAME_PREFIX, Schema,
 };
 use hearthdb_protocol::data::{
-    DataOperation, DataRequest, DataResponse, Home, LeaderTime, SchemaConfirmation, SchemaHint, Statement,
+    DataOperation, DataRequest, DataResponse, LeaderTime, SchemaConfirmation, SchemaHint, Statement,
 };
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
 use hearthdb_routing::CallOptions;
-use std::sync::Arc;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
-pub struct Operation {
-    pub request: ClientRequest,
-    pub user: Arc<User>,
-    pub database_name: Arc<str>,
-    pub session: Option<SessionId>,
-    pub action: DataOperation,
-    /// The cursor of a `getMore`.
-    pub continued_cursor_id: Option<i64>,
-    pub adds_data: bool,
-    /// A missing database is an error even for a user with `autoCreateRegion`.
-    pub requires_database: bool,
-    /// A `Recover` on behalf of `abortTransaction`.
-    pub is_abort: bool,
-    /// A `Recover` of a transaction that may have committed without writes, which leaves no record in its database.
-    pub may_lack_outcome_record: bool,
-    /// Set if a database that was created later under the same name must not receive the operation.
-    pub required_database: Option<DatabaseId>,
-    /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
-    pub was_sent: bool,
-    /// A delivery or an earlier request of the client may have been applied, and its reply was lost.
-    pub may_have_applied: bool,
-    /// The catalog has confirmed the staged name since the last delivery.
-    pub is_name_confirmed: bool,
-    pub duplicate_check: Option<DuplicateCheck>,
-    /// The `owner` of a first statement, until the database's home region has it too.
-    pub local_owner: Option<u64>,
-    /// The first statement was registered while the directory of the front's region was silent.
-    pub has_substitute_registration: bool,
-    pub comment: Option<Arc<str>>,
-    pub first_send_time: Option<Instant>,
-    /// From the last response that had one.
-    pub trace: Option<Box<RequestTrace>>,
-    /// Covers a large reply that has arrived or is expected.
-    pub reply_charge: Option<Charge>,
-    write_deliveries: WriteDeliveries,
-    max_time_ms: u64,
-    needs_schema_definition: bool,
-    /// Of the current home, over all calls. One machine can lead the old and the new home, so a move resets it.
-    lost_leader_count: u8,
-    /// The last route whose shard answered `Lost`.
-    lost_route: Option<(DatabaseId, Home)>,
-    /// The database whose creation the catalog had finished before the current delivery.
-    created_database: Option<DatabaseId>,
-    /// Set while the operation waits for admission or for a response.
-    pub route: Option<Route>,
-}
-
 impl Operation {
-    pub fn new(
-        request: ClientRequest,
-        user: Arc<User>,
-        database_name: Arc<str>,
-        action: DataOperation,
-        generic: &GenericFields<'_>,
-    ) -> Box<Self> {
-        Box::new(Self {
-            request,
-            user,
-            database_name,
-            session: generic.session,
-            action,
-            continued_cursor_id: None,
-            adds_data: false,
-            requires_database: false,
-            is_abort: false,
-            may_lack_outcome_record: false,
-            required_database: None,
-            was_sent: false,
-            may_have_applied: false,
-            is_name_confirmed: false,
-            duplicate_check: None,
-            local_owner: None,
-            has_substitute_registration: false,
-            comment: generic.comment.clone(),
-            first_send_time: None,
-            trace: None,
-            reply_charge: None,
-            write_deliveries: WriteDeliveries::default(),
-            max_time_ms: generic.max_time_ms,
-            needs_schema_definition: false,
-            lost_leader_count: 0,
-            lost_route: None,
-            created_database: None,
-            route: None,
-        })
-    }
-
     /// Returns `None` unless the operation starts new work.
     fn get_schema_hint(&mut self) -> Option<&mut SchemaHint> {
         self.action.get_schema_hint_mut()
@@ -141,9 +51,11 @@ impl Operation {
     ) -> bool {
         let Some(Statement { command, .. }) = self.action.get_statement() else { return false };
         match (response, &self.action) {
-            (Some(Response::Data(DataResponse::Executed { .. })), _) => quarantine.record_execution(database, command),
+            (Some(Response::Data(DataResponse::Executed { .. } | DataResponse::Replayed { .. })), _) => {
+                quarantine.record_execution(database, command)
+            }
             (Some(Response::Data(DataResponse::Aborted { .. })), DataOperation::Continue { id, handle, .. })
-                if self.lost_leader_count > 0 =>
+                if self.delivery.lost_leader_count > 0 =>
             {
                 return quarantine.record_lost_transaction(now, database, command, id.session, *handle);
             }
@@ -151,10 +63,6 @@ impl Operation {
             _ => {}
         }
         was_withheld
-    }
-
-    fn get_client_deadline(&self) -> Option<Instant> {
-        (self.max_time_ms > 0).then(|| self.request.arrival_time + Duration::from_millis(self.max_time_ms))
     }
 }
 
@@ -179,8 +87,8 @@ impl FrontWorker {
     pub(crate) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
         let ticket = match cached_route {
-            Some(route) if operation.required_database.is_none_or(|database| database == route.database) => {
-                return self.accept_route(context, operation, route);
+            Some(route) if operation.delivery.required_database.is_none_or(|database| database == route.database) => {
+                return self.admit_operation(context, operation, route);
             }
             Some(route) => self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere),
             None => self.directory.resolve_route(&operation.database_name),
@@ -199,54 +107,20 @@ impl FrontWorker {
         operation: Box<Operation>,
         result: Result<Option<Route>, CommandError>,
     ) {
-        match (result, operation.required_database) {
+        match (result, operation.delivery.required_database) {
             (Err(error), _) => self.fail_undelivered_operation(context, &operation, &error.message),
             (Ok(route), Some(database)) if route.as_ref().is_none_or(|route| route.database != database) => {
                 self.fail_on_dropped_database(context, &operation);
             }
-            (Ok(Some(route)), _) => self.accept_route(context, operation, route),
-            (Ok(None), _) => {
-                self.register_write(context, operation, None, |worker, context, mut operation, was_sent_elsewhere| {
-                    operation.may_have_applied = was_sent_elsewhere;
-                    match was_sent_elsewhere {
-                        true => worker.fail_on_dropped_database(context, &operation),
-                        false => worker.handle_missing_database(context, operation),
-                    }
-                })
-            }
+            (Ok(Some(route)), _) => self.admit_operation(context, operation, route),
+            (Ok(None), _) => self.handle_missing_database(context, operation),
         }
-    }
-
-    /// Admits `operation`, unless it is the retry of a write that was sent to another database of the same name.
-    fn accept_route(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Route) {
-        self.register_write(
-            context,
-            operation,
-            Some(&route.clone()),
-            |worker, context, mut operation, was_sent_elsewhere| {
-                if !was_sent_elsewhere {
-                    return worker.admit_operation(context, operation, route);
-                }
-                // This front may be the one with the outdated route.
-                let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
-                worker.continuations.await_ticket::<Option<Route>>(
-                    ticket,
-                    move |worker, context, result| match result {
-                        Ok(Some(new_route)) if new_route.database == route.database => {
-                            operation.may_have_applied = true;
-                            worker.fail_on_dropped_database(context, &operation);
-                        }
-                        result => worker.handle_route(context, operation, result),
-                    },
-                );
-            },
-        );
     }
 
     pub(crate) fn fail_on_dropped_database(&mut self, context: &mut dyn Context, operation: &Operation) {
         let cause = format!("the database '{}' has been dropped or replaced", operation.database_name);
         let failure = match operation.request.kind {
-            _ if !operation.may_have_applied => Failure::new(ErrorCode::NamespaceNotFound, cause),
+            _ if !operation.delivery.may_have_applied => Failure::new(ErrorCode::NamespaceNotFound, cause),
             // A restore may have kept the write, and no retry can find out.
             RequestKind::RetryableWrite => Failure::for_lost_reply(RequestKind::Write, &cause),
             kind => Failure::for_lost_reply(kind, &cause),
@@ -279,9 +153,9 @@ impl FrontWorker {
         };
         let client = operation.request;
         let receive: Continuation<Result<Reply, CommandError>> = Box::new(|worker, context, result| match result {
-            Ok(Reply::Database(description)) => worker.accept_route(context, operation, description.route),
+            Ok(Reply::Database(description)) => worker.admit_operation(context, operation, description.route),
             Err(error) if error.code == ErrorCode::TransactionTooOld => {
-                operation.may_have_applied = true;
+                operation.delivery.may_have_applied = true;
                 worker.fail_on_dropped_database(context, &operation);
             }
             Err(error) if error.code != ErrorCode::NamespaceExists => {
@@ -297,12 +171,12 @@ impl FrontWorker {
         if retry_time >= self.get_deadline(&operation) {
             return self.fail_undelivered_operation(context, &operation, cause);
         }
-        self.continuations.await_time(retry_time, |worker, context| worker.route_operation(context, operation));
+        self.delay_operation(operation.with_stage(Stage::Route), retry_time);
     }
 
     /// Gives new work its schema version and passes it through overload control.
-    fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
-        let needs_definition = operation.needs_schema_definition;
+    pub(super) fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        let needs_definition = operation.delivery.needs_schema_definition;
         let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
         *hint = SchemaHint::default();
         if let Some(schema_name) = &route.schema {
@@ -353,12 +227,18 @@ impl FrontWorker {
             return self.fail_unanswered_operation(context, &operation, route.home.shard);
         }
         if self.should_await_proof() {
-            return self.continuations.await_proof(|worker, context| worker.send_operation(context, operation, route));
+            return self.await_operation_proof(operation.with_stage(Stage::Send(route)));
+        }
+        let (coordinator, mut environment) = self.borrow_coordinator(context);
+        let decision = coordinator.check_send(&mut environment, &mut operation, route.home.shard);
+        if !matches!(decision, Decision::Proceed(())) {
+            return self.hold_operation(context, operation.with_stage(Stage::Send(route)), decision);
         }
         if let Err(failure) = self.recheck_credential(&operation.request) {
             return self.fail_operation(context, &operation, failure);
         }
-        if operation.database_name.starts_with(STAGED_NAME_PREFIX) && !std::mem::take(&mut operation.is_name_confirmed)
+        if operation.database_name.starts_with(STAGED_NAME_PREFIX)
+            && !std::mem::take(&mut operation.delivery.is_name_confirmed)
         {
             return self.confirm_staged_name(operation, route);
         }
@@ -368,7 +248,7 @@ impl FrontWorker {
         {
             None => None,
             Some(Verdict::Send { max_lost_leader_count }) => {
-                Some(max_lost_leader_count.saturating_sub(operation.lost_leader_count).max(1))
+                Some(max_lost_leader_count.saturating_sub(operation.delivery.lost_leader_count).max(1))
             }
             Some(Verdict::Reject { remaining_duration }) => {
                 let cause = format!(
@@ -376,13 +256,13 @@ impl FrontWorker {
                      another {} ms",
                     remaining_duration.as_millis()
                 );
-                let failure = Failure::for_quarantine(operation.request.kind, operation.was_sent, &cause);
+                let failure = Failure::for_quarantine(operation.request.kind, operation.delivery.was_sent, &cause);
                 return self.fail_operation(context, &operation, failure);
             }
         };
-        operation.first_send_time.get_or_insert(self.now);
+        operation.delivery.first_send_time.get_or_insert(self.now);
         if operation.get_schema_hint().is_none() {
-            operation.required_database = Some(route.database);
+            operation.delivery.required_database = Some(route.database);
         }
         let shard = route.home.shard;
         if shard.region != self.shared.settings.region {
@@ -390,13 +270,12 @@ impl FrontWorker {
         }
         if let DataOperation::Write { term, .. } = &mut operation.action {
             *term = self.router.get_leader_term(shard);
-            operation.write_deliveries.record_call(&route, *term, self.now);
+            operation.delivery.write_deliveries.record_call(&route, *term, self.now);
         }
         // These are normally answered from a log entry.
         let expects_claim =
             !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
         self.record_request(&route);
-        self.redirect_duplicate_check(context, &mut operation, shard);
         // Only the leader that began a transaction executes its later statements.
         let max_lost_leader_count =
             max_lost_leader_count.filter(|_| !matches!(operation.action, DataOperation::Continue { .. }));
@@ -421,20 +300,21 @@ impl FrontWorker {
             }
             response => response,
         });
-        let has_other_delivery = operation.was_sent || was_resent;
+        let has_other_delivery = operation.delivery.was_sent || was_resent;
         // No leader executes a write of term 0, however often it is delivered.
-        operation.was_sent |= !matches!(
+        operation.delivery.was_sent |= !matches!(
             (&result, &operation.action),
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
-        if (has_unanswered_delivery || matches!(result, Ok(Response::Data(DataResponse::Executed { .. }))))
+        if (has_unanswered_delivery
+            || matches!(result, Ok(Response::Data(DataResponse::Executed { .. } | DataResponse::Replayed { .. }))))
             && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
         {
-            (operation.may_have_applied, operation.required_database) = (true, Some(route.database));
+            (operation.delivery.may_have_applied, operation.delivery.required_database) = (true, Some(route.database));
         }
         self.record_completion(&operation, &route, result.as_ref().ok());
-        operation.lost_leader_count = operation.lost_leader_count.saturating_add(lost_leader_count);
+        operation.delivery.lost_leader_count = operation.delivery.lost_leader_count.saturating_add(lost_leader_count);
         if operation.record_evidence(
             &self.shared.quarantine,
             self.now,
@@ -458,6 +338,8 @@ impl FrontWorker {
         {
             return self.fail_operation(context, &operation, build_reused_number_failure(*id));
         }
+        let (coordinator, mut environment) = self.borrow_coordinator(context);
+        let response = coordinator.inspect_response(&mut environment, &mut operation, route.home.shard, response);
         match response {
             DataResponse::Moved(home) => {
                 self.metrics.redirects.increment(1);
@@ -465,15 +347,15 @@ impl FrontWorker {
                 if matches!(operation.action, DataOperation::Continue { .. }) {
                     return self.fail_undelivered_operation(context, &operation, "it has moved");
                 }
-                operation.lost_leader_count = 0;
+                operation.delivery.lost_leader_count = 0;
                 if let Some(hint) = operation.get_schema_hint() {
                     // The new home's leader has another clock, and may have the same term.
                     hint.confirmation = SchemaConfirmation::Unrequested;
                 }
                 self.send_operation(context, operation, Route { home, ..route });
             }
-            DataResponse::Lost if operation.lost_route == Some((route.database, route.home)) => {
-                if operation.created_database != Some(route.database) {
+            DataResponse::Lost if operation.delivery.lost_route == Some((route.database, route.home)) => {
+                if operation.delivery.created_database != Some(route.database) {
                     return self.confirm_creation(context, operation, route);
                 }
                 let message = format!(
@@ -484,12 +366,13 @@ impl FrontWorker {
                 self.fail_operation(context, &operation, Failure::new(ErrorCode::OperationFailed, message));
             }
             DataResponse::NotHere | DataResponse::Lost => {
-                operation.lost_route = matches!(response, DataResponse::Lost).then_some((route.database, route.home));
+                operation.delivery.lost_route =
+                    matches!(response, DataResponse::Lost).then_some((route.database, route.home));
                 let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
                 self.await_route(ticket, operation);
             }
             DataResponse::SchemaRequired => {
-                operation.needs_schema_definition = true;
+                operation.delivery.needs_schema_definition = true;
                 self.admit_operation(context, operation, route);
             }
             DataResponse::SchemaUnconfirmed(time) => self.confirm_schema_version(context, operation, route, time),
@@ -497,14 +380,16 @@ impl FrontWorker {
                 self.record_copy_token(route.database, copy_token);
                 self.send_operation(context, operation, route);
             }
-            DataResponse::StaleTerm => self.send_operation(context, operation, route),
+            DataResponse::StaleTerm | DataResponse::RepeatedWrite { .. } => {
+                self.send_operation(context, operation, route)
+            }
             DataResponse::Overloaded => self.shed_operation(context, operation),
             DataResponse::Refused { code, .. }
                 if code == ErrorCode::OutOfDiskSpace.get_number()
-                    && operation.write_deliveries.is_rejection_final(self.now) =>
+                    && operation.delivery.write_deliveries.is_rejection_final(self.now) =>
             {
                 // The reply needs `NoWritesPerformed`, because an earlier request of the client can still run.
-                operation.may_have_applied = false;
+                operation.delivery.may_have_applied = false;
                 self.finish_operation(context, operation, route, response);
             }
             // Any other refusal is not recorded, so it says nothing about the write's other deliveries.
@@ -542,7 +427,7 @@ impl FrontWorker {
             if !matches!(result, Ok(Response::Catalog(CatalogResponse::Completed(Ok(_))))) {
                 return worker.retry_operation(context, operation, CAUSE);
             }
-            operation.created_database = Some(route.database);
+            operation.delivery.created_database = Some(route.database);
             // The database may have been dropped or moved since its creation.
             let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
             worker.await_route(ticket, operation);
@@ -574,9 +459,7 @@ impl FrontWorker {
                 worker.handle_route(context, operation, result);
             }
             _ if should_resend => {
-                worker.continuations.await_time(worker.now + RETRY_DELAY, |worker, context| {
-                    worker.admit_operation(context, operation, route);
-                });
+                worker.delay_operation(operation.with_stage(Stage::Admit(route)), worker.now + RETRY_DELAY)
             }
             _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
         });
@@ -606,7 +489,7 @@ impl FrontWorker {
             Some(deadline) if self.now + RETRY_DELAY >= deadline => {
                 Failure::for_expired_time_limit(operation.max_time_ms)
             }
-            _ if operation.was_sent => Failure::for_lost_reply(operation.request.kind, &cause),
+            _ if operation.delivery.was_sent => Failure::for_lost_reply(operation.request.kind, &cause),
             _ => Failure::for_outage(operation.request.kind, &cause),
         };
         self.fail_operation(context, operation, failure);

@@ -2,12 +2,13 @@
 
 use super::cursors::Cursor;
 use super::empty_database::execute_on_empty_database;
-use super::forwarding::Operation;
+use super::operation::{Operation, Stage};
 use super::recovery_token::RecoveryToken;
 use crate::commands::parser::SessionNumber;
 use crate::connection::wire::get_elements;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
+use crate::session::coordinator::Decision;
 use crate::session::table::{Phase, StoreTransaction, build_committed_failure};
 use crate::slow_log::SlowRequest;
 use crate::worker::FrontWorker;
@@ -45,28 +46,14 @@ impl FrontWorker {
         response: DataResponse,
     ) {
         if self.should_await_proof() {
-            return self
-                .continuations
-                .await_proof(|worker, context| worker.finish_operation(context, operation, route, response));
+            return self.await_operation_proof(operation.with_stage(Stage::Finish(route, response)));
         }
-        if matches!(response, DataResponse::Executed { .. })
-            && let Some(check) = operation.duplicate_check.take()
-        {
-            return self.finish_duplicate_check(context, operation, check, |worker, context, operation| {
-                worker.finish_operation(context, operation, route, response);
-            });
-        }
-        if let (Some(owner), &DataOperation::Begin { id, .. }) = (operation.local_owner.take(), &operation.action)
-            && self.needs_home_registration(&operation, route.home.shard)
-        {
-            let shard = route.home.shard;
-            return self.register_start(context, operation, shard, id, owner, |worker, context, operation, result| {
-                let Err(failure) = result else { return worker.finish_operation(context, operation, route, response) };
-                if let DataResponse::Executed { transaction, .. } = response {
-                    worker.sessions.releases.extend(operation.find_store_transaction(&route, transaction));
-                }
-                worker.fail_operation(context, &operation, failure);
-            });
+        if matches!(response, DataResponse::Executed { .. }) {
+            let (coordinator, mut environment) = self.borrow_coordinator(context);
+            let decision = coordinator.check_reply(&mut environment, &mut operation, Some(route.home.shard));
+            if !matches!(decision, Decision::Proceed(())) {
+                return self.hold_operation(context, operation.with_stage(Stage::Finish(route, response)), decision);
+            }
         }
         let kind = operation.request.kind;
         let result = match response {
@@ -106,6 +93,13 @@ impl FrontWorker {
         }
     }
 
+    /// Frees the snapshot of a statement whose `response` the client does not get.
+    pub(crate) fn release_transaction(&mut self, operation: &Operation, route: &Route, response: &DataResponse) {
+        if let DataResponse::Executed { transaction, .. } = response {
+            self.sessions.releases.extend(operation.find_store_transaction(route, *transaction));
+        }
+    }
+
     /// A failed `getMore` closes its cursor, because the batch may be lost and must not be skipped.
     pub(crate) fn fail_operation(&mut self, context: &mut dyn Context, operation: &Operation, failure: Failure) {
         if let Some(cursor_id) = operation.continued_cursor_id {
@@ -113,7 +107,8 @@ impl FrontWorker {
         }
         self.return_internal_session(operation);
         log_if_slow(self, operation, || Some(failure.error.code));
-        let is_unwritten = operation.request.kind == RequestKind::RetryableWrite && !operation.may_have_applied;
+        let is_unwritten =
+            operation.request.kind == RequestKind::RetryableWrite && !operation.delivery.may_have_applied;
         self.send_failure(
             context,
             &operation.request,
@@ -135,25 +130,40 @@ impl FrontWorker {
         let execute = move || {
             execute_on_empty_database(StatementContext { database_name: &database_name, ..statement_context }, &command)
         };
-        self.await_request_job(context, operation.request, execute, move |worker, context, result| {
-            match result.map_err(Failure::from).and_then(|output| worker.finish_on_empty_database(&operation, output)) {
-                Ok(reply) => {
-                    worker.return_internal_session(&operation);
-                    worker.send_reply(context, &operation.request, &reply, |_| {});
-                }
-                Err(failure) => worker.fail_operation(context, &operation, failure),
-            }
+        self.await_request_job(context, operation.request, execute, move |worker, context, result| match result {
+            Ok(output) => worker.finish_on_empty_database(context, operation, Box::new(output)),
+            Err(error) => worker.fail_operation(context, &operation, error.into()),
         });
     }
 
-    fn finish_on_empty_database(&mut self, operation: &Operation, output: StatementOutput) -> Result<Vec<u8>, Failure> {
+    pub(super) fn finish_on_empty_database(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        output: Box<StatementOutput>,
+    ) {
+        let (coordinator, mut environment) = self.borrow_coordinator(context);
+        let decision = coordinator.check_reply(&mut environment, &mut operation, None);
+        if !matches!(decision, Decision::Proceed(())) {
+            return self.hold_operation(context, operation.with_stage(Stage::FinishEmpty(output)), decision);
+        }
+        match self.record_empty_statement(&operation, &output) {
+            Ok(()) => {
+                self.return_internal_session(&operation);
+                self.send_reply(context, &operation.request, &output.reply, |_| {});
+            }
+            Err(failure) => self.fail_operation(context, &operation, failure),
+        }
+    }
+
+    fn record_empty_statement(&mut self, operation: &Operation, output: &StatementOutput) -> Result<(), Failure> {
         self.recheck_credential(&operation.request)?;
         match operation.request.transaction {
             Some((user, number)) if output.failed => self.sessions.abort_transaction(user, number),
             Some((user, number)) => self.sessions.finish_statement(user, number, None)?,
             None => {}
         }
-        Ok(output.reply)
+        Ok(())
     }
 
     fn finish_statement(
@@ -305,7 +315,7 @@ fn log_if_slow(worker: &FrontWorker, operation: &Operation, get_error_code: impl
         comment: operation.comment.as_deref(),
         outcome: &get_error_code().map_or("ok".into(), |code| code.get_name()),
         duration: now - arrival_time,
-        front_duration: operation.first_send_time.unwrap_or(now) - arrival_time,
+        front_duration: operation.delivery.first_send_time.unwrap_or(now) - arrival_time,
         trace: operation.trace.as_deref(),
     };
     request.write_line(suppressed_count);

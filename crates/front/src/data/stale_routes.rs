@@ -1,6 +1,6 @@
 //! Detects cached routes that no store corrects: those whose old home is silent, and those of staged names.
 
-use super::forwarding::Operation;
+use super::operation::Operation;
 use crate::connection::reply::ClientRequest;
 use crate::worker::{CallOwner, FrontWorker};
 use hearthdb_base::DatabaseId;
@@ -23,7 +23,7 @@ impl FrontWorker {
         let get_slow_route = |owner: &CallOwner| {
             let CallOwner::Operation(operation) = owner else { return None };
             let route = operation.route.clone()?;
-            (self.now - operation.first_send_time? >= SLOW_OPERATION_AGE)
+            (self.now - operation.delivery.first_send_time? >= SLOW_OPERATION_AGE)
                 .then(|| ((operation.database_name.clone(), route.database, route.home.epoch), route))
         };
         let routes: BTreeMap<_, _> = self.router.iterate_tokens().filter_map(get_slow_route).collect();
@@ -57,7 +57,7 @@ impl FrontWorker {
     /// Sends `operation` if the catalog still has its staged name. A switch keeps the database's id and home, so the
     /// cached route would reach the live database.
     pub(crate) fn confirm_staged_name(&mut self, mut operation: Box<Operation>, route: Route) {
-        operation.required_database = Some(route.database);
+        operation.delivery.required_database = Some(route.database);
         if let DataOperation::Read { statement, .. }
         | DataOperation::Write { statement, .. }
         | DataOperation::Begin { statement, .. } = &mut operation.action
@@ -69,7 +69,7 @@ impl FrontWorker {
             match result {
                 Ok(Some(new_route)) => {
                     // A newer route may come from a directory, which can lag.
-                    operation.is_name_confirmed = !new_route.is_newer_than(&route);
+                    operation.delivery.is_name_confirmed = !new_route.is_newer_than(&route);
                     worker.send_operation(context, operation, new_route);
                 }
                 Ok(None) => worker.fail_on_dropped_database(context, &operation),

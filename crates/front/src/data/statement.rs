@@ -1,6 +1,6 @@
 //! Authorizes data commands, commits and aborts, and turns them into operations for a store.
 
-use super::forwarding::Operation;
+use super::operation::{Operation, Stage};
 use super::recovery_token::RecoveryToken;
 use crate::authorization::{is_reserved_database, require_admin_database, require_role};
 use crate::commands::arguments::Arguments;
@@ -9,17 +9,19 @@ use crate::connection::reply::ClientRequest;
 use crate::connection::reply_memory::attach_charge;
 use crate::failure::Failure;
 use crate::origin::Origin;
+use crate::session::coordinator::{CheckState, CommitRecord, SessionFailure};
 use crate::session::table::{
-    EndAction, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure, derive_transaction_id,
-    derive_version_1_key,
+    EndAction, HeldClaim, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure,
+    derive_transaction_id, derive_version_1_key,
 };
 use crate::worker::{FrontWorker, generate_random_bytes};
 use bson::raw::RawDocumentBuf;
+use hearthdb_base::RegionId;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
-use hearthdb_protocol::session_registry::SessionFact;
 use hearthdb_protocol::worker::Context;
+use hearthdb_protocol::write_inquiry::Numbering;
 use hearthdb_query::{CommandClass, classify_command};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -93,6 +95,7 @@ impl FrontWorker {
         let number = command.role.get_transaction().expect("a later statement has a txnNumber");
         match self.sessions.start_statement(self.now, &user, number, request.arrival_time, ticket)? {
             StatementStart::Ready(transaction) => {
+                transaction.claim.inspect(|claim| self.coordinator.refresh_claim(&self.router, claim, self.now));
                 self.run_statement(context, request, user, command, class, SessionUse::Continued(transaction))
             }
             StatementStart::Wait(wait) => {
@@ -192,8 +195,13 @@ impl FrontWorker {
         }
         if let TransactionRole::RetryableWrite(number) = role {
             let version_1_session = derive_version_1_key(user.id, number.session);
-            statement.retry_identity =
-                Some(RetryIdentity { command_hash: xxh3_64(&statement.command), version_1_session });
+            statement.retry_identity = Some(RetryIdentity {
+                command_hash: xxh3_64(&statement.command),
+                version_1_session,
+                attempt: None,
+                numbering: Numbering::Unknown,
+                allows_repetition: false,
+            });
         }
         let schema = SchemaHint::default();
         let is_empty =
@@ -219,9 +227,9 @@ impl FrontWorker {
         operation.requires_database = name == "getLatestTimestamp";
         operation.adds_data = class != CommandClass::Read && adds_data(name);
         match route {
-            Some(route) => self.send_operation(context, operation, route),
+            Some(route) => self.advance_operation(context, operation.with_stage(Stage::Send(route))),
             None if is_empty => self.answer_as_empty_database(context, operation),
-            None => self.register_transaction(context, operation, Self::route_operation),
+            None => self.advance_operation(context, operation),
         }
         Ok(())
     }
@@ -241,7 +249,14 @@ impl FrontWorker {
         };
         let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
         let token_handle = token.as_ref().map(|token| token.handle);
-        match self.sessions.end_transaction(self.now, &user, number, token_handle, is_commit, ticket)? {
+        match self.sessions.end_transaction(
+            (self.now, request.arrival_time),
+            &user,
+            number,
+            token_handle,
+            is_commit,
+            ticket,
+        )? {
             EndAction::Wait(wait) => {
                 self.await_transaction(
                     request,
@@ -254,12 +269,10 @@ impl FrontWorker {
                     },
                 );
             }
-            EndAction::ReplyOk => {
+            EndAction::Verify(claim) => self.verify_claim(context, request, user, command, (number, claim)),
+            EndAction::ReplyOk(committed_id) => {
                 self.metrics.commits.increment(is_commit.into());
-                if is_commit {
-                    let id = derive_transaction_id(&user.name, number);
-                    self.announce_fact(context, id, SessionFact::Committed);
-                }
+                committed_id.inspect(|id| self.coordinator.record_commit(&self.router, *id));
                 self.send_success(context, &request, RawDocumentBuf::new());
             }
             EndAction::SendCommit { database_name, store, is_repeated } => {
@@ -269,11 +282,20 @@ impl FrontWorker {
                     statement_count: store.statement_count,
                 };
                 let mut operation = Operation::new(request, user, database_name, action, &command.generic);
-                operation.may_have_applied = is_repeated;
-                self.send_operation(context, operation, store.route);
+                operation.delivery.may_have_applied = is_repeated;
+                self.advance_operation(context, operation.with_stage(Stage::Send(store.route)));
             }
             EndAction::Recover => {
-                let token = token.ok_or_else(|| build_missing_token_failure(number, is_commit))?;
+                let Some(token) = token else {
+                    // The abort may have overtaken the first statement, which must not start the transaction later.
+                    if !is_commit
+                        && let Ok(Some(_)) =
+                            self.sessions.advance_session(self.now, &user, number, Some(Arc::default()))
+                    {
+                        self.sessions.abort_transaction(user.id, number);
+                    }
+                    return Err(build_missing_token_failure(number, is_commit));
+                };
                 let mut id = derive_transaction_id(&user.name, number);
                 if let Err(error) = require_role(&user, Role::Read, token.database_name, command.name) {
                     let is_own_token = token.session.is_none_or(|session| session == id.session);
@@ -288,12 +310,79 @@ impl FrontWorker {
                 }
                 let action = DataOperation::Recover { id, handle: token.handle };
                 let mut operation = Operation::new(request, user, token.database_name.into(), action, &command.generic);
-                operation.required_database = Some(token.database);
-                (operation.is_abort, operation.may_have_applied) = (!is_commit, is_commit);
+                operation.delivery.required_database = Some(token.database);
+                (operation.is_abort, operation.delivery.may_have_applied) = (!is_commit, is_commit);
                 self.recover_transaction(context, operation, id, token.read_only_region);
             }
         }
         Ok(())
+    }
+
+    /// Continues a commit, after aborting its transaction if another front may have seen one of its statements.
+    fn verify_claim(
+        &mut self,
+        context: &mut dyn Context,
+        request: ClientRequest,
+        user: Arc<User>,
+        command: Command<'_>,
+        (number, claim): (SessionNumber, HeldClaim),
+    ) {
+        let (command, transaction, deadline) =
+            (command.detach(), (user.id, number), self.get_request_deadline(&request));
+        self.await_session_check(
+            context,
+            CheckState::default(),
+            move |coordinator, environment, state| {
+                coordinator.check_commit(environment, state, transaction, &claim, deadline)
+            },
+            move |worker, context, result| {
+                if let Err(failure) = result {
+                    worker.sessions.abort_transaction(user.id, number);
+                    // The callback may have caught the error of a diverted statement, so the commit reports it too.
+                    if let SessionFailure::Rejected(failure) = failure
+                        && !worker.sessions.may_have_committed(user.id, number)
+                    {
+                        return worker.send_failure(context, &request, failure);
+                    }
+                }
+                if worker.find_connection(&request).is_some() {
+                    let result = worker.recheck_credential(&request).and_then(|()| {
+                        command.attach(|command| worker.end_transaction(context, request, user, command, true, None))
+                    });
+                    result.unwrap_or_else(|failure| worker.send_failure(context, &request, failure));
+                }
+            },
+        );
+    }
+
+    /// Routes `operation`, a `Recover` of the transaction `id`, unless a front has committed that without writes.
+    /// `read_only_region` is from the `recoveryToken`, and so may not exist.
+    fn recover_transaction(
+        &mut self,
+        context: &mut dyn Context,
+        mut operation: Box<Operation>,
+        id: TransactionId,
+        read_only_region: Option<RegionId>,
+    ) {
+        let Some(region) = read_only_region.filter(|_| !operation.is_abort) else {
+            return self.advance_operation(context, operation);
+        };
+        let region = self.router.get_topology().get_region(region).map_or(self.shared.settings.region, |_| region);
+        self.await_session_check(
+            context,
+            CheckState::default(),
+            move |coordinator, environment, state| coordinator.find_commit(environment, state, id, region),
+            move |worker, context, result| match result.unwrap_or(CommitRecord::Unknown) {
+                CommitRecord::Committed => match worker.recheck_credential(&operation.request) {
+                    Ok(()) => worker.send_success(context, &operation.request, RawDocumentBuf::new()),
+                    Err(failure) => worker.fail_operation(context, &operation, failure),
+                },
+                record => {
+                    operation.may_lack_outcome_record = record == CommitRecord::Unknown;
+                    worker.advance_operation(context, operation);
+                }
+            },
+        );
     }
 
     /// Reusing sessions keeps the number of outcome records in a database small.

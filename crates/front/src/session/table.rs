@@ -19,16 +19,21 @@ use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
+use hearthdb_protocol::session_registry::ClaimOwner;
+use hearthdb_protocol::write_inquiry::{NumberUse, Numbering};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
 /// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
 const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
 const SESSION_OVERDRAFT_DIVISOR: usize = 8;
 
+/// Partitioned by `SessionId`, so that a session can be found without the id of its user.
 pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
 
 /// A transaction's state on the leader of its database's shard.
@@ -39,6 +44,18 @@ pub struct StoreTransaction {
     pub handle: TransactionHandle,
     pub statement_count: u32,
     pub has_writes: bool,
+}
+
+/// The session registry's grant of a transaction to this front.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldClaim {
+    pub id: TransactionId,
+    pub owner: ClaimOwner,
+    pub home: Option<ShardId>,
+    /// When the latest granted request was sent.
+    pub start_time: Instant,
+    /// A commit that arrives later must verify the claim.
+    pub lease_end_time: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +74,8 @@ pub struct Transaction {
     pub database_name: Arc<str>,
     /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
     pub store: Option<StoreTransaction>,
+    /// Set before the first statement is answered, unless the driver is sequential.
+    pub claim: Option<HeldClaim>,
     /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
     timeout_start_time: Instant,
     revocation_count: u64,
@@ -84,27 +103,22 @@ impl Transaction {
     }
 }
 
-/// What links a transaction to other fronts, and to the attempts before and after it.
+/// What links a transaction to the attempts before and after it.
 #[derive(Default)]
 pub struct Attempt {
-    /// Set once the registry has shown that only this front has started the transaction.
-    pub owner: Option<u64>,
-    /// Precedes every registration of the transaction by this front.
-    pub start_time: Instant,
-    /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
-    pub needs_start_record: bool,
-    pub split_count: u8,
     pub rerun_guard: Option<RerunGuard>,
 }
 
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
-    /// This front has also received the `txnNumber` before `id.number`.
-    has_previous_number: bool,
+    /// From the numbers that this front has received.
+    numbering: Numbering,
+    /// `NumberUse::database_hash` of the retryable writes with `id.number`, if their driver can reuse numbers.
+    write_database_hash: Option<u64>,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
-    attempt: Option<Box<Attempt>>,
+    attempt: Attempt,
     queue: StatementQueue,
 }
 
@@ -133,13 +147,16 @@ pub enum StatementStart {
 /// How to answer `commitTransaction` or `abortTransaction`.
 #[derive(Debug)]
 pub enum EndAction {
-    ReplyOk,
+    /// Has the id of a transaction that is committed without writes.
+    ReplyOk(Option<TransactionId>),
     SendCommit {
         database_name: Arc<str>,
         store: StoreTransaction,
         /// An earlier request may have committed the transaction.
         is_repeated: bool,
     },
+    /// The claim must be verified first.
+    Verify(HeldClaim),
     /// Only the store knows the outcome.
     Recover,
     Wait(Wait),
@@ -170,7 +187,7 @@ impl SessionTable {
         database_name: Option<Arc<str>>,
     ) -> Result<Option<TransactionId>, Failure> {
         let key = (user.id, request.session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
                 && !entries.contains_key(&key)
             {
@@ -188,9 +205,10 @@ impl SessionTable {
             let session = entries.entry(key).or_insert_with(|| Session {
                 id: derive_transaction_id(&user.name, request),
                 last_use_time: now,
-                has_previous_number: false,
+                numbering: Numbering::Unknown,
+                write_database_hash: None,
                 transaction: None,
-                attempt: None,
+                attempt: Attempt::default(),
                 queue: StatementQueue::default(),
             });
             check_number(session, request)?;
@@ -204,17 +222,16 @@ impl SessionTable {
             }
             session.abort_transaction(&mut self.releases);
             session.queue.clear_tickets();
-            if request.number > session.id.number {
-                session.has_previous_number = request.number - session.id.number == 1;
-            }
+            session.numbering = session.numbering.derive_numbering(session.id.number, request.number);
+            session.write_database_hash.take_if(|_| request.number > session.id.number);
             session.id.number = request.number;
             session.last_use_time = now;
-            session.attempt =
-                database_name.is_some().then(|| Box::new(Attempt { start_time: now, ..Attempt::default() }));
+            session.attempt = Attempt::default();
             session.transaction = database_name.map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
                 store: None,
+                claim: None,
                 timeout_start_time: now,
                 revocation_count: user.revocation_count,
             });
@@ -280,7 +297,7 @@ impl SessionTable {
 
     pub fn end_transaction(
         &mut self,
-        now: Instant,
+        (now, arrival_time): (Instant, Instant),
         user: &User,
         request: SessionNumber,
         token_handle: Option<TransactionHandle>,
@@ -301,12 +318,15 @@ impl SessionTable {
                 // After a revocation the user may learn the outcome, given a role, but no longer cause it.
                 (Phase::Committed, true) if user.get_role(&transaction.database_name).is_none() => return None,
                 (Phase::Committing, true) if transaction.revocation_count != user.revocation_count => return None,
-                (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk)),
+                (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk(Some(session.id)))),
                 (Phase::Committing, false) => return None,
                 (Phase::Committing, true) | (Phase::Executing | Phase::Idle, false) => {}
                 _ => {
                     if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
                         return Some(Err(failure));
+                    }
+                    if let Some(claim) = transaction.claim.filter(|claim| claim.lease_end_time < arrival_time) {
+                        return Some(Ok(EndAction::Verify(claim)));
                     }
                 }
             }
@@ -316,7 +336,7 @@ impl SessionTable {
                 return Some(Ok(EndAction::SendCommit { database_name, store: store.clone(), is_repeated }));
             }
             transaction.close(if is_commit { Phase::Committed } else { Phase::Aborted }, releases);
-            Some(Ok(EndAction::ReplyOk))
+            Some(Ok(EndAction::ReplyOk(is_commit.then_some(session.id))))
         });
         result?.unwrap_or(Ok(EndAction::Recover))
     }
@@ -328,22 +348,53 @@ impl SessionTable {
         request: SessionNumber,
         update: impl FnOnce(&mut Attempt) -> R,
     ) -> Option<R> {
-        self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
+        self.update_session(user, request, |session, _| {
+            session.transaction.is_some().then(|| update(&mut session.attempt))
+        })
+        .ok()?
     }
 
-    /// Returns `Attempt::owner`, `Attempt::start_time` and the database's shard, while the transaction is open.
-    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Instant, Option<ShardId>)> {
-        let result = self.update_session(user, request, |session, _| {
-            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
-            let attempt = session.attempt.as_ref()?;
-            Some((attempt.owner?, attempt.start_time, transaction.store.as_ref().map(|store| store.route.home.shard)))
+    pub fn record_claim(&mut self, user: UserId, request: SessionNumber, claim: HeldClaim) {
+        let _ = self.update_session(user, request, |session, _| {
+            let known_claim = &mut session.transaction.as_mut()?.claim;
+            // Two commits can verify the claim at once.
+            known_claim.is_none_or(|known| known.start_time <= claim.start_time).then(|| *known_claim = Some(claim))
         });
-        result.ok()?
     }
 
-    /// Returns whether this front has received the `txnNumber` before that of `request`.
-    pub fn has_previous_number(&mut self, user: UserId, request: SessionNumber) -> bool {
-        matches!(self.update_session(user, request, |session, _| Some(session.has_previous_number)), Ok(Some(true)))
+    pub fn find_claim(&mut self, user: UserId, request: SessionNumber) -> Option<HeldClaim> {
+        self.update_session(user, request, |session, _| session.transaction.as_ref()?.claim).ok()?
+    }
+
+    /// Records the database of a retryable write, and returns which lower numbers this front has received.
+    pub fn record_write(&mut self, user: UserId, request: SessionNumber, database_name: &str) -> Numbering {
+        let hash = hash_database_name(database_name);
+        let result = self.update_session(user, request, |session, _| {
+            let is_only_database = session.write_database_hash.is_none_or(|known_hash| known_hash == hash);
+            session.write_database_hash = Some(if is_only_database { hash } else { 0 });
+            Some(session.numbering)
+        });
+        result.ok().flatten().unwrap_or_default()
+    }
+
+    pub fn find_number_use(&mut self, session_id: SessionId, key: SessionKey) -> Option<NumberUse> {
+        self.entries.update_partition(&session_id, |entries| {
+            let session =
+                entries.values().filter(|session| session.id.session == key).max_by_key(|session| session.id.number)?;
+            let transaction_hash =
+                session.transaction.as_ref().map(|transaction| hash_database_name(&transaction.database_name));
+            let database_hash = transaction_hash.or(session.write_database_hash).unwrap_or(0);
+            Some(NumberUse { number: session.id.number, numbering: session.numbering, database_hash })
+        })
+    }
+
+    /// Aborts the transaction `request` of any user with `user_name`. A user that is created again gets another id.
+    pub fn abort_transaction_by_name(&mut self, user_name: &str, request: SessionNumber) {
+        let id = derive_transaction_id(user_name, request);
+        self.entries.update_partition(&request.session, |entries| {
+            let sessions = entries.values_mut().filter(|session| session.id == id);
+            sessions.for_each(|session| session.abort_transaction(&mut self.releases));
+        });
     }
 
     /// Returns whether this front has started the transaction, which may have ended since.
@@ -380,7 +431,7 @@ impl SessionTable {
     /// Aborts the open transaction of a session, if it has one.
     pub fn abort_session(&mut self, user: UserId, session: SessionId) {
         let key = (user, session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             entries.entry(key).and_modify(|session| session.abort_transaction(&mut self.releases));
         });
     }
@@ -426,7 +477,7 @@ impl SessionTable {
             if age > abandoned_age {
                 session.abort_transaction(&mut self.releases);
                 session.transaction.take_if(|transaction| transaction.is_in_progress());
-                session.attempt = None;
+                session.attempt = Attempt::default();
             }
             age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
         });
@@ -440,7 +491,7 @@ impl SessionTable {
         update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
     ) -> Result<Option<R>, Failure> {
         let key = (user, request.session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             let Some(session) = entries.get_mut(&key) else { return Ok(None) };
             check_number(session, request)?;
             Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
@@ -465,14 +516,8 @@ pub fn derive_version_1_key(user: UserId, session: SessionId) -> SessionKey {
     hash_session_key(&[&user.0.to_le_bytes(), &session.to_le_bytes()])
 }
 
-/// Returns the id under which the registry knows the retryable write `id` to `database_name`.
-pub fn derive_write_id(id: TransactionId, database_name: &str) -> TransactionId {
-    TransactionId { session: hash_session_key(&[b"write", &id.session.0, database_name.as_bytes()]), ..id }
-}
-
-/// Returns the id under which the registry knows which numbers the session of `id` has used.
-pub fn derive_numbering_id(id: TransactionId) -> TransactionId {
-    TransactionId { session: hash_session_key(&[b"numbering", &id.session.0]), ..id }
+pub fn hash_database_name(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
 }
 
 pub fn build_unknown_transaction_failure(request: SessionNumber) -> Failure {

@@ -69,7 +69,6 @@ impl FrontWorker {
     }
 
     pub(crate) fn advance_shutdown(&mut self, context: &mut dyn Context) {
-        self.announce_answers(context);
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
         let awaits_repetition = self
@@ -77,7 +76,6 @@ impl FrontWorker {
             .values()
             .any(|connection| connection.origin.continues_bulk_command(connection.request_count + 1));
         let is_drained = !awaits_repetition
-            && self.pending_write_end_count == 0
             && request_count == shutdown.deferred_requests.len()
             && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION

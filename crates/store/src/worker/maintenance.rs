@@ -49,7 +49,7 @@ impl StoreWorker {
         self.next_tick_time = now + TICK_INTERVAL;
         if let Some(shutdown) = &mut self.shutdown
             && (now - shutdown.start_time >= PEER_RECOVERY_TIMEOUT
-                || !(has_recovering_follower(&self.host) || self.registry_recovery.has_running_export()))
+                || !(has_recovering_follower(&self.host) || self.session_registry.has_running_export()))
         {
             shutdown.last_drain_time.get_or_insert(now);
         }
@@ -60,7 +60,7 @@ impl StoreWorker {
         self.founding.take_if(|founding| founding.handle_tick(context, host));
         self.founding_guard.handle_tick(context, host, now);
         self.store_registry.handle_tick(context, host, now);
-        self.registry_recovery.advance_recovery(context, host, &mut self.session_registry);
+        self.session_registry.handle_tick(context, host.get_map());
         if host.settings.node.role == NodeRole::Store {
             let shortage = self.snapshot_receiver.iterate_shortages(host).next();
             let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
@@ -132,7 +132,11 @@ impl StoreWorker {
         }
         let reason = self.explain_unreadiness().map(|reason| self.declaration.extend_wait_reason(reason));
         let reason = reason.or_else(|| (condition == Condition::Unreachable).then(|| self.explain_unreachability()));
-        let reason = reason.or_else(|| self.registry_recovery.explain_wait(now));
+        let reason = reason.or_else(|| {
+            self.session_registry
+                .is_recovering(now)
+                .then(|| "the store is copying the session registry from other stores".into())
+        });
         let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;

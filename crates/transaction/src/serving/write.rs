@@ -23,6 +23,15 @@ fn build_response(reply: Bytes) -> DataResponse {
     DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
 }
 
+fn build_replay(outcome: &SessionOutcome, id: TransactionId, reply: Bytes) -> DataResponse {
+    match outcome.find_equal_attempt() {
+        Some(first_attempt) => {
+            DataResponse::Replayed { reply, first_attempt, numbering: outcome.derive_numbering(id.number) }
+        }
+        None => build_response(reply),
+    }
+}
+
 impl ServingCopy {
     pub(super) fn run_write(
         &mut self,
@@ -34,8 +43,11 @@ impl ServingCopy {
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
         // A recorded reply can be too large for the cache, and it never changes.
-        if let Some((_, Some(reply))) = progress.get_prefetched_value::<(SessionOutcome, Option<Bytes>)>() {
-            return Ok(HandlerResult::RespondWhenApplied(build_response(reply.clone()), Validity::Permanent));
+        if let Some((outcome, Some(reply))) = progress.get_prefetched_value::<(SessionOutcome, Option<Bytes>)>() {
+            return Ok(HandlerResult::RespondWhenApplied(
+                build_replay(outcome, id, reply.clone()),
+                Validity::Permanent,
+            ));
         }
         self.wait_until_writable(shard, progress)?;
         let properties = get_command_properties(&statement.command);
@@ -51,7 +63,7 @@ impl ServingCopy {
             Ok((outcome, reply))
         })?;
         if let Some(reply) = recorded_reply {
-            return Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent));
+            return Ok(HandlerResult::RespondWhenApplied(build_replay(&outcome, id, reply), Validity::Permanent));
         }
         if outcome.get_number() == Some(id.number) && outcome.has_other_command() {
             let message = format!(
@@ -64,6 +76,13 @@ impl ServingCopy {
         // The write has run, and its reply has been erased.
         if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {
             return Ok(HandlerResult::RespondWhenApplied(DataResponse::OutcomeUnknown, Validity::Permanent));
+        }
+        if outcome.get_number() < Some(id.number)
+            && let Some(previous_attempt) = outcome.find_repeated_attempt()
+        {
+            let response =
+                DataResponse::RepeatedWrite { previous_attempt, numbering: outcome.derive_numbering(id.number) };
+            return Ok(HandlerResult::RespondWhenApplied(response, Validity::Permanent));
         }
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));

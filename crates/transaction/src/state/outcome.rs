@@ -6,8 +6,8 @@
 //!
 //! # Format
 //! - `00 01 PREFIX`: a version byte and a postcard `Bucket`, where `PREFIX` is the first byte of the session key. Version 2
-//!   appends the list of the records' command hashes. A full bucket overflows into buckets whose prefixes are one byte
-//!   longer.
+//!   appends the list of the records' command hashes, and version 3 the list of their `RetryEvidence` instead. A full
+//!   bucket overflows into buckets whose prefixes are one byte longer.
 //! - `00 02 SESSION`: a reply that is too large for its bucket.
 //!
 //! A reply can hold copies of documents, so an erasure removes it. The record stays, and still prevents a second run.
@@ -28,12 +28,13 @@ use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;
 use hearthdb_protocol::data::{RetryIdentity, SessionKey, TransactionId};
+use hearthdb_protocol::write_inquiry::{Numbering, WriteAttempt};
 use hearthdb_query::{Interrupt, KeyValueAccess};
 use hearthdb_storage::{ReadError, ReadMode};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const BUCKET_PREFIX: [u8; 2] = [0, 1];
 const REPLY_PREFIX: [u8; 2] = [0, 2];
 pub(crate) const REPLY_KEYS: std::ops::Range<&[u8]> = &REPLY_PREFIX..&[0, REPLY_PREFIX[1] + 1];
@@ -64,15 +65,22 @@ enum StoredReply {
     Inherited,
 }
 
+/// Tells the retry of a write from another write of its session. The fields come from the write's `RetryIdentity`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct RetryEvidence {
+    command_hash: Option<u64>,
+    attempt: Option<WriteAttempt>,
+    numbering: Numbering,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Record {
     session: [u8; 16],
     number: u64,
     written_at: LogPosition,
     reply: StoredReply,
-    /// That of a retryable write's `RetryIdentity`.
     #[serde(skip)]
-    command_hash: Option<u64>,
+    evidence: RetryEvidence,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -89,20 +97,25 @@ fn has_only_counts(reply: &[u8]) -> bool {
 
 impl Bucket {
     fn encode_bucket(&self) -> Bytes {
-        let hashes: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
-            self.records.iter().map(|record| record.command_hash).collect();
-        encode_with_version(FORMAT_VERSION, &(self, &hashes[..]))
+        let evidence: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
+            self.records.iter().map(|record| record.evidence).collect();
+        encode_with_version(FORMAT_VERSION, &(self, &evidence[..]))
     }
 
     /// Returns an empty bucket for a missing value.
     fn decode_bucket(value: Option<Bytes>) -> Result<Self, ReadError> {
         decode_with(value.as_deref(), |value| {
-            let (mut bucket, hashes): (Self, Vec<Option<u64>>) = match value {
+            let (mut bucket, evidence): (Self, Vec<RetryEvidence>) = match value {
                 [1, encoded @ ..] => (postcard::from_bytes(encoded).ok()?, Vec::new()),
+                [2, encoded @ ..] => {
+                    let (bucket, hashes): (Self, Vec<Option<u64>>) = postcard::from_bytes(encoded).ok()?;
+                    let convert_hash = |command_hash| RetryEvidence { command_hash, ..RetryEvidence::default() };
+                    (bucket, hashes.into_iter().map(convert_hash).collect())
+                }
                 [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded).ok()?,
                 _ => return None,
             };
-            bucket.records.iter_mut().zip(hashes).for_each(|(record, hash)| record.command_hash = hash);
+            bucket.records.iter_mut().zip(evidence).for_each(|(record, evidence)| record.evidence = evidence);
             Some(bucket)
         })
     }
@@ -145,8 +158,8 @@ pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition
 pub(crate) struct SessionOutcome {
     session: [u8; 16],
     buckets: SmallVec<[Bucket; 2]>,
-    /// The command hash of the write that the outcome was loaded for.
-    command_hash: Option<u64>,
+    /// That of the write that the outcome was loaded for.
+    identity: Option<RetryIdentity>,
 }
 
 fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
@@ -168,7 +181,7 @@ impl SessionOutcome {
         SessionKey(session): SessionKey,
         read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
     ) -> Result<Self, ReadError> {
-        let mut outcome = Self { session, buckets: SmallVec::new(), command_hash: None };
+        let mut outcome = Self { session, buckets: SmallVec::new(), identity: None };
         for prefix_length in 1..=session.len() {
             let bucket = Bucket::decode_bucket(read_row(&build_key(BUCKET_PREFIX, &session[..prefix_length]))?)?;
             let has_overflow = bucket.has_overflow;
@@ -195,12 +208,36 @@ impl SessionOutcome {
                 return Ok(old_outcome);
             }
         }
-        Ok(Self { command_hash: Some(identity.command_hash), ..outcome })
+        Ok(Self { identity: Some(identity), ..outcome })
     }
 
     /// Returns whether the record is that of another command than the write that it was loaded for.
     pub fn has_other_command(&self) -> bool {
-        self.find_record().and_then(|record| record.command_hash).is_some_and(|hash| Some(hash) != self.command_hash)
+        let recorded_hash = self.find_record().and_then(|record| record.evidence.command_hash);
+        recorded_hash.is_some() && recorded_hash != self.identity.map(|identity| identity.command_hash)
+    }
+
+    /// Returns the record's attempt, if that is another one than the write's own and has an equal command.
+    pub fn find_equal_attempt(&self) -> Option<WriteAttempt> {
+        let own_attempt = self.identity?.attempt?;
+        self.find_record()?.evidence.attempt.filter(|attempt| *attempt != own_attempt && !self.has_other_command())
+    }
+
+    /// Like `find_equal_attempt`, unless the write is known to be no retry of that attempt. A driver that has no reply
+    /// closes the connection.
+    pub fn find_repeated_attempt(&self) -> Option<WriteAttempt> {
+        let own_attempt = self.identity.filter(|identity| !identity.allows_repetition)?.attempt?;
+        self.find_equal_attempt()
+            .filter(|attempt| (attempt.worker, attempt.connection) != (own_attempt.worker, own_attempt.connection))
+    }
+
+    /// Combines what the record and the write's front know about the numbers below `number`.
+    pub fn derive_numbering(&self, number: u64) -> Numbering {
+        let (known_number, numbering) = self
+            .find_record()
+            .map_or((number, Numbering::Unknown), |record| (record.number, record.evidence.numbering));
+        let reported_numbering = self.identity.map(|identity| identity.numbering).unwrap_or_default();
+        numbering.derive_numbering(known_number, number).max(reported_numbering)
     }
 
     /// Returns the `txnNumber` of the session's latest commit or write.
@@ -266,6 +303,11 @@ impl SessionOutcome {
         writes: &mut WriteSet,
     ) {
         let session = self.session;
+        let evidence = RetryEvidence {
+            command_hash: self.identity.map(|identity| identity.command_hash),
+            attempt: self.identity.and_then(|identity| identity.attempt),
+            numbering: self.derive_numbering(number),
+        };
         let bucket_index = self.select_bucket(expiry, writes);
         let bucket = &mut self.buckets[bucket_index];
         for record in bucket.records.extract_if(.., |record| record.session == session || record.written_at < expiry) {
@@ -276,7 +318,7 @@ impl SessionOutcome {
                 writes.insert(build_reply_key(record.session), None);
             }
         }
-        bucket.records.push(Record { session, number, written_at, reply, command_hash: self.command_hash });
+        bucket.records.push(Record { session, number, written_at, reply, evidence });
         self.write_bucket(bucket_index, writes);
     }
 
@@ -316,30 +358,35 @@ mod tests {
         let replies =
             [StoredReply::None, StoredReply::Inline(vec![9].into()), StoredReply::Separate, StoredReply::Erased];
         let written_at = LogPosition { epoch: 3, index: 4 };
-        let records = replies
-            .map(|reply| Record { session: [7; 16], number: 300, written_at, reply, command_hash: Some(5) })
-            .into();
+        let attempt = WriteAttempt { worker: 6, region: hearthdb_base::RegionId(2), connection: 8, time_us: 300 };
+        let evidence =
+            RetryEvidence { command_hash: Some(5), attempt: Some(attempt), numbering: Numbering::FollowsAll };
+        let records = replies.map(|reply| Record { session: [7; 16], number: 300, written_at, reply, evidence }).into();
         let bucket = Bucket { horizon: LogPosition { epoch: 1, index: 2 }, has_overflow: true, records };
         let mut expected = vec![1, 1, 2, 1, 4];
         for reply in [&[0][..], &[1, 1, 9], &[2], &[3]] {
             expected.extend([&[7; 16][..], &[0xAC, 2, 3, 4], reply].concat());
         }
-        let build_version_2 = |hash: &[u8]| [&[2], &expected[1..], &[4], &hash.repeat(4)].concat();
-        assert_eq!(bucket.encode_bucket(), build_version_2(&[1, 5]));
-        assert_eq!(
-            Bucket::decode_bucket(Some(bucket.encode_bucket())).unwrap().encode_bucket(),
-            build_version_2(&[1, 5])
-        );
-        assert_eq!(
-            Bucket::decode_bucket(Some(expected.clone().into())).unwrap().encode_bucket(),
-            build_version_2(&[0])
-        );
+        let encode_version = |version, suffix: &[u8]| [&[version], &expected[1..], &[4], &suffix.repeat(4)].concat();
+        let version_3 = encode_version(3, &[1, 5, 1, 6, 0, 0, 0, 0, 0, 0, 0, 2, 8, 0xAC, 2, 2]);
+        assert_eq!(bucket.encode_bucket(), version_3);
+        for (stored, expected) in [
+            (expected.clone(), encode_version(3, &[0, 0, 0])),
+            (encode_version(2, &[1, 5]), encode_version(3, &[1, 5, 0, 0])),
+            (version_3.clone(), version_3),
+        ] {
+            assert_eq!(Bucket::decode_bucket(Some(stored.into())).unwrap().encode_bucket(), expected);
+        }
     }
 
     #[test]
     fn fuzz_outcome_records() {
         let bucket = [&[1, 2, 1, 1][..], &[7; 16], &[0xAC, 2, 3, 4, 1, 5, 5, 0, 0, 0, 0]].concat();
-        let seeds = [[&[1], &bucket[..]].concat(), [&[2], &bucket[..], &[1, 1, 5]].concat()];
+        let seeds = [
+            [&[1], &bucket[..]].concat(),
+            [&[2], &bucket[..], &[1, 1, 5]].concat(),
+            [&[3], &bucket[..], &[1, 1, 5, 1], &[6; 8], &[2, 8, 9, 1]].concat(),
+        ];
         hearthdb_fuzz::run_target(seeds, |value| {
             let Ok(bucket) = Bucket::decode_bucket(Some(Bytes::copy_from_slice(value))) else { return false };
             let encoded = bucket.encode_bucket();

@@ -1,0 +1,335 @@
+//! Sends a worker's requests to the session registries, and resends them until they are answered.
+//!
+//! A request costs one slot of a slab, and a share of one message to each voter per iteration. It has no timer: a
+//! periodic tick visits the slots, and most requests end before the first tick.
+
+use super::registration::{ROUND_TIMEOUT, Registration, RegistryError, RoundState, SUBSTITUTION_DELAY};
+use crate::worker::CallOwner;
+use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::data::TransactionId;
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::NodeList;
+use hearthdb_protocol::session_registry::{
+    ClaimOwner, RequestBatch, ResultBatch, SessionAction, SessionMessage, SessionRequest,
+};
+use hearthdb_protocol::worker::Context;
+use hearthdb_routing::Router;
+use hearthdb_session_registry::PartitionMap;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_LOCAL_RESEND_DELAY: Duration = Duration::from_millis(50);
+const MAX_RESEND_DELAY: Duration = Duration::from_millis(400);
+/// A slot whose operation has ended without removing it is freed this long after its deadline.
+const ABANDONMENT_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RegistrationId {
+    slot_index: u32,
+    /// Counts up from a random value, so that a result for an earlier use of the slot or process matches nothing.
+    generation: u32,
+}
+
+impl RegistrationId {
+    fn encode_token(self, epoch: u8) -> u64 {
+        u64::from(self.slot_index) << 40 | u64::from(self.generation) << 8 | u64::from(epoch)
+    }
+
+    fn decode_token(token: u64) -> (Self, u8) {
+        (Self { slot_index: (token >> 40) as u32, generation: (token >> 8) as u32 }, token as u8)
+    }
+}
+
+struct Slot {
+    id: RegistrationId,
+    registration: Registration,
+    is_awaited: bool,
+}
+
+/// Collects the requests of one iteration.
+struct Outbox {
+    own_region: RegionId,
+    maps: BTreeMap<RegionId, PartitionMap>,
+    requests: Vec<(Address, RegionId, SessionRequest)>,
+    batch_buffer: Vec<SessionRequest>,
+}
+
+pub struct RegistryClient {
+    outbox: Outbox,
+    slots: Vec<Option<Slot>>,
+    free_indexes: Vec<u32>,
+    last_generation: u32,
+    next_tick_time: Instant,
+    finished_ids: Vec<RegistrationId>,
+}
+
+fn update_partition_map<'a>(
+    maps: &'a mut BTreeMap<RegionId, PartitionMap>,
+    router: &Router<CallOwner>,
+    region: RegionId,
+) -> &'a PartitionMap {
+    let map = maps.entry(region).or_default();
+    if let Some(region_map) = router.get_region_map(region).filter(|source| source.version != map.get_version()) {
+        *map = PartitionMap::new(region_map);
+    }
+    map
+}
+
+/// Returns the groups of stores of which a majority can stand in for a partition of `region`.
+fn list_substitutes(
+    context: &mut dyn Context,
+    router: &mut Router<CallOwner>,
+    region: RegionId,
+    home: Option<ShardId>,
+) -> [NodeList; 2] {
+    let shard = home.filter(|home| home.region == region).unwrap_or(ShardId::for_directory(region));
+    let stores = router.get_topology().get_region(region).into_iter().flat_map(|region| &region.stores);
+    [stores.map(|store| store.get_id()).collect(), router.list_voters(context, shard)]
+}
+
+impl Outbox {
+    /// Ends the rounds of `slot` that have timed out, and queues the requests that are due.
+    fn advance_rounds(
+        &mut self,
+        context: &mut dyn Context,
+        router: &mut Router<CallOwner>,
+        slot: &mut Slot,
+        now: Instant,
+    ) {
+        let Registration { id, owner, action, home, deadline, epoch, ref mut rounds, .. } = slot.registration;
+        let request = SessionRequest { token: Some(slot.id.encode_token(epoch)), id, owner, action };
+        let has_remote_home = home.is_some_and(|home| home.region != self.own_region);
+        let mut is_own_region_skipped = false;
+        for round in rounds.iter_mut().filter(|round| round.state == RoundState::Running) {
+            let (region, age, is_local) = (round.region, now - round.start_time, round.region == self.own_region);
+            let partition = update_partition_map(&mut self.maps, router, region).find_partition(id.session);
+            let uses_substitutes = age >= SUBSTITUTION_DELAY;
+            let substitutes =
+                (uses_substitutes || partition.is_none()).then(|| list_substitutes(context, router, region, home));
+            if round.resend_time <= now {
+                let min_delay = if is_local { MIN_LOCAL_RESEND_DELAY } else { MAX_RESEND_DELAY };
+                round.resend_time = now + age.clamp(min_delay, MAX_RESEND_DELAY);
+                if !uses_substitutes {
+                    round.resend_time = round.resend_time.min(round.start_time + SUBSTITUTION_DELAY);
+                }
+                let mut nodes = partition.map(|partition| partition.voters.clone()).unwrap_or_default();
+                for &node in substitutes.iter().flatten().flatten() {
+                    nodes.extend((!nodes.contains(&node)).then_some(node));
+                }
+                nodes.retain(|node| partition.is_none_or(|partition| !round.has_vote(*node, partition)));
+                let worker = partition.map_or(0, |partition| partition.shard.worker);
+                self.requests.extend(nodes.into_iter().map(|node| (Address { node, worker }, region, request)));
+            }
+            // The front's own region falls silent through a restart more often than through a partition.
+            let is_unreachable = !router.is_region_reachable(region)
+                && (!is_local || (home.is_some() && !has_remote_home && !router.may_region_be_restarting(region)));
+            let is_incomplete = round.has_incomplete_responder();
+            round.state = match substitutes {
+                Some(groups) if uses_substitutes && round.has_substitute_majority(partition, &groups) => {
+                    RoundState::Substituted
+                }
+                // A front whose own stores are down still serves the databases of other regions.
+                _ if is_local && has_remote_home && uses_substitutes && !is_incomplete => RoundState::Skipped,
+                _ if !round.is_required && (is_unreachable || age >= ROUND_TIMEOUT) => RoundState::Skipped,
+                _ if is_incomplete && (age >= ROUND_TIMEOUT || now >= deadline) => {
+                    RoundState::Failed(RegistryError::Incomplete)
+                }
+                _ if is_unreachable || now >= deadline => RoundState::Failed(RegistryError::Silent),
+                _ => RoundState::Running,
+            };
+            is_own_region_skipped |= is_local && round.state == RoundState::Skipped;
+        }
+        // Another front of this region can have started the transaction on a database of any other.
+        if is_own_region_skipped && has_remote_home && action == (SessionAction::Claim { tracks_region: true }) {
+            for region in &router.get_topology().regions {
+                slot.registration.add_region(region.id, false, now);
+            }
+        }
+    }
+
+    fn send_batches(&mut self, context: &mut dyn Context) {
+        self.requests.sort_unstable_by_key(|(address, region, _)| (*address, *region));
+        for requests in self.requests.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+            let (address, region, _) = requests[0];
+            self.batch_buffer.extend(requests.iter().map(|(.., request)| *request));
+            let message = Message::Session(SessionMessage::Requests(RequestBatch {
+                origin: self.own_region,
+                map_version: self.maps[&region].get_version(),
+                requests: std::mem::take(&mut self.batch_buffer),
+            }));
+            context.send_message(address, &message);
+            if let Message::Session(SessionMessage::Requests(batch)) = message {
+                self.batch_buffer = batch.requests;
+                self.batch_buffer.clear();
+            }
+        }
+        self.requests.clear();
+    }
+}
+
+fn find_slot(slots: &mut [Option<Slot>], id: RegistrationId) -> Option<&mut Slot> {
+    slots.get_mut(id.slot_index as usize)?.as_mut().filter(|slot| slot.id == id)
+}
+
+impl Slot {
+    fn report_outcome(&mut self, finished_ids: &mut Vec<RegistrationId>, now: Instant) {
+        if self.is_awaited && self.registration.poll_outcome(now).is_some() {
+            self.is_awaited = false;
+            finished_ids.push(self.id);
+        }
+    }
+}
+
+impl RegistryClient {
+    pub fn new(own_region: RegionId, random: u64) -> Self {
+        Self {
+            outbox: Outbox { own_region, maps: BTreeMap::new(), requests: Vec::new(), batch_buffer: Vec::new() },
+            slots: Vec::new(),
+            free_indexes: Vec::new(),
+            last_generation: random as u32,
+            next_tick_time: Instant::default(),
+            finished_ids: Vec::new(),
+        }
+    }
+
+    pub fn start_registration(
+        &mut self,
+        context: &mut dyn Context,
+        router: &mut Router<CallOwner>,
+        registration: Registration,
+    ) -> RegistrationId {
+        let now = registration.start_time;
+        if self.is_idle() {
+            self.next_tick_time = now + TICK_INTERVAL;
+        }
+        let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.last_generation = self.last_generation.wrapping_add(1);
+        let id = RegistrationId { slot_index, generation: self.last_generation };
+        let slot = self.slots[slot_index as usize].insert(Slot { id, registration, is_awaited: false });
+        self.outbox.advance_rounds(context, router, slot, now);
+        id
+    }
+
+    /// Sends the requests of the rounds that `update` adds or restarts.
+    pub fn update_registration(
+        &mut self,
+        context: &mut dyn Context,
+        router: &mut Router<CallOwner>,
+        id: RegistrationId,
+        now: Instant,
+        update: impl FnOnce(&mut Registration),
+    ) {
+        if let Some(slot) = find_slot(&mut self.slots, id) {
+            update(&mut slot.registration);
+            self.outbox.advance_rounds(context, router, slot, now);
+        }
+    }
+
+    pub fn find_registration(&mut self, id: RegistrationId) -> Option<&Registration> {
+        find_slot(&mut self.slots, id).map(|slot| &slot.registration)
+    }
+
+    /// Makes `poll_finished_id` return `id` once its registration has an outcome or is removed.
+    pub fn await_registration(&mut self, id: RegistrationId) {
+        find_slot(&mut self.slots, id).expect("only a running registration is awaited").is_awaited = true;
+    }
+
+    pub fn poll_finished_id(&mut self) -> Option<RegistrationId> {
+        self.finished_ids.pop()
+    }
+
+    pub fn remove_registration(&mut self, id: RegistrationId) {
+        if let Some(slot) = self.slots[id.slot_index as usize].take_if(|slot| slot.id == id) {
+            self.free_indexes.push(id.slot_index);
+            self.finished_ids.extend(slot.is_awaited.then_some(id));
+        }
+    }
+
+    /// Sends a request that has no result to the voters of its partition in `region`, once.
+    pub fn send_one_way(
+        &mut self,
+        router: &Router<CallOwner>,
+        region: RegionId,
+        (id, owner): (TransactionId, ClaimOwner),
+        action: SessionAction,
+    ) {
+        if let Some(partition) = update_partition_map(&mut self.outbox.maps, router, region).find_partition(id.session)
+        {
+            let request = SessionRequest { token: None, id, owner, action };
+            let addresses = partition.voters.iter().map(|node| partition.get_address(*node));
+            self.outbox.requests.extend(addresses.map(|address| (address, region, request)));
+        }
+    }
+
+    pub fn handle_results(
+        &mut self,
+        context: &mut dyn Context,
+        router: &mut Router<CallOwner>,
+        node: NodeId,
+        ResultBatch { region, map_delta, snapshot_age, results }: ResultBatch,
+        now: Instant,
+    ) {
+        let has_new_map = map_delta.map(|delta| router.update_region_map(context, region, *delta)).is_some();
+        let own_region = self.outbox.own_region;
+        for result in results {
+            let (id, epoch) = RegistrationId::decode_token(result.token);
+            let Some(slot) = find_slot(&mut self.slots, id).filter(|slot| slot.registration.epoch == epoch) else {
+                continue;
+            };
+            let (round_count, registration) = (slot.registration.rounds.len(), &mut slot.registration);
+            if snapshot_age.is_some_and(|age| age < now - registration.epoch_time) {
+                // Another responder may have restarted after its answer, and copied this store before the request came.
+                registration.advance_epoch(now);
+                self.outbox.advance_rounds(context, router, slot, now);
+                continue;
+            }
+            let partition =
+                update_partition_map(&mut self.outbox.maps, router, region).find_partition(registration.id.session);
+            registration.record_result((region, node), partition, &result, now);
+            if registration.action == (SessionAction::Claim { tracks_region: true }) {
+                registration.is_new_in_region |= region == own_region && result.last_region != Some(own_region);
+                result.last_region.into_iter().for_each(|region| registration.add_region(region, false, now));
+            }
+            if has_new_map || registration.rounds.len() > round_count {
+                self.outbox.advance_rounds(context, router, slot, now);
+            }
+            slot.report_outcome(&mut self.finished_ids, now);
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut dyn Context, router: &mut Router<CallOwner>, now: Instant) {
+        if self.is_idle() || now < self.next_tick_time {
+            return;
+        }
+        self.next_tick_time = now + TICK_INTERVAL;
+        for index in 0..self.slots.len() {
+            let Some(slot) = &mut self.slots[index] else { continue };
+            // An outcome that has not been collected may still change with the transaction's home.
+            if slot.registration.poll_outcome(now).is_none() {
+                self.outbox.advance_rounds(context, router, slot, now);
+            }
+            let is_abandoned = !slot.is_awaited && now > slot.registration.deadline + ABANDONMENT_DELAY;
+            slot.report_outcome(&mut self.finished_ids, now);
+            if is_abandoned {
+                let id = slot.id;
+                self.remove_registration(id);
+            }
+        }
+    }
+
+    /// Sends the requests of this iteration. Returns the time by which `handle_tick` must be called.
+    pub fn flush_requests(&mut self, context: &mut dyn Context) -> Option<Instant> {
+        if !self.outbox.requests.is_empty() {
+            self.outbox.send_batches(context);
+        }
+        (!self.is_idle()).then_some(self.next_tick_time)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.free_indexes.len() == self.slots.len()
+    }
+}

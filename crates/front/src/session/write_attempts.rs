@@ -1,0 +1,151 @@
+//! Remembers how this worker's attempts of retryable writes have ended, and tells the fronts that ask.
+//!
+//! A write that succeeds costs no message and no entry: its connection shows its state. Periodic heartbeats let the
+//! relays answer for a worker that has fallen silent.
+
+use super::coordinator::Environment;
+use crate::connection::Connection;
+use hearthdb_base::{Address, Instant, RegionId, ShardId};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::session_registry::SessionMessage;
+use hearthdb_protocol::worker::{ConnectionId, Context};
+use hearthdb_protocol::write_inquiry::{
+    AttemptState, Inquiry, InquiryAnswer, InquiryMessage, WorkerHeartbeat, WriteAttempt,
+};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A crash within this time of a write may have lost its reply.
+const WATERMARK_DELAY: Duration = Duration::from_millis(500);
+/// Another region gets heartbeats for this long after a write to one of its databases.
+const REMOTE_HEARTBEAT_DURATION: Duration = Duration::from_secs(2);
+/// A later retry gets an unknown outcome.
+const FAILURE_RETENTION: Duration = Duration::from_secs(120);
+const MAX_FAILURE_COUNT: usize = 65_536;
+/// A heartbeat lists this many of the latest failures at most, and as many running attempts.
+const MAX_EXCEPTION_COUNT: usize = 256;
+
+pub struct WriteAttempts {
+    worker: u64,
+    region: RegionId,
+    last_time_us: u64,
+    /// The attempts that are `Disconnected` or `Rejected`, by `time_us`, each with the time of its failure.
+    failures: BTreeMap<u64, (AttemptState, Instant)>,
+    /// The regions that get heartbeats, each with the time of its latest use.
+    relay_regions: BTreeMap<RegionId, Instant>,
+    next_heartbeat_time: Instant,
+}
+
+pub fn build_message(message: InquiryMessage) -> Message {
+    Message::Session(SessionMessage::Inquiry(Box::new(message)))
+}
+
+pub fn send_to_relays(environment: &mut Environment<'_>, region: RegionId, message: &Message) {
+    let (shard, router) = (ShardId::for_directory(region), &mut *environment.router);
+    // The router's list is current only for the directory that this front polls, and the map only while placement runs.
+    let mut nodes = router.list_voters(environment.context, shard);
+    for &node in
+        router.get_region_map(region).and_then(|map| map.get_shard(shard)).iter().flat_map(|record| &record.voters)
+    {
+        nodes.extend((!nodes.contains(&node)).then_some(node));
+    }
+    nodes
+        .into_iter()
+        .for_each(|node| environment.context.send_message(Address { node, worker: shard.worker }, message));
+}
+
+impl WriteAttempts {
+    pub fn new(region: RegionId, context: &mut dyn Context) -> Self {
+        Self {
+            worker: context.generate_random(),
+            region,
+            last_time_us: 0,
+            failures: BTreeMap::new(),
+            relay_regions: BTreeMap::new(),
+            next_heartbeat_time: Instant::default(),
+        }
+    }
+
+    pub fn create_attempt(&mut self, connection: ConnectionId, now: Instant) -> WriteAttempt {
+        self.last_time_us = now.as_micros().max(self.last_time_us + 1);
+        WriteAttempt { worker: self.worker, region: self.region, connection: connection.0, time_us: self.last_time_us }
+    }
+
+    /// Makes the relays of `region` forward inquiries to this worker.
+    pub fn subscribe_region(&mut self, region: RegionId, now: Instant) {
+        if self.relay_regions.insert(region, now).is_none() {
+            self.next_heartbeat_time = now;
+        }
+    }
+
+    /// Called when the latest request of `connection` is answered with an error, or the connection is closed.
+    pub fn record_failure(&mut self, connection: &mut Connection, now: Instant) {
+        if let Some(time_us) = connection.last_write_time_us.take() {
+            let state = if connection.request.is_some() { AttemptState::Rejected } else { AttemptState::Disconnected };
+            self.failures.insert(time_us, (state, now));
+            if self.failures.len() > MAX_FAILURE_COUNT {
+                self.failures.pop_first();
+            }
+        }
+    }
+
+    /// Reports the state of those of `attempts` that are this worker's.
+    pub fn answer_inquiry(
+        &mut self,
+        environment: &mut Environment<'_>,
+        inquiry: &Inquiry,
+        attempts: &[WriteAttempt],
+    ) -> InquiryAnswer {
+        let worker = self.worker;
+        let own_attempts = attempts.iter().filter(|attempt| attempt.worker == worker);
+        InquiryAnswer {
+            inquirer: inquiry.inquirer.attempt,
+            worker,
+            states: own_attempts.map(|attempt| (*attempt, self.find_state(environment, attempt))).collect(),
+            number_use: environment.table.find_number_use(inquiry.session_id, inquiry.id.session),
+        }
+    }
+
+    fn find_state(&mut self, environment: &mut Environment<'_>, attempt: &WriteAttempt) -> AttemptState {
+        let id = ConnectionId(attempt.connection);
+        let connection = environment.connections.get_mut(&id);
+        if let Some(connection) = connection.filter(|connection| connection.last_write_time_us == Some(attempt.time_us))
+        {
+            if !environment.context.has_pending_disconnect(id) {
+                return AttemptState::Open;
+            }
+            self.record_failure(connection, environment.now);
+        }
+        self.failures.get(&attempt.time_us).map_or(AttemptState::Answered, |(state, _)| *state)
+    }
+
+    /// Returns the time of the next heartbeat. A stopping front delivers its replies, so it does not delay the watermark.
+    pub fn flush_heartbeats(&mut self, environment: &mut Environment<'_>, is_stopping: bool) -> Option<Instant> {
+        let now = environment.now;
+        if self.relay_regions.is_empty() {
+            return None;
+        }
+        if now >= self.next_heartbeat_time || is_stopping {
+            self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
+            while self.failures.first_key_value().is_some_and(|(_, (_, time))| now - *time > FAILURE_RETENTION) {
+                self.failures.pop_first();
+            }
+            let watermark_us = match is_stopping {
+                true => self.last_time_us.max(now.as_micros()),
+                false => now.as_micros().saturating_sub(WATERMARK_DELAY.as_micros() as u64),
+            };
+            let busy_connections = environment.connections.values().filter(|connection| connection.request.is_some());
+            let running = busy_connections.filter_map(|connection| connection.last_write_time_us);
+            let running =
+                running.filter(|time_us| *time_us <= watermark_us).map(|time_us| (time_us, AttemptState::Unknown));
+            let failures = self.failures.iter().rev().map(|(time_us, (state, _))| (*time_us, *state));
+            let exceptions = running.take(MAX_EXCEPTION_COUNT).chain(failures.take(MAX_EXCEPTION_COUNT)).collect();
+            let heartbeat = WorkerHeartbeat { worker: self.worker, region: self.region, watermark_us, exceptions };
+            let message = build_message(InquiryMessage::Heartbeat(heartbeat));
+            self.relay_regions.keys().for_each(|region| send_to_relays(environment, *region, &message));
+            self.relay_regions.retain(|region, time| *region == self.region || now - *time < REMOTE_HEARTBEAT_DURATION);
+        }
+        Some(self.next_heartbeat_time)
+    }
+}

@@ -1,0 +1,160 @@
+//! Copies the records of a partition after this store has started or become one of its voters.
+//!
+//! # Invariants
+//! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
+//! - A copy has every record that its source held at the first request. From then on the source gives each front a map
+//!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
+
+use crate::partition_map::{Partition, PartitionMap};
+use crate::table::{Horizon, SessionTable, compute_age, compute_horizon};
+use hearthdb_base::{Address, Instant, NodeId, ShardId};
+use hearthdb_protocol::data::SessionKey;
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::session_registry::{CopiedRecord, CopyPage, CopyPosition, CopyRequest, SessionMessage};
+use hearthdb_protocol::worker::Context;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(90);
+/// After this long without a page, a recovery no longer delays the store's readiness or other stores' copies.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A source discards a snapshot that was not requested for this long.
+const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const PAGE_RECORD_COUNT: usize = 2048;
+
+/// The state of the copy from one voter.
+enum Import {
+    Running { position: CopyPosition, request_time: Instant },
+    Complete(Horizon),
+}
+
+pub struct Recovery {
+    id: u64,
+    /// This process has seen the shard form, so the partition's parent has all of its earlier records.
+    is_split: bool,
+    map_version: u64,
+    imports: BTreeMap<(ShardId, NodeId), Import>,
+    progress_time: Instant,
+}
+
+impl Recovery {
+    pub fn new(context: &mut dyn Context, is_split: bool, map_version: u64) -> Self {
+        let (id, progress_time) = (context.generate_random(), context.get_time());
+        Self { id, is_split, map_version, imports: BTreeMap::new(), progress_time }
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn is_progressing(&self, now: Instant) -> bool {
+        now - self.progress_time < PROGRESS_TIMEOUT
+    }
+
+    /// A copy of a new partition is worthless until that has the records of its parent.
+    pub fn defers_exports(&self, now: Instant) -> bool {
+        self.is_split && self.is_progressing(now)
+    }
+
+    /// Requests the missing pages. Returns whether the recovery has ended.
+    pub fn advance_recovery(
+        &mut self,
+        context: &mut dyn Context,
+        map: &PartitionMap,
+        partition: &Partition,
+        table: &mut SessionTable,
+    ) -> bool {
+        let source = map.find_parent(partition.shard.index).filter(|_| self.is_split).unwrap_or(partition);
+        let mut nodes = source.voters.clone();
+        nodes.retain(|node| source.shard != partition.shard || *node != context.get_address().node);
+        let mut horizons = Vec::new();
+        for &node in &nodes {
+            let position = match self.imports.get(&(source.shard, node)) {
+                Some(&Import::Complete(horizon)) => {
+                    horizons.push(horizon);
+                    continue;
+                }
+                Some(&Import::Running { request_time, .. }) if context.get_time() - request_time < RESEND_INTERVAL => {
+                    continue;
+                }
+                Some(&Import::Running { position, .. }) => position,
+                None => CopyPosition::default(),
+            };
+            self.request_page(context, source.shard, node, position);
+        }
+        horizons.sort_unstable();
+        horizons.get(nodes.len() / 2).map(|horizon| table.extend_coverage(*horizon)).is_some() || nodes.is_empty()
+    }
+
+    fn request_page(&mut self, context: &mut dyn Context, source: ShardId, node: NodeId, position: CopyPosition) {
+        let request = CopyRequest { recovery_id: self.id, source, map_version: self.map_version, position };
+        let message = Message::Session(SessionMessage::CopyRequest(request));
+        context.send_message(Address { node, worker: source.worker }, &message);
+        self.imports.insert((source, node), Import::Running { position, request_time: context.get_time() });
+    }
+
+    pub fn handle_page(&mut self, context: &mut dyn Context, node: NodeId, page: CopyPage, table: &mut SessionTable) {
+        let (key, now) = ((page.request.source, node), context.get_time());
+        if !matches!(self.imports.get(&key), Some(Import::Running { position, .. }) if *position == page.request.position)
+        {
+            return;
+        }
+        self.progress_time = now;
+        page.records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
+        match page.next_position {
+            Some(position) => self.request_page(context, page.request.source, node, position),
+            None => drop(self.imports.insert(key, Import::Complete(compute_horizon(now, page.coverage)))),
+        }
+    }
+}
+
+struct Snapshot {
+    id: u64,
+    records: Vec<(SessionKey, CopiedRecord)>,
+    horizon: Horizon,
+    request_time: Instant,
+    is_complete: bool,
+}
+
+/// The snapshots that other stores copy, by `CopyRequest::recovery_id`.
+#[derive(Default)]
+pub struct Exports {
+    snapshots: BTreeMap<(u64, ShardId), Snapshot>,
+    last_snapshot_time: Option<Instant>,
+}
+
+impl Exports {
+    pub fn handle_request(
+        &mut self,
+        context: &mut dyn Context,
+        from: Address,
+        request: CopyRequest,
+        table: &SessionTable,
+    ) {
+        let now = context.get_time();
+        let snapshot = self.snapshots.entry((request.recovery_id, request.source)).or_insert_with(|| {
+            self.last_snapshot_time = Some(now);
+            let (id, records, horizon) = (context.generate_random(), table.export_records(now), table.get_horizon());
+            Snapshot { id, records, horizon, request_time: now, is_complete: false }
+        });
+        let start_index = if request.position.snapshot_id == snapshot.id { request.position.index } else { 0 };
+        let records = Vec::from_iter(snapshot.records.iter().skip(start_index).take(PAGE_RECORD_COUNT).copied());
+        let index = start_index + records.len();
+        (snapshot.request_time, snapshot.is_complete) = (now, index >= snapshot.records.len());
+        let next_position = (!snapshot.is_complete).then_some(CopyPosition { snapshot_id: snapshot.id, index });
+        let page = CopyPage { request, records, next_position, coverage: compute_age(now, snapshot.horizon) };
+        context.send_message(from, &Message::Session(SessionMessage::CopyPage(Box::new(page))));
+    }
+
+    pub fn expire_snapshots(&mut self, now: Instant) {
+        self.snapshots.retain(|_, snapshot| now - snapshot.request_time < SNAPSHOT_IDLE_TIMEOUT);
+    }
+
+    pub fn get_snapshot_age(&self, now: Instant) -> Option<Duration> {
+        self.last_snapshot_time.map(|time| now - time)
+    }
+
+    pub fn has_running_export(&self) -> bool {
+        self.snapshots.values().any(|snapshot| !snapshot.is_complete)
+    }
+}

@@ -1,0 +1,223 @@
+//! The records of one partition on one voter.
+//!
+//! Claims and notices have separate budgets, so that the sessions of other regions never evict a claim.
+//!
+//! # Invariants
+//! - For one `txnNumber`, `Claim` and `Verify` return `Granted` to at most one owner, and to none after a second owner's
+//!   `Claim` or any `Abort`.
+//! - `SessionResult::coverage_ms` never includes a time from which a record of the session may have been lost.
+
+use crate::generations::Generations;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
+use hearthdb_base::{Instant, RegionId};
+use hearthdb_protocol::data::SessionKey;
+use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
+use hearthdb_protocol::session_registry::{
+    ClaimRecord, ClaimStatus, CopiedRecord, SessionAction, SessionRequest, SessionResult,
+};
+use std::time::Duration;
+
+/// A region notifies the others again if it uses a session this long after they have all confirmed its notice.
+const COMPLETE_NOTICE_VALIDITY: Duration = Duration::from_mins(10);
+/// The same if some region has not confirmed it.
+const INCOMPLETE_NOTICE_VALIDITY: Duration = Duration::from_secs(2);
+const NOTICE_RETENTION: Duration = Duration::from_mins(10 + SESSION_TIMEOUT_MINUTES);
+
+/// A time in microseconds. Unlike an `Instant`, it can precede the start of the process.
+pub type Horizon = i64;
+
+pub fn compute_horizon(now: Instant, age: Duration) -> Horizon {
+    (now.as_micros() as Horizon).saturating_sub_unsigned(age.as_micros().try_into().unwrap_or(u64::MAX))
+}
+
+pub fn compute_age(now: Instant, horizon: Horizon) -> Duration {
+    Duration::from_micros((now.as_micros() as Horizon).saturating_sub(horizon).try_into().unwrap_or(0))
+}
+
+struct Claim {
+    record: ClaimRecord,
+    /// The table's horizon when it added the session. Later evictions have not affected it.
+    horizon: Horizon,
+    /// `record.number` comes from another store, so its presence does not show that no later `Abort` was lost.
+    is_copied: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Notice {
+    number: u64,
+    region: RegionId,
+    /// Applies only if `region` is the table's own.
+    valid_until: Instant,
+}
+
+pub struct SessionTable {
+    region: RegionId,
+    claims: Generations<SessionKey, Claim>,
+    notices: Generations<SessionKey, Notice>,
+    /// The table has received or copied every request from this time on.
+    start_horizon: Horizon,
+}
+
+fn count_splits(record: &ClaimRecord) -> u8 {
+    if record.is_split { record.previous_split_count.saturating_add(1) } else { 0 }
+}
+
+fn build_record(request: &SessionRequest) -> ClaimRecord {
+    ClaimRecord {
+        number: request.id.number,
+        owner: request.owner,
+        is_aborted: false,
+        is_committed: false,
+        is_split: false,
+        previous_split_count: 0,
+    }
+}
+
+impl Claim {
+    /// Keeps the record with the higher `txnNumber`. Two owners of one number abort it.
+    fn merge_record(&mut self, other: ClaimRecord, is_copied: bool) {
+        let record = &mut self.record;
+        if other.number > record.number {
+            let split_count = if other.number - record.number == 1 { count_splits(record) } else { 0 };
+            *record = ClaimRecord { previous_split_count: other.previous_split_count.max(split_count), ..other };
+            self.is_copied = is_copied;
+        } else if other.number == record.number {
+            record.is_aborted |= other.is_aborted || other.owner != record.owner;
+            record.is_committed |= other.is_committed;
+            record.is_split |= other.is_split || other.owner.front != record.owner.front;
+            record.previous_split_count = record.previous_split_count.max(other.previous_split_count);
+        }
+    }
+
+    fn get_status(&self, request: &SessionRequest) -> ClaimStatus {
+        let record = &self.record;
+        match request.action {
+            _ if record.number < request.id.number => ClaimStatus::Missing,
+            _ if record.number > request.id.number => ClaimStatus::Superseded,
+            SessionAction::FindCommit if record.is_committed => ClaimStatus::Committed,
+            SessionAction::FindCommit => ClaimStatus::Granted,
+            SessionAction::Abort if record.is_split => ClaimStatus::Conflict,
+            SessionAction::Abort => ClaimStatus::Granted,
+            _ if is_planted(PlantedBug::NoClaimConflict) => ClaimStatus::Granted,
+            _ if record.is_aborted || record.owner != request.owner => ClaimStatus::Conflict,
+            _ => ClaimStatus::Granted,
+        }
+    }
+}
+
+impl SessionTable {
+    pub fn new(region: RegionId, start_time: Instant, now: Instant) -> Self {
+        let start_horizon = compute_horizon(start_time, Duration::ZERO);
+        Self { region, claims: Generations::new(now), notices: Generations::new(now), start_horizon }
+    }
+
+    /// Returns the time from which the table has lost no claim.
+    pub fn get_horizon(&self) -> Horizon {
+        let eviction_horizon = self.claims.get_eviction_horizon();
+        eviction_horizon.map_or(self.start_horizon, |time| compute_horizon(time, Duration::ZERO))
+    }
+
+    /// Records that the imported copies together lack no claim from `horizon` on.
+    pub fn extend_coverage(&mut self, horizon: Horizon) {
+        self.start_horizon = self.start_horizon.min(horizon);
+    }
+
+    /// `max_length` applies to the claims and to the notices separately.
+    pub fn expire_records(&mut self, now: Instant, claim_retention: Duration, max_length: usize) {
+        self.claims.expire_entries(now, claim_retention, max_length);
+        self.notices.expire_entries(now, NOTICE_RETENTION, max_length);
+    }
+
+    /// The caller sets `SessionResult::partition`.
+    pub fn handle_request(&mut self, request: &SessionRequest, origin: RegionId, now: Instant) -> SessionResult {
+        let last_region = self.update_notice(request, origin, now);
+        let (session, record, table_horizon) = (request.id.session, build_record(request), self.get_horizon());
+        let create_claim = || Claim { record, horizon: table_horizon, is_copied: false };
+        let claim = match request.action {
+            SessionAction::Verify => self.claims.use_entry(session),
+            SessionAction::FindCommit => self.claims.peek_entry(session),
+            SessionAction::Notify { .. } => {
+                self.claims.peek_entry(session).filter(|claim| claim.record.number == record.number)
+            }
+            // Another region's errors must evict no claim. The notice sends a later claim to that region.
+            SessionAction::Abort if origin != self.region => self.claims.use_entry(session),
+            _ => Some(self.claims.use_or_insert_entry(session, create_claim)),
+        };
+        let (mut status, mut split_count, mut horizon) = (ClaimStatus::Missing, 0, table_horizon);
+        if let Some(claim) = claim {
+            match request.action {
+                SessionAction::Verify | SessionAction::FindCommit => {}
+                SessionAction::Abort => claim.merge_record(ClaimRecord { is_aborted: true, ..record }, false),
+                SessionAction::RecordCommit => claim.merge_record(ClaimRecord { is_committed: true, ..record }, false),
+                SessionAction::Claim { .. } | SessionAction::Notify { .. } => claim.merge_record(record, false),
+            }
+            (status, horizon) = (claim.get_status(request), claim.horizon.min(table_horizon));
+            split_count = if claim.record.number == record.number { count_splits(&claim.record) } else { 0 };
+            if (request.action, status) == (SessionAction::Verify, ClaimStatus::Granted) && !claim.is_copied {
+                horizon = Horizon::MIN;
+            }
+        }
+        let coverage_ms = compute_age(now, horizon).as_millis().try_into().unwrap_or(u32::MAX);
+        SessionResult {
+            token: request.token.unwrap_or(0),
+            partition: None,
+            status,
+            split_count,
+            coverage_ms,
+            last_region,
+        }
+    }
+
+    /// Returns `SessionResult::last_region`, which is that from before `request`.
+    fn update_notice(&mut self, request: &SessionRequest, origin: RegionId, now: Instant) -> Option<RegionId> {
+        let (session, own_region) = (request.id.session, self.region);
+        let validity = match request.action {
+            SessionAction::Notify { is_complete: true } => COMPLETE_NOTICE_VALIDITY,
+            SessionAction::Notify { .. } | SessionAction::Claim { tracks_region: true } => INCOMPLETE_NOTICE_VALIDITY,
+            SessionAction::Abort if origin != own_region => Duration::ZERO,
+            _ => return None,
+        };
+        let notice = self.notices.peek_entry(session);
+        let last_region =
+            notice.filter(|notice| notice.region != own_region || now < notice.valid_until).map(|notice| notice.region);
+        // A front of this region replaces another region's notice only after its claim there has ended.
+        let is_local_claim = origin == own_region && matches!(request.action, SessionAction::Claim { .. });
+        if !is_local_claim || last_region.is_none() {
+            let notice = Notice { number: request.id.number, region: origin, valid_until: now + validity };
+            self.notices.use_or_insert_entry(session, || notice).merge_notice(notice, own_region);
+        }
+        last_region
+    }
+
+    pub fn export_records(&self, now: Instant) -> Vec<(SessionKey, CopiedRecord)> {
+        let claims =
+            self.claims.iterate_entries().map(|(session, claim)| (*session, CopiedRecord::Claim(claim.record)));
+        let notices = self.notices.iterate_entries().map(|(session, &Notice { number, region, valid_until })| {
+            (*session, CopiedRecord::Notice { number, region, remaining_validity: valid_until - now })
+        });
+        claims.chain(notices).collect()
+    }
+
+    pub fn import_record(&mut self, session: SessionKey, record: CopiedRecord, now: Instant) {
+        match record {
+            CopiedRecord::Claim(record) => {
+                let claim = Claim { record, horizon: self.get_horizon(), is_copied: true };
+                self.claims.peek_or_import_entry(session, claim).merge_record(record, true);
+            }
+            CopiedRecord::Notice { number, region, remaining_validity } => {
+                let notice = Notice { number, region, valid_until: now + remaining_validity };
+                self.notices.peek_or_import_entry(session, notice).merge_notice(notice, self.region);
+            }
+        }
+    }
+}
+
+impl Notice {
+    /// If two regions have started one transaction, each keeps the other, so that the next claims of both meet.
+    fn merge_notice(&mut self, other: Self, own_region: RegionId) {
+        let get_rank = |notice: &Self| (notice.number, notice.region != own_region, notice.valid_until);
+        if get_rank(&other) > get_rank(self) {
+            *self = other;
+        }
+    }
+}
