@@ -5,8 +5,6 @@ pub mod continuation;
 mod session_checks;
 mod shutdown;
 
-pub(crate) use crate::commands::control::resends_after_reauthentication;
-
 use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;

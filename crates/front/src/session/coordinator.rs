@@ -17,7 +17,7 @@ pub use super::write_inquiry::build_reused_number_failure;
 use super::registration::{LEASE_DURATION, ROUND_TIMEOUT, Registration, RegistryError};
 use super::registry_client::{RegistrationId, RegistryClient};
 use super::table::{HeldClaim, SessionTable, derive_transaction_id, hash_database_name};
-use super::write_attempts::{WriteAttempts, build_message, send_to_relays};
+use super::write_attempts::{WriteAttempts, build_message, list_relays, send_to_relays};
 use super::write_inquiry::{InquiryKind, PendingInquiry};
 use crate::commands::parser::SessionNumber;
 use crate::connection::Connection;
@@ -508,7 +508,8 @@ impl<T> SessionCoordinator<T> {
         if needs_recent_claim && action != SessionAction::Verify && now - start_time > LEASE_DURATION {
             let verification = self.build_verification(&claim, now, deadline);
             self.registry.update_registration(environment.context, environment.router, id, now, |registration| {
-                *registration = Registration { epoch: registration.epoch.wrapping_add(1), ..verification };
+                let previous_epoch = std::mem::replace(registration, verification).epoch;
+                registration.epoch = previous_epoch.wrapping_add(1);
             });
             return self.poll_claim(environment, id, (user, number), false);
         }
@@ -601,7 +602,10 @@ impl<T> SessionCoordinator<T> {
         };
         let pending = self.inquiries.get_mut(&inquirer.time_us);
         match (pending.filter(|pending| pending.get_inquiry().inquirer.attempt == inquirer), message) {
-            (Some(pending), InquiryMessage::Report(report)) => pending.handle_report(report, environment.now),
+            (Some(pending), InquiryMessage::Report(report)) => {
+                let relay_count = list_relays(environment, report.region).len();
+                pending.handle_report((relay.node, relay_count), report, environment.now);
+            }
             (Some(pending), InquiryMessage::Answer { answer, .. }) => pending.handle_answer(answer, environment.now),
             _ => return,
         }

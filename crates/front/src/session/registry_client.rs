@@ -273,7 +273,9 @@ impl RegistryClient {
         ResultBatch { region, map_delta, snapshot_age, results }: ResultBatch,
         now: Instant,
     ) {
-        let has_new_map = map_delta.map(|delta| router.update_region_map(context, region, *delta)).is_some();
+        let known_version = update_partition_map(&mut self.outbox.maps, router, region).get_version();
+        map_delta.into_iter().for_each(|delta| router.update_region_map(context, region, *delta));
+        let has_new_map = update_partition_map(&mut self.outbox.maps, router, region).get_version() != known_version;
         let own_region = self.outbox.own_region;
         for result in results {
             let (id, epoch) = RegistrationId::decode_token(result.token);
@@ -293,6 +295,9 @@ impl RegistryClient {
             if registration.action == (SessionAction::Claim { tracks_region: true }) {
                 registration.is_new_in_region |= region == own_region && result.last_region != Some(own_region);
                 result.last_region.into_iter().for_each(|region| registration.add_region(region, false, now));
+            }
+            if has_new_map {
+                registration.rounds.iter_mut().for_each(|round| round.resend_time = now);
             }
             if has_new_map || registration.rounds.len() > round_count {
                 self.outbox.advance_rounds(context, router, slot, now);

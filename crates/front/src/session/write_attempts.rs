@@ -7,6 +7,7 @@ use super::coordinator::Environment;
 use crate::connection::Connection;
 use hearthdb_base::{Address, Instant, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use hearthdb_protocol::write_inquiry::{
@@ -41,7 +42,7 @@ pub fn build_message(message: InquiryMessage) -> Message {
     Message::Session(SessionMessage::Inquiry(Box::new(message)))
 }
 
-pub fn send_to_relays(environment: &mut Environment<'_>, region: RegionId, message: &Message) {
+pub fn list_relays(environment: &mut Environment<'_>, region: RegionId) -> NodeList {
     let (shard, router) = (ShardId::for_directory(region), &mut *environment.router);
     // The router's list is current only for the directory that this front polls, and the map only while placement runs.
     let mut nodes = router.list_voters(environment.context, shard);
@@ -51,8 +52,12 @@ pub fn send_to_relays(environment: &mut Environment<'_>, region: RegionId, messa
         nodes.extend((!nodes.contains(&node)).then_some(node));
     }
     nodes
-        .into_iter()
-        .for_each(|node| environment.context.send_message(Address { node, worker: shard.worker }, message));
+}
+
+pub fn send_to_relays(environment: &mut Environment<'_>, region: RegionId, message: &Message) {
+    for node in list_relays(environment, region) {
+        environment.context.send_message(Address { node, worker: ShardId::for_directory(region).worker }, message);
+    }
 }
 
 impl WriteAttempts {

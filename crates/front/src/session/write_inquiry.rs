@@ -11,7 +11,7 @@
 //!   Node.js, it again suffices that no lower number is unused.
 
 use crate::failure::{Failure, RequestKind};
-use hearthdb_base::{Instant, RegionId};
+use hearthdb_base::{Instant, NodeId, RegionId};
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::write_inquiry::{AttemptState, Inquiry, InquiryAnswer, Numbering, RelayReport, WriteAttempt};
 use smallvec::SmallVec;
@@ -49,7 +49,9 @@ pub struct PendingInquiry {
     next_poll_time: Instant,
     /// The subject, and the other attempts that have received its reply.
     states: BTreeMap<WriteAttempt, AttemptState>,
-    reporting_regions: BTreeSet<RegionId>,
+    reporting_relays: BTreeSet<(RegionId, NodeId)>,
+    /// Of two inquirers that each have the reports of a majority in the subject's region, at least one knows the other.
+    has_majority_report: bool,
     /// The recipients of the first broadcast that a relay of this front's region has reported.
     broadcast_workers: Option<Vec<u64>>,
     answering_workers: BTreeSet<u64>,
@@ -83,7 +85,8 @@ impl PendingInquiry {
             start_time: now,
             next_poll_time: now,
             states: subject.into_iter().collect(),
-            reporting_regions: BTreeSet::new(),
+            reporting_relays: BTreeSet::new(),
+            has_majority_report: false,
             broadcast_workers: None,
             answering_workers: BTreeSet::new(),
             has_other_database: false,
@@ -120,11 +123,14 @@ impl PendingInquiry {
         is_useful.then_some((self.inquiry, &self.regions))
     }
 
-    pub fn handle_report(&mut self, report: RelayReport, now: Instant) {
+    /// `relay_count` is the number of relays in the region of `relay`.
+    pub fn handle_report(&mut self, (relay, relay_count): (NodeId, usize), report: RelayReport, now: Instant) {
         if report.subject != self.inquiry.subject {
             return;
         }
-        self.reporting_regions.insert(report.region);
+        self.reporting_relays.insert((report.region, relay));
+        let report_count = self.reporting_relays.iter().filter(|(region, _)| *region == report.region).count();
+        self.has_majority_report |= report.region == report.subject.region && 2 * report_count > relay_count;
         self.advance_state(self.inquiry.subject, report.subject_state, now);
         for other in report.other_inquirers {
             if self.kind == InquiryKind::Repetition {
@@ -208,8 +214,8 @@ impl PendingInquiry {
     fn decide_equal_write(&self, now: Instant) -> Option<bool> {
         let (subject, is_late) = (self.inquiry.subject, self.is_late(now));
         // Only a relay knows the other inquirers.
-        let has_report = self.reporting_regions.contains(&subject.region)
-            || (is_late && (self.kind == InquiryKind::SlowWrite || !self.reporting_regions.is_empty()));
+        let has_report = self.has_majority_report
+            || (is_late && (self.kind == InquiryKind::SlowWrite || !self.reporting_relays.is_empty()));
         let has_timed_out = now - self.start_time >= FRONT_TIMEOUT;
         // A session that waits for a retry takes no later number.
         let may_be_retry = self.numbering >= Numbering::FollowsPrevious && !self.is_superseded;
