@@ -49,8 +49,6 @@ pub struct SessionRequest {
     /// Set by `RerunGuard::check_statement`.
     pending_changes: PendingChanges,
     collection_hash: u64,
-    /// Another front has started the transaction too, and may have acknowledged a write.
-    pub is_split: bool,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -151,16 +149,19 @@ impl SessionRequest {
         Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 }.max(self.session_time.unwrap_or(MIN_TIME))
     }
 
-    /// Returns the error for a request without a `RerunGuard`. Another front may have acknowledged a write.
+    /// Returns the error for a request without a `RerunGuard`.
     pub fn adjust_unguarded_failure(&self, role: TransactionRole, mapper: ObjectMapper, failure: Failure) -> Failure {
-        let is_unwritten = (matches!(role, TransactionRole::First(_)) && !self.is_split)
-            || self.action == Action::Commit { is_read_only: true };
-        if mapper != ObjectMapper::Django && failure.is_transient() && !is_unwritten {
-            forbid_rerun(failure)
-        } else {
-            failure
+        match (role, self.action) {
+            (TransactionRole::First(_), _) | (_, Action::Commit { is_read_only: true }) => failure,
+            _ => adjust_split_failure(Some(mapper), failure),
         }
     }
+}
+
+/// Returns the error for a request of a transaction in which another front may have acknowledged a write.
+pub fn adjust_split_failure(mapper: Option<ObjectMapper>, failure: Failure) -> Failure {
+    let tracks_changes = mapper.is_some_and(|mapper| mapper != ObjectMapper::Django);
+    if tracks_changes && failure.is_transient() { forbid_rerun(failure) } else { failure }
 }
 
 impl RerunGuard {
@@ -217,7 +218,7 @@ impl RerunGuard {
             return failure;
         }
         self.is_interrupted = true;
-        self.has_changed_objects |= request.is_split || request.pending_changes.saves_outside_array;
+        self.has_changed_objects |= request.pending_changes.saves_outside_array;
         if self.mapper != ObjectMapper::Django && self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 

@@ -67,12 +67,10 @@ impl FrontWorker {
     }
 
     pub(crate) fn advance_shutdown(&mut self, context: &mut dyn Context) {
-        self.announce_answers(context);
         let Some(shutdown) = &mut self.shutdown else { return };
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
-        let is_drained = self.pending_write_end_count == 0
-            && request_count == shutdown.deferred_requests.len()
-            && self.sessions.count_transactions_in_progress() == 0;
+        let is_drained =
+            request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;
         let has_timed_out = self.now >= shutdown.deadline + MAX_DRAIN_EXTENSION
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
         let had_drain_ended = shutdown.has_drain_ended;

@@ -11,5 +11,6 @@ mod other_fronts;
 mod outcomes;
 mod outdated_requests;
 mod quarantine;
+mod registries;
 mod scripted_catalog;
 mod sessions;
