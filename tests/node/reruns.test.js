@@ -299,6 +299,7 @@ const CORRECT_PROGRAMS = {
   async incrementAfterContendedRead(Stock, Order, session, id) {
     const stock = await Stock.findById(1).session(session);
     await Order.updateOne({ _id: id }, { state: "paid", $inc: { total: 5 } }, { session });
+    await Order.updateOne({ _id: -id }, { $inc: { total: -5 } }, { session, upsert: true });
     await stock.set({ count: stock.count + 1 }).save();
   },
   async onlyUpdates(Stock, Order, session, id) {

@@ -81,7 +81,8 @@ impl LoadedDocuments {
         self.record_documents(collection_hash, iterate_array("documents"));
         let mut changes = PendingChanges::default();
         for entry in iterate_array("updates").take(MAX_INSPECTED_UPDATES).filter_map(Value::as_document) {
-            let document_hash = entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));
+            let document_hash =
+                entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));
             let Some((document_hash, update)) = document_hash.zip(entry.get("u").as_document()) else { continue };
             let increments = update.get("$inc").as_document().filter(|_| !self.hashes.contains(&document_hash));
             if increments.is_some_and(|paths| paths.get("__v").is_number()) {

@@ -200,8 +200,10 @@ impl RerunGuard {
         request.collection_hash = hash_collection_name(command);
         request.pending_changes = loaded_documents.inspect_command(request.collection_hash, command);
         let PendingChanges { may_be_doubled, amounts, .. } = request.pending_changes;
-        let has_other_amounts = amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
-        if self.is_rerun() && (may_be_doubled || has_other_amounts) {
+        let has_other_amounts =
+            amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
+        // The refused write was the first one, so only the first write repeats it.
+        if self.is_rerun() && (may_be_doubled || (has_other_amounts && !self.has_changed_objects)) {
             (self.has_changed_objects, self.is_interrupted) = (true, true);
             let message = "this rerun's update may include the unsaved changes of the previous attempt";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
