@@ -16,14 +16,16 @@ pub mod input_buffer;
 pub mod reply;
 pub mod reply_memory;
 pub mod scram;
+mod session_time;
 pub mod wire;
 
 use crate::commands::control::RequestOrigin;
 use crate::commands::parser::find_transaction_role;
 use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::rerun_guard::{ConnectionUse, SessionRequest};
 use crate::fair_pool::{Charge, FairPool};
 use crate::quota::Reservation;
-use crate::session::duplicate_writes::WriteAttempt;
+use crate::session::coordinator::CheckState;
 use crate::worker::FrontWorker;
 use crate::worker::continuation::{RequestJob, TimerId};
 use bson::raw::RawDocumentBuf;
@@ -59,8 +61,9 @@ pub struct ActiveRequest {
     pub max_time_timer: Option<TimerId>,
     pub memory_charge: Option<Charge>,
     pub job: Option<RequestJob>,
-    /// The request's `afterClusterTime`.
-    pub session_time: Option<bson::Timestamp>,
+    /// Has the claim of a first statement, which its failure awaits.
+    pub checks: CheckState,
+    pub session_request: SessionRequest,
 }
 
 pub struct Connection {
@@ -75,8 +78,8 @@ pub struct Connection {
     pub conversation: Option<Box<Conversation>>,
     pub application_name: Option<String>,
     pub driver: DriverProperties,
-    /// The latest request, if the registry must learn of its failure.
-    pub last_write: Option<WriteAttempt>,
+    /// `WriteAttempt::time_us` of the latest request, until that has failed.
+    pub last_write_time_us: Option<u64>,
     pub origin: RequestOrigin,
     /// The `connectionId` in the reply to `hello`.
     pub number: i32,
@@ -86,6 +89,7 @@ pub struct Connection {
     pub unsent_reply: Option<UnsentReply>,
     pub login_charge: Option<Charge>,
     pub open_time: Instant,
+    pub usage: ConnectionUse,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -164,14 +168,15 @@ impl FrontWorker {
             conversation: None,
             application_name: None,
             driver: DriverProperties::default(),
-            last_write: None,
-            origin: RequestOrigin::new(self.directory.get_catalog_position()),
+            last_write_time_us: None,
+            origin: RequestOrigin::new(self.now, self.directory.get_catalog_position()),
             number: self.shared.created_connection_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1),
             input: InputBuffer::default(),
             is_waiting_for_memory: false,
             unsent_reply: None,
             login_charge: None,
             open_time: self.now,
+            usage: ConnectionUse::default(),
             last_reply_time: self.now,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -193,9 +198,10 @@ impl FrontWorker {
     }
 
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
-        self.report_disconnect(id);
+        self.record_request_failure(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_closed, connection.input) = (true, InputBuffer::default());
+        (connection.is_closed, connection.input, connection.usage) =
+            (true, InputBuffer::default(), ConnectionUse::default());
         if connection.request.is_none() {
             self.connections.remove(&id);
         }
@@ -331,7 +337,7 @@ impl FrontWorker {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.request.as_ref().is_some_and(|active| active.header.format != ReplyFormat::Suppressed) {
             connection.last_reply_time = self.now;
-            connection.origin.record_reply(self.directory.get_catalog_position());
+            connection.origin.record_reply(self.now, self.directory.get_catalog_position());
         }
         if let Some(request) = connection.request.take() {
             request.max_time_timer.into_iter().for_each(|timer| self.continuations.cancel_timer(timer));
