@@ -7,6 +7,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Transactions
 
 - [Abort storms](transactions/abort-storms.md): repair and retry scheduling for 150 writers on one document, each measured alone.
+- [Conflicts at the statement](transactions/early-conflicts.md): an expiring priority for libraries that mishandle a failed commit.
 - [Conflict detection, old versions and outcome records](transactions/conflict-detection.md): serializable commits without locks.
 - [Read versions: the leader's applied index, confirmed by the caller's probes](transactions/read-versions.md): no stale read, without clocks or another hop.
 - [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.

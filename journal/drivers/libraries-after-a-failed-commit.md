@@ -1,6 +1,7 @@
 # Libraries mishandle a conflict at the commit
 
-A model-run test of applications found these. All are open. Their cases are expected failures in `tests/faults/cases.toml`.
+A model-run test of applications found these. An [expiring priority](../transactions/early-conflicts.md) later fixed them for conflicts, except
+with the plain Node.js driver.
 
 | Library | Cause | Case |
 | --- | --- | --- |
