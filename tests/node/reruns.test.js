@@ -8,7 +8,7 @@ import net from "node:net";
 import { test } from "node:test";
 import { connectClient, createDatabase, regions } from "./cluster.js";
 
-/** @type {import("mongoose")} */
+/** @type {typeof import("mongoose").default} */
 const mongoose = (await import(process.env.MONGOOSE_PACKAGE ?? "mongoose")).default;
 
 /** @typedef {import("mongoose").ClientSession} Session */
