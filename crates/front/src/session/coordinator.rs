@@ -542,7 +542,7 @@ impl<T> SessionCoordinator<T> {
             return;
         };
         let inquirer = Inquirer { attempt, number: id.number, is_replay: kind == InquiryKind::Replay };
-        let inquiry = Inquiry { inquirer, subject, id, session_id, is_broadcast: false };
+        let inquiry = Inquiry { inquirer, subject, id, user: operation.user.id, session_id, is_broadcast: false };
         let database = (home.region, hash_database_name(&operation.database_name));
         let numbering = (numbering, operation.request.driver.increments_for_each_write);
         self.inquiries

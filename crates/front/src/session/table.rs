@@ -377,10 +377,9 @@ impl SessionTable {
         result.ok().flatten().unwrap_or_default()
     }
 
-    pub fn find_number_use(&mut self, session_id: SessionId, key: SessionKey) -> Option<NumberUse> {
+    pub fn find_number_use(&mut self, user: UserId, session_id: SessionId) -> Option<NumberUse> {
         self.entries.update_partition(&session_id, |entries| {
-            let session =
-                entries.values().filter(|session| session.id.session == key).max_by_key(|session| session.id.number)?;
+            let session = entries.get(&(user, session_id))?;
             let transaction_hash =
                 session.transaction.as_ref().map(|transaction| hash_database_name(&transaction.database_name));
             let database_hash = transaction_hash.or(session.write_database_hash).unwrap_or(0);

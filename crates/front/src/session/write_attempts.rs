@@ -108,7 +108,7 @@ impl WriteAttempts {
             inquirer: inquiry.inquirer.attempt,
             worker,
             states: own_attempts.map(|attempt| (*attempt, self.find_state(environment, attempt))).collect(),
-            number_use: environment.table.find_number_use(inquiry.session_id, inquiry.id.session),
+            number_use: environment.table.find_number_use(inquiry.user, inquiry.session_id),
         }
     }
 

@@ -97,16 +97,15 @@ impl FrontWorker {
             state,
             move |coordinator, environment, state| coordinator.check_failure(environment, state, &user, number),
             move |worker, context, result| {
+                let active = worker.find_connection(&request).and_then(|connection| connection.request.as_mut());
+                active.into_iter().for_each(|active| active.session_request.is_split = !matches!(result, Ok(false)));
                 let failure = match result {
-                    Ok(false) => failure,
                     Err(SessionFailure::Rejected(split_failure))
                         if failure.error.code == ErrorCode::NoSuchTransaction =>
                     {
                         split_failure
                     }
-                    Ok(true) | Err(_) => {
-                        crate::compatibility::rerun_guard::adjust_split_failure(request.driver.mapper, failure)
-                    }
+                    _ => failure,
                 };
                 worker.send_error_reply(context, &request, failure);
             },

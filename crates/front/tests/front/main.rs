@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod early_refusals;
+mod equal_writes;
 mod fixture;
 mod fuzz;
 mod input;
