@@ -4,6 +4,7 @@
 //! but only that attempt's front knows whether its client had a reason to retry. Fronts accept no connections, so the
 //! voters of a directory shard relay these messages.
 
+use crate::catalog::UserId;
 use crate::data::TransactionId;
 use hearthdb_base::{Address, RegionId};
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,7 @@ pub struct Inquiry {
     /// The attempt that the outcome record names.
     pub subject: WriteAttempt,
     pub id: TransactionId,
+    pub user: UserId,
     /// The driver's `lsid`.
     pub session_id: u128,
     /// Also asks all other fronts of the relay's region which numbers they have received.

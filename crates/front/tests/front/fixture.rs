@@ -280,6 +280,13 @@ impl Fixture {
         self.try_connect_user(user_name).unwrap()
     }
 
+    /// Returns a connection of the user `alice` whose handshake has `driver_name`.
+    pub fn connect_driver(&mut self, driver_name: &str) -> ConnectionId {
+        let connection = self.connect_user("alice");
+        self.run_command(connection, build_handshake(driver_name));
+        connection
+    }
+
     /// Returns the last reply if the login fails.
     pub fn try_connect_user(&mut self, user_name: &str) -> Result<ConnectionId, Document> {
         let connection = self.open_connection();
@@ -461,6 +468,21 @@ pub fn start_front() -> (Fixture, ConnectionId) {
     let mut front = Fixture::new(FrontOptions::default());
     let connection = front.connect_user("alice");
     (front, connection)
+}
+
+/// Runs `fronts` until the first one replies on `connection`. Its statements and commits get `response`.
+pub fn await_reply(fronts: &mut [&mut Fixture], connection: ConnectionId, response: DataResponse) -> Document {
+    for _ in 0..5000 {
+        fronts[0].store_calls.retain(|call| !matches!(call.operation, DataOperation::Release { .. }));
+        if let Some(call) = fronts[0].store_calls.pop_back() {
+            fronts[0].deliver_response(call.store, call.id, Response::Data(response.clone()));
+        }
+        if let Some(reply) = fronts[0].poll_reply(connection) {
+            return reply;
+        }
+        fronts.iter_mut().for_each(|front| front.advance_time(1));
+    }
+    panic!("the front has not replied within 5 s");
 }
 
 pub fn encode_message(opcode: u32, payload: &[u8]) -> Vec<u8> {
