@@ -308,9 +308,9 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
-        let (has_progressed, is_stopping) = (self.handle_completions(context), self.shutdown.is_some());
+        let has_progressed = self.handle_completions(context);
         let (coordinator, mut environment) = self.borrow_coordinator(context);
-        let session_deadline = coordinator.flush_messages(&mut environment, is_stopping);
+        let session_deadline = coordinator.flush_messages(&mut environment);
         if has_progressed || !self.resumable_connections.is_empty() {
             return now;
         }

@@ -150,7 +150,8 @@ impl SessionRegistry {
             return;
         }
         let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
-        let is_first_map = previous_map.iterate_partitions().next().is_none();
+        // The placement shard forms before the directory, which is the root of all partitions.
+        let is_first_map = previous_map.get_partition(0).is_none();
         let (address, now) = (context.get_address(), context.get_time());
         let mut previous_partitions = std::mem::take(&mut self.partitions);
         for Partition { shard, voters } in self.map.iterate_partitions() {

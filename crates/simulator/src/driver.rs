@@ -82,6 +82,7 @@ pub struct Driver {
     pub needs_early_conflicts: bool,
     credentials: Credentials,
     connection: Option<ConnectionId>,
+    last_front: Option<NodeIndex>,
 }
 
 impl Driver {
@@ -97,6 +98,7 @@ impl Driver {
             needs_early_conflicts: false,
             credentials: Credentials { user: user.into(), password: PASSWORD.into() },
             connection: None,
+            last_front: None,
         }
     }
 
@@ -105,6 +107,11 @@ impl Driver {
         let (simulation, fronts, credentials) =
             (self.simulation.clone(), self.fronts.clone(), self.credentials.clone());
         Self { simulation, fronts, credentials, connection: None, ..*self }
+    }
+
+    /// Returns the front of the latest connection.
+    pub fn get_front(&self) -> Option<NodeIndex> {
+        self.last_front
     }
 
     /// Makes the next command choose a front again.
@@ -183,6 +190,7 @@ impl Driver {
 
     async fn connect_to_front(&mut self) -> Option<()> {
         let front = self.simulation.choose_value(&self.fronts);
+        self.last_front = Some(front);
         self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
         if self.resends_commands || self.needs_early_conflicts {
             let name = if self.resends_commands { "hearthdb-client" } else { "PyMongo|Motor" };

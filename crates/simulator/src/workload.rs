@@ -2,6 +2,7 @@
 
 mod expiry;
 mod late_retry;
+mod split_transaction;
 
 use crate::driver::{DATABASE_LOST, Driver, Failure};
 use crate::history::{Attempt, Exposure, Key, Lists, Operation, Outcome, Predicate, Value};
@@ -14,6 +15,8 @@ pub const COLLECTION: &str = "lists";
 /// Clients use a window of this many keys, which slides, so that inserts into scanned ranges never end.
 const KEY_WINDOW: u64 = 5;
 const APPENDS_PER_KEY: Value = 6;
+/// The share of transactions of which one statement reaches another front.
+const SPLIT_PROBABILITY: f64 = 0.04;
 const MAX_RESEND_COUNT: u32 = 8;
 /// The failures that faults may cause. Any other code is a bug.
 const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
@@ -240,8 +243,17 @@ impl Client {
             }
         };
         self.is_commit_read_only = !operations.iter().any(|operation| matches!(operation, Operation::Append(..)));
+        let is_split = simulation.draw_bool(SPLIT_PROBABILITY) && self.divert_statement(self.draw_key()).await;
         let command = doc! {"commitTransaction": 1};
         let outcome = self.send_until_decided(&command).await.0;
+        if is_split {
+            simulation.count_event("SplitTransaction");
+            assert_ne!(
+                outcome,
+                Outcome::Committed,
+                "a transaction has committed after another front answered a statement"
+            );
+        }
         if outcome == Outcome::Committed {
             simulation
                 .history

@@ -18,6 +18,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "Compacted",
     "ErasureChecked",
     "LateRetryAnswered",
+    "SplitTransaction",
     "Revoked",
     "Error462",
     "Error14031",
@@ -69,6 +70,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],
         PlantedBug::NoCatalogCheckAfterOverride => vec![Fault::OverrideStores],
         PlantedBug::ExpiryOutsideSerialOrder => vec![Fault::ClockJump],
+        PlantedBug::NoClaimConflict | PlantedBug::NoLeaseWait => vec![Fault::ClockJump],
         PlantedBug::OutcomeExpiryWithoutTrace => vec![Fault::AddStore],
     }
 }

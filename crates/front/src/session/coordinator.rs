@@ -385,6 +385,11 @@ impl<T> SessionCoordinator<T> {
         self.attempts.record_failure(connection, now);
     }
 
+    /// Called before each check of whether the worker may exit.
+    pub fn announce_stop(&mut self) {
+        self.attempts.announce_stop();
+    }
+
     pub fn suspend_waiter(&mut self, wait: WaitId, waiter: T) {
         self.waiters.entry(wait).or_default().push(waiter);
     }
@@ -425,11 +430,9 @@ impl<T> SessionCoordinator<T> {
     }
 
     /// Returns the time by which `handle_tick` must be called.
-    pub fn flush_messages(&mut self, environment: &mut Environment<'_>, is_stopping: bool) -> Option<Instant> {
-        let deadlines = [
-            self.registry.flush_requests(environment.context),
-            self.attempts.flush_heartbeats(environment, is_stopping),
-        ];
+    pub fn flush_messages(&mut self, environment: &mut Environment<'_>) -> Option<Instant> {
+        let deadlines =
+            [self.registry.flush_requests(environment.context), self.attempts.flush_heartbeats(environment)];
         deadlines.into_iter().flatten().chain(self.inquiries.values().map(PendingInquiry::get_next_poll_time)).min()
     }
 

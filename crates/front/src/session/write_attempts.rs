@@ -36,6 +36,7 @@ pub struct WriteAttempts {
     /// The regions that get heartbeats, each with the time of its latest use.
     relay_regions: BTreeMap<RegionId, Instant>,
     next_heartbeat_time: Instant,
+    is_stopping: bool,
 }
 
 pub fn build_message(message: InquiryMessage) -> Message {
@@ -69,6 +70,7 @@ impl WriteAttempts {
             failures: BTreeMap::new(),
             relay_regions: BTreeMap::new(),
             next_heartbeat_time: Instant::default(),
+            is_stopping: false,
         }
     }
 
@@ -125,18 +127,23 @@ impl WriteAttempts {
         self.failures.get(&attempt.time_us).map_or(AttemptState::Answered, |(state, _)| *state)
     }
 
-    /// Returns the time of the next heartbeat. A stopping front delivers its replies, so it does not delay the watermark.
-    pub fn flush_heartbeats(&mut self, environment: &mut Environment<'_>, is_stopping: bool) -> Option<Instant> {
+    /// Sends a heartbeat at once. A stopping front delivers its replies, so it no longer delays the watermark.
+    pub fn announce_stop(&mut self) {
+        (self.is_stopping, self.next_heartbeat_time) = (true, Instant::default());
+    }
+
+    /// Returns the time of the next heartbeat.
+    pub fn flush_heartbeats(&mut self, environment: &mut Environment<'_>) -> Option<Instant> {
         let now = environment.now;
         if self.relay_regions.is_empty() {
             return None;
         }
-        if now >= self.next_heartbeat_time || is_stopping {
+        if now >= self.next_heartbeat_time {
             self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
             while self.failures.first_key_value().is_some_and(|(_, (_, time))| now - *time > FAILURE_RETENTION) {
                 self.failures.pop_first();
             }
-            let watermark_us = match is_stopping {
+            let watermark_us = match self.is_stopping {
                 true => self.last_time_us.max(now.as_micros()),
                 false => now.as_micros().saturating_sub(WATERMARK_DELAY.as_micros() as u64),
             };

@@ -3,6 +3,7 @@
 use super::FrontWorker;
 use super::continuation::Continuation;
 use crate::commands::parser::SessionNumber;
+use crate::compatibility::rerun_guard::adjust_split_failure;
 use crate::connection::reply::ClientRequest;
 use crate::data::operation::{Operation, Stage};
 use crate::failure::Failure;
@@ -97,15 +98,14 @@ impl FrontWorker {
             state,
             move |coordinator, environment, state| coordinator.check_failure(environment, state, &user, number),
             move |worker, context, result| {
-                let active = worker.find_connection(&request).and_then(|connection| connection.request.as_mut());
-                active.into_iter().for_each(|active| active.session_request.is_split = !matches!(result, Ok(false)));
                 let failure = match result {
+                    Ok(false) => failure,
                     Err(SessionFailure::Rejected(split_failure))
                         if failure.error.code == ErrorCode::NoSuchTransaction =>
                     {
                         split_failure
                     }
-                    _ => failure,
+                    Ok(true) | Err(_) => adjust_split_failure(request.driver.mapper, failure),
                 };
                 worker.send_error_reply(context, &request, failure);
             },

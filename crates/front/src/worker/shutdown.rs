@@ -68,6 +68,7 @@ impl FrontWorker {
 
     pub(crate) fn advance_shutdown(&mut self, context: &mut dyn Context) {
         let Some(shutdown) = &mut self.shutdown else { return };
+        self.coordinator.announce_stop();
         let request_count = self.connections.values().filter(|connection| connection.request.is_some()).count();
         let is_drained =
             request_count == shutdown.deferred_requests.len() && self.sessions.count_transactions_in_progress() == 0;

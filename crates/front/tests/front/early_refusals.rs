@@ -42,8 +42,10 @@ fn register_the_abort_of_a_refused_start_before_the_reply_and_the_exit() {
         assert_eq!(stopping_front.poll_reply(other_connection), None);
         assert_ne!(stopping_front.worker.get_status(), WorkerStatus::Stopped);
         stopping_front.unreachable_nodes.clear();
-        stopping_front.advance_time(250);
-        assert_failure(&stopping_front.poll_reply(other_connection).unwrap(), 91, TRANSIENT);
+        let reply = await_reply(&mut [&mut stopping_front, &mut front], other_connection, build_closed());
+        // The other front has acknowledged a write, which a rerun of Mongoose could omit.
+        assert_failure(&reply, 91, if driver_name == "nodejs" { TRANSIENT } else { &[] });
+        stopping_front.advance_time(30);
         assert_eq!(stopping_front.worker.get_status(), WorkerStatus::Stopped);
         assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
     }
@@ -91,7 +93,9 @@ fn abort_only_the_own_users_transaction_from_a_revoked_connection() {
             };
             other_front.catalog.dropped_users.extend(user_name);
             other_front.advance_time(3000);
-            assert_failure(&other_front.run_command(other_connection, statement.clone()), expected_code, &[]);
+            other_front.send_command(other_connection, statement.clone());
+            let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_closed());
+            assert_failure(&reply, expected_code, &[]);
             assert_eq!(other_front.context.closed_connections.contains(&other_connection), user_name.is_some());
             if user_name == Some("alice") {
                 assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);

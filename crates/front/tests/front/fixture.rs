@@ -336,9 +336,13 @@ impl Fixture {
         Some(Document::from_reader(&self.context.replies.get_mut(&connection)?.pop_front()?[21..]).unwrap())
     }
 
-    /// Answers the newest data request, and returns it.
+    /// Answers the newest data request, and returns it. A `Release` has no response, so others take precedence.
     pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
-        let call = self.store_calls.pop_back().expect("the front has sent a data request");
+        let index = self.store_calls.iter().rposition(|call| !matches!(call.operation, DataOperation::Release { .. }));
+        let call = index
+            .and_then(|index| self.store_calls.remove(index))
+            .or_else(|| self.store_calls.pop_back())
+            .expect("the front has sent a data request");
         self.deliver_response(call.store, call.id, Response::Data(response));
         self.advance_time(40);
         call

@@ -226,20 +226,23 @@ fn commit_after_a_rolling_restart() {
 }
 
 #[test]
-fn repeat_a_claim_that_a_copy_may_have_missed() {
-    for (is_restarted, expected_count) in [(false, 2), (true, 5)] {
-        let (mut front, connection) = start_replicated_front("PyMongo");
-        open_transaction(&mut front, connection, 1);
-        front.unreachable_nodes.extend(&STORE_NAMES[1..]);
-        front.send_command(connection, begin_transaction(build_insert(), 2));
-        if is_restarted {
-            front.restart_stores(&["second"]);
-        }
-        front.unreachable_nodes.clear();
-        front.registration_count = 0;
-        front.advance_time(40);
-        assert_eq!(front.registration_count, expected_count, "is_restarted={is_restarted}");
-    }
+fn discard_the_vote_of_a_store_that_has_restarted_and_copied_another_before_the_claim() {
+    let (mut front, connection) = start_replicated_front("PyMongo");
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_driver("PyMongo");
+    front.unreachable_nodes.extend(["second", "third"]);
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.restart_stores(&["local"]);
+    // The store starts its copy at its next message.
+    let session = doc! { "lsid": { "id": bson::Uuid::from_bytes([1; 16]) } };
+    other_front.send_command(other_connection, add_fields(begin_transaction(build_find(), 1), session));
+    front.unreachable_nodes = vec!["local", "third"];
+    front.advance_time(100);
+    front.send_response(Response::Data(build_open(true)));
+    assert_eq!(front.poll_reply(connection), None);
+    front.unreachable_nodes.clear();
+    front.advance_time(200);
+    assert_success(&front.poll_reply(connection).unwrap());
 }
 
 #[test]
