@@ -246,9 +246,10 @@ test("concurrent saves through two fronts are both stored, or neither", async (c
   const dbName = await createDatabase(connectClient(context, "us-east"), "us-east");
   const orders = Array.from({ length: 120 }, (_, index) => ({ ...INITIAL_ORDER, _id: index }));
   await useModels(await startProxy(context, 2), { dbName }, orders, async (connection, _, Order) => {
-    await Promise.all(orders.slice(0, 8).map(() => Order.findOne()));
     const errorCodes = new Set();
     for (let id = 0; id < orders.length; id += 2) {
+      // Concurrent reads change which connections the pool uses next.
+      await Promise.all(orders.slice(0, 2 + (id % 7)).map(() => Order.findOne()));
       const pair = await Order.find({ _id: [id, id + 1] });
       const errorCode = await RUNNERS.withTransaction(connection, async (session) => {
         const results = await Promise.allSettled(pair.map((/** @type {any} */ order) => order.set({ state: "paid" }).save({ session })));
