@@ -49,8 +49,6 @@ pub struct SessionRequest {
     /// Set by `RerunGuard::check_statement`.
     pending_changes: PendingChanges,
     collection_hash: u64,
-    /// Another front has started the transaction too, and may have acknowledged a write.
-    pub is_split: bool,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -151,16 +149,19 @@ impl SessionRequest {
         Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 }.max(self.session_time.unwrap_or(MIN_TIME))
     }
 
-    /// Returns the error for a request without a `RerunGuard`. Another front may have acknowledged a write.
+    /// Returns the error for a request without a `RerunGuard`.
     pub fn adjust_unguarded_failure(&self, role: TransactionRole, mapper: ObjectMapper, failure: Failure) -> Failure {
-        let is_unwritten = (matches!(role, TransactionRole::First(_)) && !self.is_split)
-            || self.action == Action::Commit { is_read_only: true };
-        if mapper != ObjectMapper::Django && failure.is_transient() && !is_unwritten {
-            forbid_rerun(failure)
-        } else {
-            failure
+        match (role, self.action) {
+            (TransactionRole::First(_), _) | (_, Action::Commit { is_read_only: true }) => failure,
+            _ => adjust_split_failure(Some(mapper), failure),
         }
     }
+}
+
+/// Returns the error for a request of a transaction in which another front may have acknowledged a write.
+pub fn adjust_split_failure(mapper: Option<ObjectMapper>, failure: Failure) -> Failure {
+    let tracks_changes = mapper.is_some_and(|mapper| mapper != ObjectMapper::Django);
+    if tracks_changes && failure.is_transient() { forbid_rerun(failure) } else { failure }
 }
 
 impl RerunGuard {
@@ -199,8 +200,10 @@ impl RerunGuard {
         request.collection_hash = hash_collection_name(command);
         request.pending_changes = loaded_documents.inspect_command(request.collection_hash, command);
         let PendingChanges { may_be_doubled, amounts, .. } = request.pending_changes;
-        let has_other_amounts = amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
-        if self.is_rerun() && (may_be_doubled || has_other_amounts) {
+        let has_other_amounts =
+            amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
+        // The refused write was the first one, so only the first write repeats it.
+        if self.is_rerun() && (may_be_doubled || (has_other_amounts && !self.has_changed_objects)) {
             (self.has_changed_objects, self.is_interrupted) = (true, true);
             let message = "this rerun's update may include the unsaved changes of the previous attempt";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
@@ -217,7 +220,7 @@ impl RerunGuard {
             return failure;
         }
         self.is_interrupted = true;
-        self.has_changed_objects |= request.is_split || request.pending_changes.saves_outside_array;
+        self.has_changed_objects |= request.pending_changes.saves_outside_array;
         if self.mapper != ObjectMapper::Django && self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 

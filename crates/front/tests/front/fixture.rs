@@ -1,5 +1,6 @@
 //! A front worker whose directory answers by itself, and whose data requests a test answers one by one.
 
+use crate::registries::Registries;
 use crate::scripted_catalog::{FakeCatalog, PASSWORD};
 use bson::{Document, RawDocumentBuf, Uuid, doc};
 use bytes::Bytes;
@@ -8,12 +9,13 @@ use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DirectoryResponse, Entry, Query, Reply};
-use hearthdb_protocol::data::{DataOperation, DataResponse, Home, SessionKey, TransactionHandle, TransactionState};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
-use hearthdb_protocol::session_registry::{RecordCoverage, SessionFact, SessionRecord};
+use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
+use hearthdb_protocol::write_inquiry::InquiryMessage;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use std::cell::RefCell;
@@ -27,9 +29,10 @@ pub const REMOTE_HOME: Home = Home { shard: ShardId { region: RegionId(2), index
 pub const HANDLE: TransactionHandle = TransactionHandle { epoch: 1, term: 1, read_version: 7, serial: 9 };
 
 pub struct MockContext {
-    now: Instant,
+    pub now: Instant,
+    pub address: Address,
     random: SmallRng,
-    messages: VecDeque<(Address, Message)>,
+    pub messages: VecDeque<(Address, Message)>,
     jobs: VecDeque<(JobId, Job)>,
     pub replies: BTreeMap<ConnectionId, VecDeque<Vec<u8>>>,
     /// The parts of large replies, which a driver would hold until the client has read them.
@@ -39,6 +42,24 @@ pub struct MockContext {
     /// Closed by their clients, without an event so far.
     pub pending_disconnects: BTreeSet<ConnectionId>,
     pub queue_delay: Duration,
+}
+
+impl MockContext {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: Instant::from_micros(1_000_000),
+            address: Address { node: NodeId::from_name(&format!("front-{seed}")), worker: 0 },
+            random: SmallRng::seed_from_u64(seed),
+            messages: VecDeque::new(),
+            jobs: VecDeque::new(),
+            replies: BTreeMap::new(),
+            unread_parts: BTreeMap::new(),
+            paused_connections: BTreeSet::new(),
+            closed_connections: BTreeSet::new(),
+            pending_disconnects: BTreeSet::new(),
+            queue_delay: Duration::ZERO,
+        }
+    }
 }
 
 impl Environment for MockContext {
@@ -57,7 +78,7 @@ impl Environment for MockContext {
 
 impl Context for MockContext {
     fn get_address(&self) -> Address {
-        Address { node: NodeId::from_name("front"), worker: 0 }
+        self.address
     }
 
     fn get_queue_delay(&self) -> Duration {
@@ -115,6 +136,7 @@ pub struct StoreCall {
 
 pub struct Fixture {
     shared: Arc<SharedState>,
+    settings: FrontSettings,
     pub worker: FrontWorker,
     pub context: MockContext,
     pub store_calls: VecDeque<StoreCall>,
@@ -126,12 +148,12 @@ pub struct Fixture {
     pub change_entry: fn(Entry) -> Option<Entry>,
     /// Jobs wait while this is set.
     pub are_jobs_paused: bool,
-    /// What every registry reports.
-    pub memory_age_ms: u64,
-    pub coverage: RecordCoverage,
+    /// The requests that this worker has sent to session registries, and the messages that have carried them.
     pub registration_count: usize,
-    /// The registry of each store.
-    session_records: Rc<RefCell<BTreeMap<(NodeId, SessionKey), SessionRecord>>>,
+    pub batch_count: usize,
+    /// The inquiries about retryable writes that this worker has sent.
+    pub inquiry_count: usize,
+    registries: Rc<RefCell<Registries>>,
     term: u64,
     connection_count: u64,
     key_cache: KeyCache,
@@ -139,15 +161,21 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(options: FrontOptions) -> Self {
-        Self::start_worker(Self::build_shared_state(options, RegionId(1), &[]), 1)
+        Self::start_cluster(options, &[])
     }
 
     /// The local region also has the stores `store_names`.
     pub fn start_with_stores(store_names: &[&str]) -> Self {
-        Self::start_worker(Self::build_shared_state(FrontOptions::default(), RegionId(1), store_names), 1)
+        Self::start_cluster(FrontOptions::default(), store_names)
     }
 
-    fn build_shared_state(options: FrontOptions, region: RegionId, store_names: &[&str]) -> Arc<SharedState> {
+    fn start_cluster(options: FrontOptions, store_names: &[&str]) -> Self {
+        let settings = Self::build_settings(options, store_names);
+        let registries = Rc::new(RefCell::new(Registries::new(&settings.topology)));
+        Self::start_worker(SharedState::new(settings.clone()), settings, registries, 1)
+    }
+
+    fn build_settings(options: FrontOptions, store_names: &[&str]) -> FrontSettings {
         let describe_node = |name: &str, role| NodeDescriptor {
             name: name.into(),
             role,
@@ -168,59 +196,44 @@ impl Fixture {
         let describe_store =
             |name: &&str| NodeDescriptor { region: "local".into(), ..describe_node(name, NodeRole::Store) };
         topology.regions[0].stores.extend(store_names.iter().map(describe_store));
-        let settings =
-            FrontSettings { node_name: "front".into(), region, topology, limits: Default::default(), options };
-        SharedState::new(settings)
+        FrontSettings { node_name: "front".into(), region: RegionId(1), topology, limits: Default::default(), options }
     }
 
     /// Returns another worker of the same front.
     pub fn start_sibling(&self) -> Self {
-        Self { session_records: self.session_records.clone(), ..Self::start_worker(self.shared.clone(), 2) }
+        Self::start_worker(self.shared.clone(), self.settings.clone(), self.registries.clone(), 2)
     }
 
     /// Returns another front of the same region.
     pub fn start_other_front(&self) -> Self {
-        let shared = Self::new(FrontOptions::default()).shared;
-        Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 3) }
+        self.start_front_in(RegionId(1), 3)
     }
 
     pub fn start_remote_front(&self) -> Self {
-        let shared = Self::build_shared_state(FrontOptions::default(), RegionId(2), &[]);
-        Self { session_records: self.session_records.clone(), ..Self::start_worker(shared, 4) }
+        self.start_front_in(RegionId(2), 4)
     }
 
-    /// Empties the registry of every store, as a restart does.
-    pub fn clear_registries(&self) {
-        self.session_records.borrow_mut().clear();
+    pub fn start_front_in(&self, region: RegionId, seed: u64) -> Self {
+        let settings = FrontSettings { region, options: FrontOptions::default(), ..self.settings.clone() };
+        Self::start_worker(SharedState::new(settings.clone()), settings, self.registries.clone(), seed)
     }
 
-    pub fn clear_registry(&self, store_name: &str) {
-        self.session_records.borrow_mut().retain(|(node, _), _| *node != NodeId::from_name(store_name));
+    /// Empties the session registries of the stores `store_names`.
+    pub fn restart_stores(&self, store_names: &[&str]) {
+        store_names.iter().for_each(|name| self.registries.borrow_mut().restart_store(name));
     }
 
-    /// Gives every record of the store `store_name` the fact that another front has aborted its transaction.
-    pub fn register_abort(&self, store_name: &str) {
-        for ((node, _), record) in self.session_records.borrow_mut().iter_mut() {
-            record.facts.extend((*node == NodeId::from_name(store_name)).then_some(SessionFact::Aborted));
-        }
-    }
-
-    fn start_worker(shared: Arc<SharedState>, seed: u64) -> Self {
-        let mut context = MockContext {
-            now: Instant::from_micros(1_000_000),
-            random: SmallRng::seed_from_u64(seed),
-            messages: VecDeque::new(),
-            jobs: VecDeque::new(),
-            replies: BTreeMap::new(),
-            unread_parts: BTreeMap::new(),
-            paused_connections: BTreeSet::new(),
-            closed_connections: BTreeSet::new(),
-            pending_disconnects: BTreeSet::new(),
-            queue_delay: Duration::ZERO,
-        };
+    fn start_worker(
+        shared: Arc<SharedState>,
+        settings: FrontSettings,
+        registries: Rc<RefCell<Registries>>,
+        seed: u64,
+    ) -> Self {
+        let mut context = MockContext::new(seed);
         let mut fixture = Self {
             worker: FrontWorker::new(shared.clone(), &mut context),
             shared,
+            settings,
             context,
             store_calls: VecDeque::new(),
             unreachable_nodes: Vec::new(),
@@ -228,10 +241,10 @@ impl Fixture {
             is_creation_pending: false,
             change_entry: Some,
             are_jobs_paused: false,
-            memory_age_ms: u64::MAX,
-            coverage: RecordCoverage::default(),
             registration_count: 0,
-            session_records: Rc::default(),
+            batch_count: 0,
+            inquiry_count: 0,
+            registries,
             term: 1,
             connection_count: 0,
             key_cache: KeyCache::default(),
@@ -265,6 +278,13 @@ impl Fixture {
 
     pub fn connect_user(&mut self, user_name: &str) -> ConnectionId {
         self.try_connect_user(user_name).unwrap()
+    }
+
+    /// Returns a connection of the user `alice` whose handshake has `driver_name`.
+    pub fn connect_driver(&mut self, driver_name: &str) -> ConnectionId {
+        let connection = self.connect_user("alice");
+        self.run_command(connection, build_handshake(driver_name));
+        connection
     }
 
     /// Returns the last reply if the login fails.
@@ -316,9 +336,13 @@ impl Fixture {
         Some(Document::from_reader(&self.context.replies.get_mut(&connection)?.pop_front()?[21..]).unwrap())
     }
 
-    /// Answers the newest data request, and returns it.
+    /// Answers the newest data request, and returns it. A `Release` has no response, so others take precedence.
     pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
-        let call = self.store_calls.pop_back().expect("the front has sent a data request");
+        let index = self.store_calls.iter().rposition(|call| !matches!(call.operation, DataOperation::Release { .. }));
+        let call = index
+            .and_then(|index| self.store_calls.remove(index))
+            .or_else(|| self.store_calls.pop_back())
+            .expect("the front has sent a data request");
         self.deliver_response(call.store, call.id, Response::Data(response));
         self.advance_time(40);
         call
@@ -346,7 +370,19 @@ impl Fixture {
         });
     }
 
+    fn poll_mailbox(&mut self) -> Option<(Address, Message)> {
+        self.registries.borrow_mut().mailboxes.get_mut(&self.context.address)?.pop_front()
+    }
+
+    fn deliver_mailbox(&mut self) {
+        while let Some((from, message)) = self.poll_mailbox() {
+            self.worker.handle_event(&mut self.context, Event::Message { from, message });
+        }
+    }
+
     fn run_until_idle(&mut self) {
+        self.registries.borrow_mut().advance_clock(self.context.now);
+        self.deliver_mailbox();
         while self.worker.flush(&mut self.context) <= self.context.now
             || !self.context.messages.is_empty()
             || !(self.context.jobs.is_empty() || self.are_jobs_paused)
@@ -361,6 +397,7 @@ impl Fixture {
                     self.worker.handle_event(&mut self.context, Event::Message { from: to, message });
                 }
             }
+            self.deliver_mailbox();
         }
     }
 
@@ -370,17 +407,28 @@ impl Fixture {
 
     fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
-            Message::MapQuery { region, .. } => Some(Message::MapReply { region, delta: Box::default() }),
-            Message::RegisterSession { call, record } => {
-                self.registration_count += 1;
-                let mut records = self.session_records.borrow_mut();
-                let known_record = records.entry((store.node, record.id.session)).or_insert_with(|| record.clone());
-                known_record.merge_record(record);
-                Some(Message::SessionRegistered {
-                    call,
-                    record: known_record.clone(),
-                    coverage: RecordCoverage { age: Duration::from_millis(self.memory_age_ms), ..self.coverage },
-                })
+            Message::MapQuery { region, known_version } => {
+                let delta = self.registries.borrow().maps.get(&region).map(|map| map.compute_delta(known_version));
+                Some(Message::MapReply { region, delta: Box::new(delta.unwrap_or_default()) })
+            }
+            Message::Session(message) => {
+                match &message {
+                    SessionMessage::Requests(batch) => {
+                        self.registration_count += batch.requests.len();
+                        self.batch_count += 1;
+                    }
+                    SessionMessage::Inquiry(message) => {
+                        self.inquiry_count += usize::from(matches!(**message, InquiryMessage::Inquiry(_)))
+                    }
+                    _ => {}
+                }
+                self.registries.borrow_mut().deliver_message(
+                    self.context.address,
+                    store,
+                    message,
+                    &self.unreachable_nodes,
+                );
+                None
             }
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer {
@@ -424,6 +472,21 @@ pub fn start_front() -> (Fixture, ConnectionId) {
     let mut front = Fixture::new(FrontOptions::default());
     let connection = front.connect_user("alice");
     (front, connection)
+}
+
+/// Runs `fronts` until the first one replies on `connection`. Its statements and commits get `response`.
+pub fn await_reply(fronts: &mut [&mut Fixture], connection: ConnectionId, response: DataResponse) -> Document {
+    for _ in 0..5000 {
+        fronts[0].store_calls.retain(|call| !matches!(call.operation, DataOperation::Release { .. }));
+        if let Some(call) = fronts[0].store_calls.pop_back() {
+            fronts[0].deliver_response(call.store, call.id, Response::Data(response.clone()));
+        }
+        if let Some(reply) = fronts[0].poll_reply(connection) {
+            return reply;
+        }
+        fronts.iter_mut().for_each(|front| front.advance_time(1));
+    }
+    panic!("the front has not replied within 5 s");
 }
 
 pub fn encode_message(opcode: u32, payload: &[u8]) -> Vec<u8> {
