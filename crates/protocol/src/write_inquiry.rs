@@ -5,7 +5,7 @@
 //! voters of a directory shard relay these messages.
 
 use crate::catalog::UserId;
-use crate::data::TransactionId;
+use crate::data::{SessionKey, TransactionId};
 use hearthdb_base::{Address, RegionId};
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +113,8 @@ pub struct RelayReport {
     pub subject: WriteAttempt,
     /// From the last heartbeat of the subject's worker.
     pub subject_state: AttemptState,
+    /// From the last `InquiryMessage::DatabaseSwitch` of the session.
+    pub number_use: Option<NumberUse>,
     /// Those of the same subject.
     pub other_inquirers: Vec<Inquirer>,
     /// The recipients of a broadcast.
@@ -122,6 +124,9 @@ pub struct RelayReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InquiryMessage {
     Heartbeat(WorkerHeartbeat),
+    /// A session has written to another database while the reply to its previous write through the same front may be
+    /// outstanding. That front's crash would cause a retry with this number, and erase the evidence.
+    DatabaseSwitch(SessionKey, NumberUse),
     /// From the inquirer to a relay, which responds with `Report`.
     Inquiry(Inquiry),
     Report(RelayReport),

@@ -2,12 +2,13 @@
 
 use crate::generations::Generations;
 use hearthdb_base::{Address, Instant, RegionId};
+use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::worker::Context;
 use hearthdb_protocol::write_inquiry::{
-    AttemptState, Inquirer, Inquiry, InquiryMessage, RelayReport, WorkerHeartbeat, WriteAttempt,
+    AttemptState, Inquirer, Inquiry, InquiryMessage, NumberUse, RelayReport, WorkerHeartbeat, WriteAttempt,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +17,8 @@ use std::time::Duration;
 const RETENTION: Duration = Duration::from_mins(SESSION_TIMEOUT_MINUTES);
 /// A worker without a heartbeat in this time gets no broadcast.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_SUBJECT_COUNT: usize = 50_000;
+/// Applies to the subjects and to the database switches separately.
+const MAX_ENTRY_COUNT: usize = 50_000;
 /// Bounds a client that repeats one write indefinitely. The oldest inquirer is forgotten.
 const MAX_INQUIRER_COUNT: usize = 8;
 
@@ -32,6 +34,7 @@ pub struct Relay {
     subscribers: BTreeMap<u64, Subscriber>,
     /// By `Inquiry::subject`.
     inquirers: Generations<WriteAttempt, Vec<Inquirer>>,
+    database_switches: Generations<SessionKey, NumberUse>,
 }
 
 fn send_message(context: &mut dyn Context, to: Address, message: InquiryMessage) {
@@ -40,7 +43,12 @@ fn send_message(context: &mut dyn Context, to: Address, message: InquiryMessage)
 
 impl Relay {
     pub fn new(region: RegionId, now: Instant) -> Self {
-        Self { region, subscribers: BTreeMap::new(), inquirers: Generations::new(now) }
+        Self {
+            region,
+            subscribers: BTreeMap::new(),
+            inquirers: Generations::new(now),
+            database_switches: Generations::new(now),
+        }
     }
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: InquiryMessage) {
@@ -52,6 +60,10 @@ impl Relay {
                     self.subscribers.insert(subscriber.heartbeat.worker, subscriber);
                 }
             }
+            InquiryMessage::DatabaseSwitch(session, number_use) => {
+                let known_use = self.database_switches.use_or_insert_entry(session, || number_use);
+                *known_use = std::cmp::max_by_key(*known_use, number_use, |number_use| number_use.number);
+            }
             InquiryMessage::Inquiry(inquiry) => self.forward_inquiry(context, from, inquiry),
             InquiryMessage::Answer { recipient, .. } => send_message(context, recipient, message),
             InquiryMessage::Report(_) | InquiryMessage::Forwarded { .. } => {}
@@ -60,7 +72,8 @@ impl Relay {
 
     pub fn expire_entries(&mut self, now: Instant) {
         self.subscribers.retain(|_, subscriber| now - subscriber.heartbeat_time < RETENTION);
-        self.inquirers.expire_entries(now, RETENTION, MAX_SUBJECT_COUNT);
+        self.inquirers.expire_entries(now, RETENTION, MAX_ENTRY_COUNT);
+        self.database_switches.expire_entries(now, RETENTION, MAX_ENTRY_COUNT);
     }
 
     fn forward_inquiry(&mut self, context: &mut dyn Context, sender: Address, inquiry: Inquiry) {
@@ -95,6 +108,7 @@ impl Relay {
             region: self.region,
             subject,
             subject_state,
+            number_use: self.database_switches.peek_entry(inquiry.id.session).copied(),
             other_inquirers,
             broadcast_workers,
         };

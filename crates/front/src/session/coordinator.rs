@@ -10,7 +10,7 @@
 //! - A transaction does not commit on a request that was sent after another front had answered one of its statements.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
-//! - A retryable write sends no message here unless its outcome record names another attempt, or it is slow.
+//! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
 
 pub use super::write_inquiry::build_reused_number_failure;
 
@@ -31,7 +31,7 @@ use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::data::{DataOperation, DataResponse, TransactionId, TransactionState};
 use hearthdb_protocol::session_registry::{ClaimOwner, SessionAction, SessionMessage};
 use hearthdb_protocol::worker::{ConnectionId, Context};
-use hearthdb_protocol::write_inquiry::{Inquirer, Inquiry, InquiryMessage, Numbering, WriteAttempt};
+use hearthdb_protocol::write_inquiry::{Inquirer, Inquiry, InquiryMessage, NumberUse, Numbering, WriteAttempt};
 use hearthdb_routing::Router;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -201,9 +201,18 @@ impl<T> SessionCoordinator<T> {
                         self.attempts.create_attempt(request.connection, now),
                         SessionNumber { session, number: id.number },
                     );
-                    identity.attempt = Some(attempt);
-                    identity.numbering =
-                        environment.table.record_write(operation.user.id, number, &operation.database_name);
+                    let database_hash = hash_database_name(&operation.database_name);
+                    let (numbering, previous_attempt) =
+                        environment.table.record_write(operation.user.id, number, (attempt, database_hash));
+                    (identity.attempt, identity.numbering) = (Some(attempt), numbering);
+                    if previous_attempt.is_some_and(|previous| !self.attempts.is_answered(environment, &previous)) {
+                        let number_use = NumberUse { number: id.number, numbering, database_hash };
+                        send_to_relays(
+                            environment,
+                            self.region,
+                            &build_message(InquiryMessage::DatabaseSwitch(id.session, number_use)),
+                        );
+                    }
                     if let Some(connection) = environment.find_connection(&request) {
                         connection.last_write_time_us = Some(attempt.time_us);
                         if connection.is_closed {
@@ -601,7 +610,7 @@ impl<T> SessionCoordinator<T> {
                 let message = build_message(InquiryMessage::Answer { recipient: *sender, answer });
                 return environment.context.send_message(relay, &message);
             }
-            InquiryMessage::Heartbeat(_) | InquiryMessage::Inquiry(_) => return,
+            InquiryMessage::Heartbeat(_) | InquiryMessage::DatabaseSwitch(..) | InquiryMessage::Inquiry(_) => return,
         };
         let pending = self.inquiries.get_mut(&inquirer.time_us);
         match (pending.filter(|pending| pending.get_inquiry().inquirer.attempt == inquirer), message) {

@@ -20,7 +20,7 @@ use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::session_registry::ClaimOwner;
-use hearthdb_protocol::write_inquiry::{NumberUse, Numbering};
+use hearthdb_protocol::write_inquiry::{NumberUse, Numbering, WriteAttempt};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -109,13 +109,21 @@ pub struct Attempt {
     pub rerun_guard: Option<RerunGuard>,
 }
 
+#[derive(Clone, Copy)]
+struct LastWrite {
+    number: u64,
+    /// As in `NumberUse`.
+    database_hash: u64,
+    attempt: WriteAttempt,
+}
+
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
     /// From the numbers that this front has received.
     numbering: Numbering,
-    /// `NumberUse::database_hash` of the retryable writes with `id.number`, if their driver can reuse numbers.
-    write_database_hash: Option<u64>,
+    /// Set only if the driver can reuse numbers.
+    last_write: Option<LastWrite>,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
     attempt: Attempt,
@@ -206,7 +214,7 @@ impl SessionTable {
                 id: derive_transaction_id(&user.name, request),
                 last_use_time: now,
                 numbering: Numbering::Unknown,
-                write_database_hash: None,
+                last_write: None,
                 transaction: None,
                 attempt: Attempt::default(),
                 queue: StatementQueue::default(),
@@ -223,7 +231,6 @@ impl SessionTable {
             session.abort_transaction(&mut self.releases);
             session.queue.clear_tickets();
             session.numbering = session.numbering.derive_numbering(session.id.number, request.number);
-            session.write_database_hash.take_if(|_| request.number > session.id.number);
             session.id.number = request.number;
             session.last_use_time = now;
             session.attempt = Attempt::default();
@@ -366,13 +373,21 @@ impl SessionTable {
         self.update_session(user, request, |session, _| session.transaction.as_ref()?.claim).ok()?
     }
 
-    /// Records the database of a retryable write, and returns which lower numbers this front has received.
-    pub fn record_write(&mut self, user: UserId, request: SessionNumber, database_name: &str) -> Numbering {
-        let hash = hash_database_name(database_name);
+    /// Returns which lower numbers this front has received, and the write with the previous one if that has named another
+    /// database.
+    pub fn record_write(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        (attempt, database_hash): (WriteAttempt, u64),
+    ) -> (Numbering, Option<WriteAttempt>) {
         let result = self.update_session(user, request, |session, _| {
-            let is_only_database = session.write_database_hash.is_none_or(|known_hash| known_hash == hash);
-            session.write_database_hash = Some(if is_only_database { hash } else { 0 });
-            Some(session.numbering)
+            let other_write = session.last_write.filter(|write| write.database_hash != database_hash);
+            let is_shared = other_write.is_some_and(|write| write.number == request.number);
+            let database_hash = if is_shared { 0 } else { database_hash };
+            session.last_write = Some(LastWrite { number: request.number, database_hash, attempt });
+            let previous_write = other_write.filter(|write| request.number - write.number == 1);
+            Some((session.numbering, previous_write.map(|write| write.attempt)))
         });
         result.ok().flatten().unwrap_or_default()
     }
@@ -382,7 +397,8 @@ impl SessionTable {
             let session = entries.get(&(user, session_id))?;
             let transaction_hash =
                 session.transaction.as_ref().map(|transaction| hash_database_name(&transaction.database_name));
-            let database_hash = transaction_hash.or(session.write_database_hash).unwrap_or(0);
+            let write = session.last_write.filter(|write| write.number == session.id.number);
+            let database_hash = transaction_hash.or(write.map(|write| write.database_hash)).unwrap_or(0);
             Some(NumberUse { number: session.id.number, numbering: session.numbering, database_hash })
         })
     }

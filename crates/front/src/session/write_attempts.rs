@@ -114,6 +114,14 @@ impl WriteAttempts {
         }
     }
 
+    /// Returns false if `attempt` is another worker's, or if its client may lack the reply.
+    pub fn is_answered(&self, environment: &Environment<'_>, attempt: &WriteAttempt) -> bool {
+        let connection = environment.connections.get(&ConnectionId(attempt.connection));
+        attempt.worker == self.worker
+            && connection.is_none_or(|connection| connection.last_write_time_us != Some(attempt.time_us))
+            && !self.failures.contains_key(&attempt.time_us)
+    }
+
     fn find_state(&mut self, environment: &mut Environment<'_>, attempt: &WriteAttempt) -> AttemptState {
         let id = ConnectionId(attempt.connection);
         let connection = environment.connections.get_mut(&id);

@@ -13,7 +13,9 @@
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::{Instant, NodeId, RegionId};
 use hearthdb_protocol::data::TransactionId;
-use hearthdb_protocol::write_inquiry::{AttemptState, Inquiry, InquiryAnswer, Numbering, RelayReport, WriteAttempt};
+use hearthdb_protocol::write_inquiry::{
+    AttemptState, Inquiry, InquiryAnswer, NumberUse, Numbering, RelayReport, WriteAttempt,
+};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -132,6 +134,7 @@ impl PendingInquiry {
         let report_count = self.reporting_relays.iter().filter(|(region, _)| *region == report.region).count();
         self.has_majority_report |= report.region == report.subject.region && 2 * report_count > relay_count;
         self.advance_state(self.inquiry.subject, report.subject_state, now);
+        self.record_number_use(report.number_use);
         for other in report.other_inquirers {
             if self.kind == InquiryKind::Repetition {
                 self.follows_refusal |= !other.is_replay && other.number < self.inquiry.id.number;
@@ -147,12 +150,14 @@ impl PendingInquiry {
     pub fn handle_answer(&mut self, answer: InquiryAnswer, now: Instant) {
         self.answering_workers.insert(answer.worker);
         answer.states.into_iter().for_each(|(attempt, state)| self.advance_state(attempt, state, now));
-        if let Some(other) = answer.number_use {
-            let number = self.inquiry.id.number;
-            self.numbering = self.numbering.max(other.numbering.derive_numbering(other.number, number));
-            self.has_other_database |= other.number == number && other.database_hash != self.database_hash;
-            self.is_superseded |= other.number > number;
-        }
+        self.record_number_use(answer.number_use);
+    }
+
+    fn record_number_use(&mut self, number_use: Option<NumberUse>) {
+        let (Some(other), number) = (number_use, self.inquiry.id.number) else { return };
+        self.numbering = self.numbering.max(other.numbering.derive_numbering(other.number, number));
+        self.has_other_database |= other.number == number && other.database_hash != self.database_hash;
+        self.is_superseded |= other.number > number;
     }
 
     fn advance_state(&mut self, attempt: WriteAttempt, state: AttemptState, now: Instant) {

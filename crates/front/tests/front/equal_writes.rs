@@ -132,3 +132,21 @@ fn resend_a_repeated_write_unless_another_database_has_its_number() {
         }
     }
 }
+
+#[test]
+fn refuse_a_renumbered_retry_after_the_crash_of_the_front_of_both_writes() {
+    for expected_code in [Some(6), None] {
+        let (mut crashed_front, _) = start_front();
+        let mut front = crashed_front.start_other_front();
+        let (connections, connection) =
+            ([(); 2].map(|()| crashed_front.connect_driver("nodejs")), front.connect_driver("nodejs"));
+        let previous_attempt = run_write(&mut crashed_front, connections[0], 1, build_closed()).attempt.unwrap();
+        if expected_code.is_some() {
+            let sibling = add_transaction_number(add_fields(build_insert(), doc! { "$db": "alice_2" }), 2);
+            assert_success(&crashed_front.forward_command(connections[1], sibling, build_closed()));
+        }
+        front.send_command(connection, add_transaction_number(build_insert(), 2));
+        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        assert_eq!(await_reply(&mut [&mut front], connection, build_closed()).get_i32("code").ok(), expected_code);
+    }
+}
