@@ -34,8 +34,6 @@ async def commit_after_refusal(cluster: Cluster, driver: dict[str, str]) -> Verd
     return commit_code != 0 and not stored_ids, f"{commit_code=}, {stored_ids=}"
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A transaction can commit in part after its callback catches an error that aborts nothing")
 @define_case()
 def check_rust_statement_of_dropped_user(cluster: Cluster) -> Verdict:
     """With the Rust driver's handshake, a transaction does not commit after one of its statements got 13."""

@@ -79,7 +79,6 @@ def test_redirected_write_finds_an_equal_write_at_the_former_home(cluster: Clust
         send_command(second, write)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: records do not move with a database")
 def test_write_at_the_new_home_finds_an_equal_write_from_before_the_move(cluster: Cluster, database: Database) -> None:
     write = send_increments(connect_single_front(cluster, database, "us-east"), [2])
     database.client.admin.command("moveDatabase", database.name, toRegion="eu-west")

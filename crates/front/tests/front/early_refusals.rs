@@ -143,35 +143,19 @@ fn refuse_a_statement_at_the_memory_limit_only_if_its_transaction_is_aborted() {
 }
 
 #[test]
-fn keep_the_required_writes_after_two_refused_statements_of_a_rerun() {
-    for repeats_write in [false, true] {
-        let (mut front, connection) = start_front();
-        let mut stopping_front = front.start_other_front();
-        let other_connection = stopping_front.connect_user("alice");
-        front.run_command(connection, build_handshake("nodejs|Mongoose"));
-        stopping_front.run_command(other_connection, build_handshake("nodejs|Mongoose"));
-        let reply = front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
-        let fields = doc! { "readConcern": { "afterClusterTime": reply.get("operationTime").unwrap() } };
-        let build_rerun = |number| add_fields(begin_transaction(build_find(), number), fields.clone());
-        assert_success(&front.forward_command(connection, continue_transaction(build_insert(), 1), build_open(true)));
+fn refuse_the_rerun_of_a_mapper_after_two_refused_statements() {
+    let (mut front, _) = start_front();
+    let mut stopping_front = front.start_other_front();
+    let [connection, other_connection] =
+        [&mut front, &mut stopping_front].map(|front| front.connect_driver("nodejs|Mongoose"));
+    let reply = front.forward_command(connection, build_first_statement(), build_open(true));
+    let fields = doc! { "readConcern": { "afterClusterTime": reply.get("operationTime").unwrap() } };
+    let build_rerun = |number| add_fields(begin_transaction(build_find(), number), fields.clone());
 
-        stopping_front.worker.handle_event(&mut stopping_front.context, Event::ShutdownRequested);
-        assert_failure(&stopping_front.run_command(other_connection, build_rerun(2)), 91, TRANSIENT);
-        front.send_command(connection, continue_transaction(build_find(), 2));
-        front.advance_time(2000);
-        assert_failure(&front.poll_reply(connection).unwrap(), 251, &[]);
-
-        front.store_calls.clear();
-        assert_success(&front.forward_command(connection, build_rerun(3), build_open(false)));
-        if repeats_write {
-            assert_success(&front.forward_command(
-                connection,
-                continue_transaction(build_insert(), 3),
-                build_open(true),
-            ));
-            assert_success(&front.forward_command(connection, build_commit(3), DataResponse::Committed));
-        } else {
-            assert_failure(&front.run_command(connection, build_commit(3)), 112, &[]);
-        }
-    }
+    stopping_front.worker.handle_event(&mut stopping_front.context, Event::ShutdownRequested);
+    assert_failure(&stopping_front.run_command(other_connection, build_rerun(2)), 91, TRANSIENT);
+    front.send_command(connection, continue_transaction(build_find(), 2));
+    front.advance_time(2000);
+    assert_failure(&front.poll_reply(connection).unwrap(), 251, &[]);
+    assert_failure(&front.run_command(connection, build_rerun(3)), 112, &[]);
 }

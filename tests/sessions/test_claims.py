@@ -1,0 +1,73 @@
+"""What the claims of transactions cost, and that they outlast a region's growth."""
+
+import pytest
+from bson import Int64
+
+from control import send_command
+from harness import Cluster, Database, Document, wait_until
+from region_helpers import REGION, add_store, run_region
+from sessions.test_session_identity import (
+    FIRST,
+    build_insert,
+    commit_transaction,
+    connect_named_driver,
+    generate_transaction_fields,
+    generate_write_fields,
+)
+
+OPERATION_COUNT = 500
+
+
+def count_front_messages(cluster: Cluster, database: Database, driver_name: str, is_transaction: bool) -> float:
+    """Returns the messages that the fronts send for each insert of one session."""
+    target = connect_named_driver(cluster, driver_name, front_index=0)[database.name]
+    fields = generate_transaction_fields() if is_transaction else generate_write_fields()
+    target.entries.delete_many({})
+    start_count = cluster.sum_metric("hearthdb_peer_messages_sent_total", "front")
+    for number in range(1, OPERATION_COUNT + 1):
+        fields["txnNumber"] = Int64(number)
+        send_command(target, build_insert(number) | fields | (FIRST if is_transaction else {}))
+        if is_transaction:
+            commit_transaction(target.client, fields)
+    return (cluster.sum_metric("hearthdb_peer_messages_sent_total", "front") - start_count) / OPERATION_COUNT
+
+
+@pytest.mark.parametrize(("is_transaction", "claim_count"), [(True, 1), (False, 0)])
+def test_only_a_transaction_sends_one_claim_to_each_voter(is_transaction: bool, claim_count: int) -> None:
+    with run_region() as cluster:
+        database = cluster.create_database()
+        # The Rust driver's transactions are not claimed. Any further request would add 3 messages.
+        unclaimed_count, claimed_count = (
+            count_front_messages(cluster, database, name, is_transaction) for name in ("mongo-rust-driver", "nodejs")
+        )
+        assert round((claimed_count - unclaimed_count) / 3) == claim_count
+
+
+def test_claims_outlast_new_shards_and_voters() -> None:
+    with run_region() as cluster:
+        name = cluster.create_database().name
+        active, *idle_targets = (connect_named_driver(cluster, "nodejs")[name] for _ in range(17))
+        for target in idle_targets:
+            target.entries.find_one()
+        # A transaction without writes commits at its front, so only a lost claim can abort it.
+        transactions = [generate_transaction_fields() for _ in range(32)]
+        for fields in transactions:
+            send_command(active, {"find": "entries"} | fields | FIRST)
+
+        def list_shards() -> list[Document]:
+            shards: list[Document] = active.client.admin.command("describeRegion", REGION)["shards"]
+            return shards
+
+        shard_count = len(list_shards())
+        new_stores = {add_store(cluster) for _ in range(3)}
+
+        def has_grown() -> bool:
+            shards = list_shards()
+            old_nodes = {replica["node"] for shard in shards[:shard_count] for replica in shard["replicas"]}
+            return len(shards) > shard_count and all(shard["leader"] for shard in shards) and old_nodes >= new_stores
+
+        wait_until(has_grown, "the region has new shards, and the new stores have joined old ones")
+        for fields in transactions:
+            commit_transaction(active.client, fields)
+        for target in idle_targets:
+            send_command(target, {"find": "entries"} | generate_transaction_fields() | FIRST)
