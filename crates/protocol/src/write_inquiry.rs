@@ -66,6 +66,9 @@ pub struct WorkerHeartbeat {
     /// The attempts up to this `time_us` are at least `Open`, apart from `exceptions`.
     pub watermark_us: u64,
     pub exceptions: Vec<(u64, AttemptState)>,
+    /// The sessions that have written to another database while the reply to their previous write through this front
+    /// may have been outstanding. The front's crash would cause a retry with that number, and erase the evidence.
+    pub database_switches: Vec<(SessionKey, NumberUse)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +116,7 @@ pub struct RelayReport {
     pub subject: WriteAttempt,
     /// From the last heartbeat of the subject's worker.
     pub subject_state: AttemptState,
-    /// From the last `InquiryMessage::DatabaseSwitch` of the session.
+    /// From the session's last entry in `WorkerHeartbeat::database_switches`.
     pub number_use: Option<NumberUse>,
     /// Those of the same subject.
     pub other_inquirers: Vec<Inquirer>,
@@ -124,9 +127,6 @@ pub struct RelayReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InquiryMessage {
     Heartbeat(WorkerHeartbeat),
-    /// A session has written to another database while the reply to its previous write through the same front may be
-    /// outstanding. That front's crash would cause a retry with this number, and erase the evidence.
-    DatabaseSwitch(SessionKey, NumberUse),
     /// From the inquirer to a relay, which responds with `Report`.
     Inquiry(Inquiry),
     Report(RelayReport),

@@ -53,16 +53,16 @@ impl Relay {
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: InquiryMessage) {
         match message {
-            InquiryMessage::Heartbeat(heartbeat) => {
+            InquiryMessage::Heartbeat(mut heartbeat) => {
+                for (session, number_use) in std::mem::take(&mut heartbeat.database_switches) {
+                    let known_use = self.database_switches.use_or_insert_entry(session, || number_use);
+                    *known_use = std::cmp::max_by_key(*known_use, number_use, |number_use| number_use.number);
+                }
                 let known = self.subscribers.get(&heartbeat.worker);
                 if known.is_none_or(|known| known.heartbeat.watermark_us <= heartbeat.watermark_us) {
                     let subscriber = Subscriber { address: from, heartbeat, heartbeat_time: context.get_time() };
                     self.subscribers.insert(subscriber.heartbeat.worker, subscriber);
                 }
-            }
-            InquiryMessage::DatabaseSwitch(session, number_use) => {
-                let known_use = self.database_switches.use_or_insert_entry(session, || number_use);
-                *known_use = std::cmp::max_by_key(*known_use, number_use, |number_use| number_use.number);
             }
             InquiryMessage::Inquiry(inquiry) => self.forward_inquiry(context, from, inquiry),
             InquiryMessage::Answer { recipient, .. } => send_message(context, recipient, message),

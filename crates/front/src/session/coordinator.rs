@@ -207,11 +207,7 @@ impl<T> SessionCoordinator<T> {
                     (identity.attempt, identity.numbering) = (Some(attempt), numbering);
                     if previous_attempt.is_some_and(|previous| !self.attempts.is_answered(environment, &previous)) {
                         let number_use = NumberUse { number: id.number, numbering, database_hash };
-                        send_to_relays(
-                            environment,
-                            self.region,
-                            &build_message(InquiryMessage::DatabaseSwitch(id.session, number_use)),
-                        );
+                        self.attempts.report_database_switch(id.session, number_use);
                     }
                     if let Some(connection) = environment.find_connection(&request) {
                         connection.last_write_time_us = Some(attempt.time_us);
@@ -610,7 +606,7 @@ impl<T> SessionCoordinator<T> {
                 let message = build_message(InquiryMessage::Answer { recipient: *sender, answer });
                 return environment.context.send_message(relay, &message);
             }
-            InquiryMessage::Heartbeat(_) | InquiryMessage::DatabaseSwitch(..) | InquiryMessage::Inquiry(_) => return,
+            InquiryMessage::Heartbeat(_) | InquiryMessage::Inquiry(_) => return,
         };
         let pending = self.inquiries.get_mut(&inquirer.time_us);
         match (pending.filter(|pending| pending.get_inquiry().inquirer.attempt == inquirer), message) {

@@ -6,12 +6,13 @@
 use super::coordinator::Environment;
 use crate::connection::Connection;
 use hearthdb_base::{Address, Instant, RegionId, ShardId};
+use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use hearthdb_protocol::write_inquiry::{
-    AttemptState, Inquiry, InquiryAnswer, InquiryMessage, WorkerHeartbeat, WriteAttempt,
+    AttemptState, Inquiry, InquiryAnswer, InquiryMessage, NumberUse, WorkerHeartbeat, WriteAttempt,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,10 @@ const FAILURE_RETENTION: Duration = Duration::from_secs(120);
 const MAX_FAILURE_COUNT: usize = 65_536;
 /// A heartbeat lists this many of the latest failures at most, and as many running attempts.
 const MAX_EXCEPTION_COUNT: usize = 256;
+/// Sequential sessions switch their database too, so at most this many switches in an interval cause a heartbeat at once.
+const MAX_EARLY_HEARTBEAT_COUNT: u8 = 4;
+/// A heartbeat omits further switches.
+const MAX_SWITCH_COUNT: usize = 64;
 
 pub struct WriteAttempts {
     worker: u64,
@@ -36,6 +41,8 @@ pub struct WriteAttempts {
     /// The regions that get heartbeats, each with the time of its latest use.
     relay_regions: BTreeMap<RegionId, Instant>,
     next_heartbeat_time: Instant,
+    database_switches: Vec<(SessionKey, NumberUse)>,
+    early_heartbeat_count: u8,
     is_stopping: bool,
 }
 
@@ -70,6 +77,8 @@ impl WriteAttempts {
             failures: BTreeMap::new(),
             relay_regions: BTreeMap::new(),
             next_heartbeat_time: Instant::default(),
+            database_switches: Vec::new(),
+            early_heartbeat_count: 0,
             is_stopping: false,
         }
     }
@@ -83,6 +92,12 @@ impl WriteAttempts {
     pub fn subscribe_region(&mut self, region: RegionId, now: Instant) {
         if self.relay_regions.insert(region, now).is_none() {
             self.next_heartbeat_time = now;
+        }
+    }
+
+    pub fn report_database_switch(&mut self, session: SessionKey, number_use: NumberUse) {
+        if self.database_switches.len() < MAX_SWITCH_COUNT {
+            self.database_switches.push((session, number_use));
         }
     }
 
@@ -146,8 +161,12 @@ impl WriteAttempts {
         if self.relay_regions.is_empty() {
             return None;
         }
-        if now >= self.next_heartbeat_time {
-            self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
+        let is_due = now >= self.next_heartbeat_time;
+        if is_due || (!self.database_switches.is_empty() && self.early_heartbeat_count < MAX_EARLY_HEARTBEAT_COUNT) {
+            match is_due {
+                true => (self.next_heartbeat_time, self.early_heartbeat_count) = (now + HEARTBEAT_INTERVAL, 0),
+                false => self.early_heartbeat_count += 1,
+            }
             while self.failures.first_key_value().is_some_and(|(_, (_, time))| now - *time > FAILURE_RETENTION) {
                 self.failures.pop_first();
             }
@@ -161,7 +180,13 @@ impl WriteAttempts {
                 running.filter(|time_us| *time_us <= watermark_us).map(|time_us| (time_us, AttemptState::Unknown));
             let failures = self.failures.iter().rev().map(|(time_us, (state, _))| (*time_us, *state));
             let exceptions = running.take(MAX_EXCEPTION_COUNT).chain(failures.take(MAX_EXCEPTION_COUNT)).collect();
-            let heartbeat = WorkerHeartbeat { worker: self.worker, region: self.region, watermark_us, exceptions };
+            let heartbeat = WorkerHeartbeat {
+                worker: self.worker,
+                region: self.region,
+                watermark_us,
+                exceptions,
+                database_switches: std::mem::take(&mut self.database_switches),
+            };
             let message = build_message(InquiryMessage::Heartbeat(heartbeat));
             self.relay_regions.keys().for_each(|region| send_to_relays(environment, *region, &message));
             self.relay_regions.retain(|region, time| *region == self.region || now - *time < REMOTE_HEARTBEAT_DURATION);
