@@ -5,7 +5,7 @@
 //! voters of a directory shard relay these messages.
 
 use crate::catalog::UserId;
-use crate::data::TransactionId;
+use crate::data::{SessionKey, TransactionId};
 use hearthdb_base::{Address, RegionId};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,9 @@ pub struct WorkerHeartbeat {
     /// The attempts up to this `time_us` are at least `Open`, apart from `exceptions`.
     pub watermark_us: u64,
     pub exceptions: Vec<(u64, AttemptState)>,
+    /// The sessions that have written to another database while the reply to their previous write through this front
+    /// may have been outstanding. The front's crash would cause a retry with that number, and erase the evidence.
+    pub database_switches: Vec<(SessionKey, NumberUse)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +116,8 @@ pub struct RelayReport {
     pub subject: WriteAttempt,
     /// From the last heartbeat of the subject's worker.
     pub subject_state: AttemptState,
+    /// From the session's last entry in `WorkerHeartbeat::database_switches`.
+    pub number_use: Option<NumberUse>,
     /// Those of the same subject.
     pub other_inquirers: Vec<Inquirer>,
     /// The recipients of a broadcast.
