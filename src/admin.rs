@@ -65,7 +65,7 @@ pub enum AdminCommand {
     /// Show the stores and all shards of a region
     #[command(alias = "describeRegion")]
     DescribeRegion(Remote<NameArg>),
-    /// Register a region that has been appended to the configuration file
+    /// Bootstrap and register a region that has been appended to the configuration file, and whose stores run
     #[command(alias = "addRegion")]
     AddRegion(Remote<regions::AddArgs>),
     /// Change the replica count or the minimum shard count of a region

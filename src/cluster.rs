@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/cluster.json    connection strings and nodes; exists while the cluster serves
 //! DIR/layout.json     the nodes to start when DIR is reopened
+//! DIR/init-pending    exists until the cluster, or the region that it names, is bootstrapped
 //! DIR/network.*       injected delay and isolation
 //! DIR/control.sock    requests to the launcher
 //! DIR/config/         a configuration file per node, secrets and certificates
@@ -28,11 +29,12 @@ pub use files::read_connection_string;
 pub enum ClusterCommand {
     /// Start one process per node, and stay in the foreground until SIGINT or SIGTERM
     Start(Box<StartArgs>),
-    /// Start a dead node on whatever its data directory holds. A running node is first stopped gracefully
+    /// Start a dead node on whatever its data directory holds. A running node is first stopped gracefully.
+    /// With --lost-nodes, `override-quorum` precedes the start
     Restart {
         node: String,
         #[command(flatten)]
-        recovery: crate::node::RecoveryArgs,
+        loss: crate::quorum_override::LossArgs,
         #[command(flatten)]
         cluster: DirectoryArg,
     },
@@ -108,9 +110,7 @@ pub struct StartArgs {
 pub async fn run_command(command: ClusterCommand) -> anyhow::Result<()> {
     let (cluster, request) = match command {
         ClusterCommand::Start(args) => return launcher::run_cluster(*args).await,
-        ClusterCommand::Restart { node, recovery, cluster } => {
-            (cluster, ControlRequest::Restart { node, lost_nodes: recovery.lost_nodes })
-        }
+        ClusterCommand::Restart { node, loss, cluster } => (cluster, ControlRequest::Restart { node, loss }),
         ClusterCommand::Isolate { node_or_region, cluster } => (cluster, ControlRequest::Isolate(node_or_region)),
         ClusterCommand::Heal(cluster) => (cluster, ControlRequest::Heal),
         ClusterCommand::AddStore { region, zone, cluster } => (cluster, ControlRequest::AddStore { region, zone }),

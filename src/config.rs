@@ -45,6 +45,9 @@ pub struct NodeConfig {
     pub log_level: LogLevel,
     pub log_format: LogFormat,
     pub insecure_no_tls: bool,
+    /// Permits a region of fewer than three stores, and lets a shard's only voter serve after a restart. It is off because
+    /// that voter cannot detect an old copy of its disk. Only for development; see `journal/recovery/explicit-bootstrap.md`.
+    pub allow_sole_voters: bool,
     pub tls: Option<TlsFiles>,
     /// Set by `hearthdb cluster start` to inject delay and isolation.
     pub network_conditions_file: Option<PathBuf>,

@@ -4,6 +4,7 @@ use crate::config::ConfigError;
 use crate::input::InvalidName;
 use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
+use hearthdb_store::InitError;
 use std::io;
 use std::process::ExitCode;
 
@@ -21,6 +22,11 @@ const OUTPUT_CLOSED: u8 = 141;
 
 pub const USER_EXISTS_ERROR_NUMBER: i32 = 51003;
 
+/// A mistake in the arguments that the parser cannot detect.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
 /// Prints `error`, unless it only means that the reader of the output has exited, as `head` does.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
@@ -30,8 +36,14 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<hearthdb_runtime::SupersededError>() {
         return SUPERSEDED.into();
     }
-    if error.is::<ConfigError>() || error.is::<InvalidName>() {
+    if error.is::<ConfigError>() || error.is::<InvalidName>() || error.is::<UsageError>() {
         INVALID_USAGE
+    } else if let Some(error) = error.downcast_ref() {
+        match error {
+            InitError::InvalidRequest(_) => INVALID_USAGE,
+            InitError::AlreadyInitialized(_) => ALREADY_EXISTS,
+            InitError::TimedOut(_) => UNAVAILABLE,
+        }
     } else {
         error.downcast_ref().map_or(FAILURE, classify_error)
     }

@@ -9,10 +9,12 @@ mod config;
 mod credentials;
 mod demo;
 mod exit_code;
+mod init;
 mod input;
 mod log_writer;
 mod node;
 mod output;
+mod quorum_override;
 mod remote;
 mod workers;
 
@@ -42,6 +44,10 @@ enum Command {
     Store(node::NodeArgs),
     /// Run a replica of the catalog of regions, databases, users and schemas
     Catalog(node::NodeArgs),
+    /// Bootstrap a new cluster whose nodes are running, or create a lost region or catalog again
+    Init(init::InitArgs),
+    /// Let a stopped store or catalog node continue without permanently lost nodes at its next start
+    OverrideQuorum(quorum_override::OverrideArgs),
     #[command(flatten)]
     Admin(admin::AdminCommand),
     /// Write databases to a file, each from one snapshot, while they serve
@@ -63,6 +69,8 @@ fn main() -> ExitCode {
         Command::Front(args) => node::run_node(NodeRole::Front, args),
         Command::Store(args) => node::run_node(NodeRole::Store, args),
         Command::Catalog(args) => node::run_node(NodeRole::Catalog, args),
+        Command::Init(args) => run_async(init::run_init(args)),
+        Command::OverrideQuorum(args) => quorum_override::run_override(args),
         Command::Admin(command) => run_async(admin::run_command(command)),
         Command::Backup(remote) => run_async(remote.run_with(backup::write_backup)),
         Command::Restore(remote) => run_async(remote.run_with(backup::restore_backup)),

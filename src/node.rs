@@ -1,10 +1,11 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
 use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
+use crate::exit_code::UsageError;
 use crate::log_writer::LogWriter;
 use crate::workers::{create_front_factory, create_store_factory};
 use anyhow::{Context, ensure};
-use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
 use hearthdb_runtime::{Node, NodeOptions, WorkerFactory, listen_for_shutdown_signal};
@@ -65,28 +66,12 @@ pub struct NodeArgs {
     /// Set any configuration key, for example limits.max_document_depth=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
-    #[command(flatten)]
-    recovery: RecoveryArgs,
+    /// Always an error, which names the command that has replaced the flag
+    #[arg(long, hide = true)]
+    lost_nodes: Vec<String>,
     /// Makes the kernel kill this process when its parent, which must have this id, exits
     #[arg(long, hide = true)]
     launcher_pid: Option<u32>,
-}
-
-// This has no configuration key, so that it cannot stay in effect for later starts by accident.
-#[derive(clap::Args)]
-pub struct RecoveryArgs {
-    /// Continue without these permanently lost nodes. Commits that only they held are lost
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    pub lost_nodes: Vec<String>,
-}
-
-impl RecoveryArgs {
-    /// A list without a name, as from an unset shell variable, declares nothing. Any other list stays unchanged, because
-    /// a store recognizes a repeated declaration by comparing it with the recorded list.
-    fn get_declared_nodes(&self) -> Vec<String> {
-        let has_name = self.lost_nodes.iter().any(|name| !name.trim().is_empty());
-        if has_name { self.lost_nodes.clone() } else { Vec::new() }
-    }
 }
 
 impl NodeArgs {
@@ -114,14 +99,19 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(std::os::unix::process::parent_id() == launcher_pid, "the launcher has exited");
     }
-    let lost_nodes = args.recovery.get_declared_nodes();
+    if !args.lost_nodes.is_empty() {
+        let message = "--lost-nodes is no longer a flag of a node; remove it. To continue without lost nodes, run \
+                       `hearthdb override-quorum --data-dir DIR --lost-nodes NAMES` once on a stopped survivor. To create \
+                       a lost region again, run `hearthdb init --region NAME`";
+        return Err(UsageError(message.to_owned()).into());
+    }
     let source = args.into_source();
     let config = source.load_config()?;
     install_logging(&config)?;
     hearthdb_runtime::install_metrics_recorder();
     let membership = config.build_membership(role).map_err(|error| source.locate_error(error))?;
     let listen_address = config.listen.map_or_else(|| get_default_listen_address(&membership.node), Ok)?;
-    let (options, factory) = prepare_node(&config, source.file.as_deref(), membership, listen_address, lost_nodes)
+    let (options, factory) = prepare_node(&config, source.file.as_deref(), membership, listen_address)
         .map_err(|error| source.locate_error(error))?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -163,12 +153,11 @@ fn prepare_node(
     config_path: Option<&Path>,
     membership: Membership,
     listen_address: SocketAddr,
-    lost_nodes: Vec<String>,
 ) -> Result<(NodeOptions, WorkerFactory), KeyError> {
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
-    let options = build_options(config, &membership, listen_address)?;
+    let options = build_node_options(config, &membership.node, &membership.topology, listen_address)?;
     let factory = match membership.node.role {
         NodeRole::Front => create_front_factory(config, config_path, membership),
         NodeRole::Store | NodeRole::Catalog => {
@@ -179,15 +168,16 @@ fn prepare_node(
             if config.raft_log.max_segment_bytes == Some(0) {
                 return Err(KeyError::new("raft_log.max_segment_bytes", "must be positive"));
             }
-            create_store_factory(config, membership, options.worker_count, lost_nodes)?
+            create_store_factory(config, membership, options.worker_count)?
         }
     };
     Ok((options, factory))
 }
 
-fn build_options(
+pub fn build_node_options(
     config: &NodeConfig,
-    Membership { node, topology, .. }: &Membership,
+    node: &NodeDescriptor,
+    topology: &Topology,
     listen_address: SocketAddr,
 ) -> Result<NodeOptions, KeyError> {
     let default_metrics_address = (Ipv4Addr::LOCALHOST, listen_address.port().wrapping_add(1)).into();
@@ -199,8 +189,7 @@ fn build_options(
         }
     }
     let thread_count = config.threads.unwrap_or_else(get_cpu_count);
-    let listed_nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
-    let listed_nodes = listed_nodes.filter(|listed| !config.peer_addresses.contains_key(&listed.name));
+    let listed_nodes = topology.iterate_nodes().filter(|listed| !config.peer_addresses.contains_key(&listed.name));
     Ok(NodeOptions {
         descriptor: node.clone(),
         worker_count: if node.role == NodeRole::Catalog { NonZeroU8::MIN } else { thread_count },
@@ -240,23 +229,4 @@ fn load_cluster_secret(config: &NodeConfig) -> Result<Secret, KeyError> {
 /// Returns the number of CPUs that this process may use.
 pub fn get_cpu_count() -> NonZeroU8 {
     std::thread::available_parallelism().map_or(NonZeroU8::MIN, |count| count.try_into().unwrap_or(NonZeroU8::MAX))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::RecoveryArgs;
-    use clap::{Args, Command, FromArgMatches};
-
-    fn parse_declared_nodes(argument: &str) -> Vec<String> {
-        let matches = RecoveryArgs::augment_args(Command::new("store")).get_matches_from(["store", argument]);
-        RecoveryArgs::from_arg_matches(&matches).unwrap().get_declared_nodes()
-    }
-
-    #[test]
-    fn declare_no_loss_without_a_node_name() {
-        for argument in ["--lost-nodes=", "--lost-nodes=,", "--lost-nodes= "] {
-            assert!(parse_declared_nodes(argument).is_empty(), "{argument:?}");
-        }
-        assert_eq!(parse_declared_nodes("--lost-nodes=a,b,"), ["a", "b", ""]);
-    }
 }

@@ -3,16 +3,17 @@
 use crate::address_cache::{AddressCache, CachingFrontWorker};
 use crate::allocator::enable_thread_cache;
 use crate::config::{KeyError, Membership, NodeConfig, require_value};
+use anyhow::anyhow;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_front::{FrontSettings, FrontWorker, SharedState, derive_verifier};
 use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::{DataDirectory, WorkerFactory};
-use hearthdb_store::{StoreSettings, StoreWorker};
+use hearthdb_store::{LossDeclaration, StoreSettings, StoreWorker};
 use rustix::process::{Resource, getrlimit};
 use std::num::NonZeroU8;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// MongoDB's default for SCRAM-SHA-256.
 const ROOT_SCRAM_ITERATION_COUNT: u32 = 15_000;
@@ -43,7 +44,6 @@ pub fn create_store_factory(
     config: &NodeConfig,
     Membership { node, topology, .. }: Membership,
     worker_count: NonZeroU8,
-    lost_nodes: Vec<String>,
 ) -> Result<WorkerFactory, KeyError> {
     config.placement.validate().map_err(|problem| KeyError::new("placement", problem))?;
     let data_path = require_value("data_dir", &config.data_dir)?;
@@ -64,16 +64,22 @@ pub fn create_store_factory(
         link_meter: Default::default(),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
-        lost_nodes,
+        loss_declaration: LossDeclaration::default(),
+        allows_sole_voters: config.allow_sole_voters,
     };
     crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes);
     let mut directory = DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?;
     // Only a quarter, so that most of `min_free_disk_bytes` stays free for the rest of the machine.
     directory.reserve_space(config.storage.min_free_disk_bytes / 4);
     let file_system = Arc::new(directory);
+    // The first worker takes the declaration, so a start that fails earlier, as on a port in use, leaves it.
+    let declaration = OnceLock::new();
     Ok(Arc::new(move |context| {
         enable_thread_cache();
-        Ok(Box::new(StoreWorker::open(settings.clone(), file_system.clone(), context)?))
+        let loss_declaration = (declaration.get_or_init(|| LossDeclaration::take_stored(file_system.clone())).as_ref())
+            .map_err(|error| anyhow!("cannot apply the quorum override: {error}"))?;
+        let settings = StoreSettings { loss_declaration: loss_declaration.clone(), ..settings.clone() };
+        Ok(Box::new(StoreWorker::open(settings, file_system.clone(), context)?))
     }))
 }
 

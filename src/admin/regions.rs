@@ -1,17 +1,17 @@
 //! The subcommands that manage regions and their stores.
 
 use super::run_and_print;
-use crate::config::{ConfigSource, KeyError, RegionEntry};
+use crate::config::{KeyError, RegionEntry};
+use crate::init::{BootstrapArgs, accept_existing_groups};
 use crate::remote::{Connection, remove_null_fields};
 use bson::{Document, doc};
-use std::path::PathBuf;
+use hearthdb_store::InitRequest;
 
 #[derive(clap::Args)]
 pub struct AddArgs {
     name: String,
-    /// The configuration file whose last region is the new one
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    bootstrap: BootstrapArgs,
 }
 
 #[derive(clap::Args)]
@@ -53,19 +53,29 @@ pub fn build_add_region_command(region: &RegionEntry) -> Document {
     doc! {"addRegion": &region.name, "stores": stores.collect::<Vec<_>>()}
 }
 
-pub async fn add_region(connection: &Connection, AddArgs { name, config }: AddArgs) -> anyhow::Result<()> {
-    let source = ConfigSource { file: Some(config), overrides: Vec::new() };
+/// Bootstraps the region before it registers it, so a registered region has held data, and a repetition creates nothing.
+pub async fn add_region(connection: &Connection, AddArgs { name, bootstrap }: AddArgs) -> anyhow::Result<()> {
+    let source = bootstrap.build_source();
     let config = source.load_config()?;
     config.build_topology().map_err(|error| source.locate_error(error))?;
     // A region's id is its position, both in the file and in the catalog.
     let mut expected_names = connection.list_region_names().await?;
-    if expected_names.last() != Some(&name) {
-        expected_names.push(name);
+    let is_registered = expected_names.last() == Some(&name);
+    if !is_registered {
+        expected_names.push(name.clone());
     }
-    match config.regions.last().filter(|_| config.regions.iter().map(|region| &region.name).eq(&expected_names)) {
-        Some(region) => run_and_print(connection, build_add_region_command(region)).await,
-        None => Err(source.locate_error(KeyError::new("regions", format!("expected {expected_names:?}"))).into()),
+    let is_expected = config.regions.iter().map(|region| &region.name).eq(&expected_names);
+    let Some(region) = config.regions.last().filter(|_| is_expected) else {
+        return Err(source.locate_error(KeyError::new("regions", format!("expected {expected_names:?}"))).into());
+    };
+    if is_registered {
+        eprintln!(
+            "region {name:?} is already registered. If its stores are empty, run `hearthdb init --region {name}`"
+        );
+    } else {
+        accept_existing_groups(bootstrap.run_request(InitRequest::NewRegion(name)).await)?;
     }
+    run_and_print(connection, build_add_region_command(region)).await
 }
 
 pub async fn configure_region(connection: &Connection, args: ConfigureArgs) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! The launcher answers only processes of its own user, or of root.
 
+use crate::quorum_override::LossArgs;
 use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {
-    Restart { node: String, lost_nodes: Vec<String> },
+    Restart { node: String, loss: LossArgs },
     Isolate(String),
     Heal,
     AddStore { region: String, zone: Option<String> },

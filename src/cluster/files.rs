@@ -9,15 +9,17 @@ use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::DataDirectory;
 use hearthdb_runtime::secret::{Secret, write_private_file};
 use hearthdb_runtime::tls::{TlsFiles, issue_certificate};
+use hearthdb_store::InitRequest;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 const DESCRIPTION_FILE: &str = "cluster.json";
 const LAYOUT_FILE: &str = "layout.json";
+const PENDING_INIT_FILE: &str = "init-pending";
 const NETWORK_FILE: &str = "network.json";
 const SECRET_FILE: &str = "config/cluster.secret";
 const ROOT_PASSWORD_FILE: &str = "config/root.password";
@@ -61,8 +63,37 @@ impl ClusterFiles {
         if path.exists() {
             Layout::load(&path, &self.args.shape).with_context(|| format!("cannot reopen {}", path.display()))
         } else {
-            Layout::create(&self.args.shape)
+            let layout = Layout::create(&self.args.shape)?;
+            self.write_pending_init(None).map(|()| layout)
         }
+    }
+
+    /// Records that the cluster, or its new `region`, needs a bootstrap. Must precede the layout that has the new nodes.
+    pub fn write_pending_init(&self, region: Option<&str>) -> anyhow::Result<()> {
+        write_private_file(&self.args.dir.join(PENDING_INIT_FILE), region.unwrap_or_default())
+    }
+
+    pub fn read_pending_init(&self, layout: &Layout) -> anyhow::Result<Option<InitRequest>> {
+        match fs::read_to_string(self.args.dir.join(PENDING_INIT_FILE)) {
+            Ok(region) if region.is_empty() => Ok(Some(InitRequest::Cluster)),
+            Ok(region) => Ok(layout.has_region(&region).then_some(InitRequest::NewRegion(region))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error).context(format!("cannot read {PENDING_INIT_FILE}")),
+        }
+    }
+
+    /// Is durable, because a later start must not bootstrap nodes that have lost their data.
+    pub fn remove_pending_init(&self) -> anyhow::Result<()> {
+        fs::remove_file(self.args.dir.join(PENDING_INIT_FILE))?;
+        Ok(fs::File::open(&self.args.dir)?.sync_all()?)
+    }
+
+    pub fn get_data_path(&self, node: &LocalNode) -> PathBuf {
+        self.args.dir.join(&node.name)
+    }
+
+    pub fn get_config_path(&self, node: &LocalNode) -> PathBuf {
+        self.args.dir.join(format!("config/{}.toml", node.name))
     }
 
     pub fn write_layout(&self, layout: &Layout) -> anyhow::Result<()> {
@@ -126,19 +157,20 @@ impl ClusterFiles {
             Override::new("address", peer_addresses.get(&node.name).filter(|_| !node.is_initial_member)),
             Override::new("listen", self.get_address(node)),
             Override::new("metrics_listen", self.get_metrics_address(node)),
-            Override::new("data_dir", dir.join(&node.name)),
+            Override::new("data_dir", self.get_data_path(node)),
             Override::new("secret_file", dir.join(SECRET_FILE)),
             Override::new("root_password_file", dir.join(ROOT_PASSWORD_FILE)),
             Override::new("network_conditions_file", self.get_network_path()),
             Override::new("threads", thread_count),
             Override::new("cpus", cpus),
+            Override::new("allow_sole_voters", layout.needs_sole_voters().then_some(true)),
             Override::new("tls", &self.tls),
             Override::new("catalog_nodes", catalog_nodes.collect::<Vec<_>>()),
             Override::new("regions", regions.collect::<Vec<_>>()),
             Override::new("peer_addresses", &peer_addresses),
         ];
         let source = ConfigSource { file: None, overrides: entries.into_iter().flatten().chain(set.clone()).collect() };
-        let path = dir.join(format!("config/{}.toml", node.name));
+        let path = self.get_config_path(node);
         fs::write(&path, source.load_table()?.to_string())
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
@@ -158,7 +190,7 @@ impl ClusterFiles {
                 "pid": process.pid,
                 "state": if process.is_running() { "running" } else { "exited" },
                 "address": self.get_address(node),
-                "data_dir": self.args.dir.join(&node.name),
+                "data_dir": self.get_data_path(node),
                 "log_file": self.get_log_path(node),
                 "metrics_url": format!("http://{}/metrics", self.get_metrics_address(node)),
             }))

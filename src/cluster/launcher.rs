@@ -8,6 +8,9 @@ use super::files::ClusterFiles;
 use super::layout::{Layout, LocalNode};
 use super::process::NodeProcess;
 use crate::admin::build_add_region_command;
+use crate::config::ConfigSource;
+use crate::init::{accept_existing_groups, bootstrap_groups};
+use crate::quorum_override::{LossArgs, declare_loss};
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
@@ -92,7 +95,7 @@ impl Launcher {
     /// Returns the text that the requesting command prints.
     async fn handle_request(self: &Rc<Self>, request: ControlRequest) -> anyhow::Result<String> {
         match request {
-            ControlRequest::Restart { node, lost_nodes } => self.restart_node(&node, &lost_nodes).await,
+            ControlRequest::Restart { node, loss } => self.restart_node(&node, loss).await,
             ControlRequest::Isolate(name) => self.isolate_target(name),
             ControlRequest::Heal => {
                 self.conditions.take();
@@ -115,13 +118,25 @@ impl Launcher {
         self.files.write_layout(&layout)?;
         self.layout.replace(layout);
         self.publish_conditions()?;
-        let processes = new_nodes.iter().map(|node| self.start_node(node, &[])).collect::<anyhow::Result<Vec<_>>>()?;
-        try_join_all(processes.iter().map(|process| process.wait_for_endpoint("/ready"))).await.map(drop)
+        let processes = new_nodes.iter().map(|node| self.start_node(node)).collect::<anyhow::Result<Vec<_>>>()?;
+        let wait_for_endpoints = |path| try_join_all(processes.iter().map(|process| process.wait_for_endpoint(path)));
+        // The bootstrap binds ephemeral ports, which must not precede the nodes' own.
+        wait_for_endpoints("/health").await?;
+        tokio::try_join!(self.run_pending_init(new_nodes.last()), wait_for_endpoints("/ready")).map(drop)
     }
 
-    fn start_node(self: &Rc<Self>, node: &LocalNode, lost_nodes: &[String]) -> anyhow::Result<NodeProcess> {
+    /// Bootstraps a new cluster or region with the configuration of `new_node`, or continues an interrupted bootstrap.
+    async fn run_pending_init(&self, new_node: Option<&LocalNode>) -> anyhow::Result<()> {
+        let Some(request) = self.files.read_pending_init(&self.layout.borrow())? else { return Ok(()) };
+        let source =
+            ConfigSource { file: new_node.map(|node| self.files.get_config_path(node)), overrides: Vec::new() };
+        accept_existing_groups(bootstrap_groups(&source, request, None).await)?;
+        self.files.remove_pending_init()
+    }
+
+    fn start_node(self: &Rc<Self>, node: &LocalNode) -> anyhow::Result<NodeProcess> {
         let config_path = self.files.write_node_config(&self.layout.borrow(), node)?;
-        let process = NodeProcess::spawn_node(&self.files, node, &config_path, lost_nodes)?;
+        let process = NodeProcess::spawn_node(&self.files, node, &config_path)?;
         self.processes.borrow_mut().insert(node.name.clone(), process.clone());
         let (launcher, monitored_process) = (Rc::downgrade(self), process.clone());
         tokio::task::spawn_local(async move {
@@ -134,7 +149,7 @@ impl Launcher {
         self.update_description().map(|()| process)
     }
 
-    async fn restart_node(self: &Rc<Self>, name: &str, lost_nodes: &[String]) -> anyhow::Result<String> {
+    async fn restart_node(self: &Rc<Self>, name: &str, loss: LossArgs) -> anyhow::Result<String> {
         let node = self.layout.borrow().find_node(name).with_context(|| format!("there is no node {name:?}"))?.clone();
         let get_running_process = || self.processes.borrow().get(name).filter(|process| process.is_running()).cloned();
         let mut readiness_timeout = RESTART_READINESS_TIMEOUT;
@@ -144,8 +159,12 @@ impl Launcher {
                 readiness_timeout = ROLLING_RESTART_TIMEOUT;
             }
         }
+        if !loss.lost_nodes.is_empty() {
+            declare_loss(&self.files.get_data_path(&node), loss, Some(self.files.get_config_path(&node)))
+                .with_context(|| format!("{name} is stopped"))?;
+        }
         // A concurrent request may have started the node in the meantime.
-        let process = get_running_process().map_or_else(|| self.start_node(&node, lost_nodes), Ok)?;
+        let process = get_running_process().map_or_else(|| self.start_node(&node), Ok)?;
         process.wait_for_endpoint("/health").await?;
         timeout(readiness_timeout, process.wait_for_endpoint("/ready")).await.unwrap_or(Ok(()))?;
         let note = process.check_endpoint("/ready").await.err().map(|reason| format!(", but is not ready: {reason}"));
@@ -182,6 +201,7 @@ impl Launcher {
         let command =
             bson::RawDocumentBuf::try_from(build_add_region_command(&self.files.build_region_entry(&layout, region)))?;
         Client::connect(&uri).await?.start_session().run_command("admin", &command).await?;
+        self.files.write_pending_init(Some(region))?;
         self.start_new_nodes(layout).await?;
         Ok(self.build_region_uri(region))
     }

@@ -1,6 +1,7 @@
 //! The regions and nodes of a local cluster, and their ports relative to the base port.
 
 use crate::config::parse_name;
+use crate::init::MIN_STORE_COUNT;
 use crate::node::get_cpu_count;
 use anyhow::{Context, ensure};
 use hearthdb_protocol::topology::NodeRole;
@@ -27,7 +28,7 @@ pub struct ShapeArgs {
     /// The names of the regions [default: us-east,eu-west,ap-south]
     #[arg(long, value_delimiter = ',', value_parser = parse_name)]
     regions: Option<Vec<String>>,
-    /// Stores per region [default: 3]
+    /// Stores per region. Fewer than 3 set allow_sole_voters [default: 3]
     #[arg(long)]
     stores: Option<NonZeroU8>,
     /// Fronts per region [default: 2]
@@ -137,6 +138,10 @@ impl Layout {
             metrics_port_offset: select_port_offset(METRICS_PORT_OFFSETS, self.nodes.len())?,
             is_initial_member: role != NodeRole::Store || index < self.store_count.get().into(),
         }))
+    }
+
+    pub fn needs_sole_voters(&self) -> bool {
+        usize::from(self.store_count.get()) < MIN_STORE_COUNT
     }
 
     pub fn has_region(&self, name: &str) -> bool {

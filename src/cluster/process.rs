@@ -31,12 +31,7 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Must be called on the main thread, because the kernel kills the node when the spawning thread exits.
-    pub fn spawn_node(
-        files: &ClusterFiles,
-        node: &LocalNode,
-        config_path: &Path,
-        lost_nodes: &[String],
-    ) -> anyhow::Result<Self> {
+    pub fn spawn_node(files: &ClusterFiles, node: &LocalNode, config_path: &Path) -> anyhow::Result<Self> {
         let (name, log_path) = (node.name.clone(), files.get_log_path(node));
         let log = fs::OpenOptions::new().create(true).append(true).open(&log_path)?;
         let subcommand = match node.role {
@@ -49,7 +44,6 @@ impl NodeProcess {
         let mut child = tokio::process::Command::new(executable.unwrap_or_else(|| "/proc/self/exe".into()))
             .args([subcommand, "--launcher-pid", &std::process::id().to_string(), "--config"])
             .arg(config_path)
-            .args(lost_nodes.iter().map(|name| format!("--lost-nodes={name}")))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -117,8 +117,7 @@ impl NodeConfig {
             (None, NodeRole::Front) => format!("front-{:016x}", rand::random::<u64>()),
             _ => require_value("name", &self.name)?.clone(),
         };
-        let mut listed_nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
-        let node = match listed_nodes.find(|node| node.name == name) {
+        let node = match topology.iterate_nodes().find(|node| node.name == name) {
             Some(node) if node.role == role => self.check_listed_node(node)?,
             Some(_) => return Err(KeyError::new("name", format!("{name:?} is listed with another role"))),
             None => self.build_unlisted_node(name, role)?,

@@ -19,8 +19,7 @@ use crate::quorum::{get_last_override_term, should_adopt_topology};
 use crate::reader::Reader;
 use crate::replica::Replica;
 use crate::rows::{
-    AWAITING_FIRST_PUSH_KEY, DECLARED_LOSS_KEY, HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value,
-    encode_value, read_value,
+    AWAITING_FIRST_PUSH_KEY, HISTORY_KEY, METADATA_KEY, TOPOLOGY_KEY, Table, decode_value, encode_value, read_value,
 };
 use crate::startup::{LoadingService, ServiceLoader};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -65,7 +64,6 @@ impl ServiceLoader for DirectoryLoader {
             let mut state = stored_state.unwrap_or_default();
             state.is_awaiting_first_push =
                 read_value(&*metadata, AWAITING_FIRST_PUSH_KEY, ReadMode::Blocking)?.unwrap_or(is_empty);
-            state.is_loss_declared = read_value(&*metadata, DECLARED_LOSS_KEY, ReadMode::Blocking)?.unwrap_or(false);
             state.topology = read_value(&*metadata, TOPOLOGY_KEY, ReadMode::Blocking)?.flatten();
             state.history = Arc::new(read_value(&*metadata, HISTORY_KEY, ReadMode::Blocking)?.unwrap_or_default());
             Ok(state)
@@ -75,10 +73,6 @@ impl ServiceLoader for DirectoryLoader {
     fn build_service(&self, context: &mut dyn LeaderContext, state: Replica) -> Box<dyn ShardService> {
         let mut directory = Directory { proposed_state: state.clone(), ..Directory::default() };
         directory.set_applied_state(context, state);
-        if context.has_declared_lost_nodes() && directory.applied_state.get_sequences().names == 0 {
-            // Stores `is_loss_declared`, because the store may restart without the flag before the first claim.
-            directory.propose_update(context, |_, _| Ok(()));
-        }
         Box::new(directory)
     }
 }
@@ -203,8 +197,7 @@ impl Directory {
                 DirectoryResponse::Position(self.applied_state.build_position(receiver_number, is_unconfirmed))
             }
             Report::Claim => {
-                let is_unverified = self.applied_state.is_loss_declared || self.is_unverified(context);
-                DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(is_unverified)))
+                DirectoryResponse::Claim(Box::new(self.applied_state.build_claim_report(self.is_unverified(context))))
             }
         })
     }
@@ -358,7 +351,6 @@ impl Directory {
         context: &mut dyn LeaderContext,
         update: impl FnOnce(&mut Replica, &mut WriteBatch) -> Result<(), ReadError>,
     ) -> bool {
-        let has_declared_lost_nodes = context.has_declared_lost_nodes();
         let (id, writes) = context.extend_proposal();
         let state = &mut self.proposed_state;
         let (previous_topology, previous_number) = (state.topology.clone(), state.history.get_number());
@@ -378,13 +370,6 @@ impl Directory {
             writes.put(Table::Metadata.get_keyspace(), AWAITING_FIRST_PUSH_KEY, &encode_value(&true));
         } else if was_awaiting_first_push {
             writes.delete(Table::Metadata.get_keyspace(), AWAITING_FIRST_PUSH_KEY);
-        }
-        let was_loss_declared = state.is_loss_declared;
-        state.is_loss_declared = (was_loss_declared || has_declared_lost_nodes) && state.get_sequences().names == 0;
-        if state.is_loss_declared {
-            writes.put(Table::Metadata.get_keyspace(), DECLARED_LOSS_KEY, &encode_value(&true));
-        } else if was_loss_declared {
-            writes.delete(Table::Metadata.get_keyspace(), DECLARED_LOSS_KEY);
         }
         if state.topology != previous_topology {
             writes.put(Table::Metadata.get_keyspace(), TOPOLOGY_KEY, &encode_value(&state.topology));

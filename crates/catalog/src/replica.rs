@@ -54,15 +54,13 @@ pub struct Replica {
     pub verified_override_term: u64,
     /// The directory started empty, and no catalog has told it how much a lost predecessor may have acknowledged.
     pub is_awaiting_first_push: bool,
-    /// The names feed is empty, and has been since a leader of the directory ran with `--lost-nodes`.
-    pub is_loss_declared: bool,
     pub history: Arc<History>,
     pub topology: Option<Arc<Topology>>,
 }
 
 define_struct_layout!(SnapshotLoad { position, next_key });
 define_struct_layout!(FeedState { log, snapshot_load, exact_sequence, copy });
-define_struct_layout!(Replica { feeds, early_user_changes, min_user_sequence, last_user_change_sequence, promise, verified_override_term; is_awaiting_first_push, is_loss_declared, history, topology });
+define_struct_layout!(Replica { feeds, early_user_changes, min_user_sequence, last_user_change_sequence, promise, verified_override_term; is_awaiting_first_push, history, topology });
 
 impl Row for Replica {
     const VERSION: u8 = 3;

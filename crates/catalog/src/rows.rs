@@ -21,8 +21,6 @@ pub const HISTORY_KEY: &[u8] = b"history";
 pub const TOPOLOGY_KEY: &[u8] = b"topology";
 /// Holds `Replica::is_awaiting_first_push` while that is true.
 pub const AWAITING_FIRST_PUSH_KEY: &[u8] = b"awaiting_first_push";
-/// Holds `Replica::is_loss_declared` while that is true.
-pub const DECLARED_LOSS_KEY: &[u8] = b"declared_loss";
 
 /// A type that is the value of a row.
 pub trait Row: Layout {

@@ -13,7 +13,7 @@ use hearthdb_protocol::topology::NodeDescriptor;
 use rustc_hash::FxHashMap;
 
 /// Returns the voters of a new region's placement shard. The result does not depend on the order of `stores`.
-pub fn select_founders(stores: &[NodeDescriptor], settings: &PlacementSettings) -> NodeList {
+pub fn select_initial_members(stores: &[NodeDescriptor], settings: &PlacementSettings) -> NodeList {
     let mut ranked_stores: Vec<_> = stores.iter().collect();
     ranked_stores.sort_by_cached_key(|&store| {
         (stores.iter().filter(|other| other.zone == store.zone && other.name < store.name).count(), &store.name)

@@ -18,7 +18,7 @@ pub(crate) struct StoreHealth {
     pub worker_count: u8,
     pub spare_disk_bytes: u64,
     lost_nodes: Vec<NodeId>,
-    declaration_age: Option<Duration>,
+    declaration_age: Duration,
 }
 
 pub(crate) struct LeaderReport {
@@ -95,13 +95,10 @@ impl Liveness {
         self.is_dead(node) && self.stores.values().any(|store| store.lost_nodes.contains(&node))
     }
 
-    /// Like `is_declared_lost`, but ignores a flag that has stayed among a store's arguments: `node` may have returned
-    /// since, and may now only be cut off.
+    /// Like `is_declared_lost`, but ignores an old declaration: `node` may have returned since, and may now only be cut off.
     pub fn is_recently_declared_lost(&self, node: NodeId) -> bool {
         let max_age = self.dead_store_timeout + RECENT_DECLARATION_MARGIN;
-        let is_recent = |store: &StoreHealth| {
-            store.declaration_age.is_some_and(|age| age + (self.now - store.report_time) < max_age)
-        };
+        let is_recent = |store: &StoreHealth| store.declaration_age + (self.now - store.report_time) < max_age;
         self.is_dead(node) && self.stores.values().any(|store| store.lost_nodes.contains(&node) && is_recent(store))
     }
 

@@ -567,8 +567,7 @@ pub struct ClaimReport {
     pub highest_sequences: FeedSequences,
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
-    /// The directory may have lost changes in a quorum override, and no catalog has answered since. Also set if it is
-    /// empty and one of its leaders has run with `--lost-nodes`.
+    /// The directory may have lost changes in a quorum override, and no catalog has answered since.
     pub is_unverified: bool,
 }
 

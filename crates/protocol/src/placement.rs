@@ -66,10 +66,10 @@ pub struct WorkerReport {
     pub disk_problem: Option<DiskProblem>,
     /// The free space beyond the reserve.
     pub spare_disk_bytes: u64,
-    /// The nodes in the sender's `--lost-nodes`.
+    /// The nodes that `hearthdb override-quorum` has declared lost for this start of the sender.
     pub lost_nodes: Vec<NodeId>,
-    /// The time since the sender's first start with these `lost_nodes`, if it is known.
-    pub declaration_age: Option<std::time::Duration>,
+    /// The time since that start.
+    pub declaration_age: std::time::Duration,
     pub is_stopping: bool,
     pub led_shards: Vec<ShardReport>,
 }

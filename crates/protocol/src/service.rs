@@ -88,9 +88,8 @@ pub trait LeaderContext: Environment {
         true
     }
 
-    /// Returns whether this node was started with `--lost-nodes`.
-    fn has_declared_lost_nodes(&self) -> bool {
-        false
+    fn get_catalog_permission(&self) -> crate::bootstrap::CatalogPermission {
+        Default::default()
     }
 
     /// Returns the names of the regions in this node's configuration, which may be newer than `get_topology`.
@@ -149,6 +148,11 @@ pub trait ShardService {
     /// Returns whether a transaction or cursor is open, however old.
     fn has_snapshots(&self) -> bool {
         false
+    }
+
+    /// Returns why the service holds back all requests.
+    fn explain_wait(&self) -> Option<String> {
+        None
     }
 
     /// Returns whether a leader transfer would abort nothing that is about to finish.

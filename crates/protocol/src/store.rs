@@ -1,6 +1,6 @@
 //! Messages between store workers that belong neither to Raft nor to a shard's service.
 
-use crate::region_map::{DiskId, NodeList};
+use crate::bootstrap::{BootstrapRequest, BootstrapStatus};
 use crate::replication::{LogPosition, SnapshotMetadata};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
@@ -48,6 +48,7 @@ pub enum StoreMessage {
     OverrideQuery {
         shard: ShardId,
         lost_nodes: Vec<NodeId>,
+        lost_regions: Vec<String>,
         remaining_time: Duration,
         /// The end of the sender's log.
         position: LogPosition,
@@ -59,54 +60,12 @@ pub enum StoreMessage {
     },
     /// A receiver that knows a newer topology answers with it.
     Topology(Box<Topology>),
-    /// An empty node asks whether `shard`, a placement shard or the catalog, exists.
-    FoundingQuery {
-        id: u64,
-        shard: ShardId,
-        /// The sender's `--lost-nodes`.
-        lost_nodes: Vec<String>,
-    },
-    FoundingReply(FoundingReply),
+    BootstrapRequest(BootstrapRequest),
+    BootstrapStatus(Box<BootstrapStatus>),
     /// A store that holds replicas tells a catalog node of itself.
-    StoreAnnouncement {
-        store: Box<NodeDescriptor>,
-        lost_nodes: Vec<String>,
-    },
-    /// Tells a catalog node of one applied entry per shard on `disk`. For a sole voter, it is the last one.
-    PositionReport {
-        disk: DiskId,
-        positions: Vec<(ShardId, LogPosition)>,
-    },
-    /// Asks a catalog node for the positions that were reported for `disk`.
-    PositionQuery {
-        id: u64,
-        disk: DiskId,
-    },
-    PositionReply {
-        id: u64,
-        /// By `ShardId::index`.
-        positions: Vec<(u32, LogPosition)>,
-        /// Set by the leader of the catalog.
-        catalog_voters: Option<NodeList>,
-    },
+    StoreAnnouncement(Box<NodeDescriptor>),
     /// A catalog node answers an announcement with the region's other stores that have announced a new address.
     AddressNotice(Vec<NodeDescriptor>),
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FoundingReply {
-    pub id: u64,
-    /// The sender belongs to the shard's region, and holds data or a map of it.
-    pub is_founded: bool,
-    /// From a catalog node, the stores that it knows in that region.
-    pub stores: Vec<NodeDescriptor>,
-    /// The catalog node has heard from the running region. Otherwise `stores` may be what the operator first entered.
-    pub has_seen_region: bool,
-    pub is_catalog_leader: bool,
-    /// The founder has already held data while it ran with its current `--lost-nodes`.
-    pub is_declaration_repeated: bool,
-    /// A store has announced to the catalog node, at any time, that it holds data of the region.
-    pub has_region_held_data: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

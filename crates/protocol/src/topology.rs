@@ -45,6 +45,11 @@ pub struct Topology {
 }
 
 impl Topology {
+    /// Iterates over the stores of all regions, and then the catalog nodes.
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = &NodeDescriptor> {
+        self.regions.iter().flat_map(|region| &region.stores).chain(&self.catalog_nodes)
+    }
+
     pub fn get_region(&self, id: RegionId) -> Option<&RegionDescriptor> {
         self.regions.iter().find(|region| region.id == id)
     }

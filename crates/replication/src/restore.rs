@@ -237,7 +237,7 @@ pub fn restore_groups(
         let message = format!(
             "the log is corrupt ({}) and shard {shard} has no other voter to repair it from. If other nodes vote in all \
              its shards by now, start this node on an empty data directory. Only if none does, restore a backup, or \
-             remove {} and name this node itself in --lost-nodes, to continue from the last checkpoint without the later \
+             remove {} and run `hearthdb override-quorum` with this node itself in --lost-nodes, to continue from the last checkpoint without the later \
              commits",
             replayed.corruption.as_deref().unwrap_or("its oldest segments are missing"),
             config.log_directory

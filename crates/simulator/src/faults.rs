@@ -12,10 +12,12 @@ use crate::driver::Driver;
 use crate::executor::Simulation;
 use crate::layout::{ADDED_REGION, REGION_NAMES, ROOT_USER};
 use crate::network::{LinkFaults, MILLISECOND, NodeIndex, SECOND};
+use crate::operator::run_init;
 use crate::workload::{Client, Profile};
 use bson::doc;
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_protocol::topology::NodeDescriptor;
+use hearthdb_store::InitRequest;
 use rand::seq::SliceRandom;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -420,13 +422,15 @@ impl Injector {
         self.pause_nodes(paused_nodes).await;
     }
 
-    /// Registers a region and starts its nodes. Databases then move there, and a client uses its fronts.
+    /// Starts a region, bootstraps it and registers it. Databases then move there, and a client uses its fronts.
     async fn add_region(&self) {
         let simulation = &self.simulation;
         let describe_store =
             |store: &NodeDescriptor| doc! {"name": &store.name, "address": &store.peer_address, "zone": &store.zone};
         let stores = Vec::from_iter(simulation.get_world().layout.added_region.stores.iter().map(describe_store));
         let command = doc! {"addRegion": ADDED_REGION, "stores": stores};
+        simulation.get_world().start_region(ADDED_REGION);
+        run_init(simulation, InitRequest::NewRegion(ADDED_REGION.to_owned())).await;
         loop {
             let start_time = simulation.get_time();
             create_root_driver(simulation).run_until("admin", &command, |_| true).await;
@@ -436,7 +440,6 @@ impl Injector {
                 break;
             }
         }
-        simulation.get_world().start_region(ADDED_REGION);
         simulation.get_world().layout.has_added_region = true;
         let profile = Profile { max_idle_time: 100 * MILLISECOND, ..SPIKE_PROFILE };
         let client = Client::new(Driver::new(simulation, ADDED_REGION, ROOT_USER), profile);

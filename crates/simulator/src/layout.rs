@@ -7,7 +7,7 @@ use hearthdb_front::{FrontOptions, FrontSettings, derive_verifier};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_storage::StorageSettings;
-use hearthdb_store::{LogSettings, PlacementSettings, StoreSettings};
+use hearthdb_store::{LogSettings, LossDeclaration, PlacementSettings, StoreSettings};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -63,8 +63,8 @@ impl Layout {
         let mut nodes = Vec::new();
         for (id, name) in (1..).zip(REGION_NAMES.into_iter().chain([ADDED_REGION])) {
             let stores: Vec<_> = (0..=replica_count).map(|index| describe_node(name, NodeRole::Store, index)).collect();
-            let founders = stores[..replica_count as usize].to_vec();
-            topology.regions.push(RegionDescriptor { id: RegionId(id), name: name.into(), stores: founders });
+            let initial_stores = stores[..replica_count as usize].to_vec();
+            topology.regions.push(RegionDescriptor { id: RegionId(id), name: name.into(), stores: initial_stores });
             nodes.extend(stores.into_iter().chain((0..2).map(|index| describe_node(name, NodeRole::Front, index))));
         }
         let added_region = topology.regions.pop().unwrap();
@@ -123,14 +123,14 @@ impl Layout {
     }
 
     /// Returns the topology in the node's configuration. The older nodes learn of the added region from the catalog.
-    fn build_topology(&self, node: &NodeDescriptor) -> Topology {
+    pub fn build_topology(&self, node: &NodeDescriptor) -> Topology {
         let mut topology = self.topology.clone();
         topology.regions.extend((node.region == ADDED_REGION).then(|| self.added_region.clone()));
         topology
     }
 
     pub fn get_node_name(&self, id: NodeId) -> &str {
-        &self.nodes.iter().find(|node| node.get_id() == id).expect("the layout has every node").name
+        self.nodes.iter().find(|node| node.get_id() == id).map_or("init", |node| &node.name)
     }
 
     pub fn get_worker_count(&self, role: NodeRole) -> u8 {
@@ -166,7 +166,8 @@ impl Layout {
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),
-            lost_nodes: lost_nodes.to_vec(),
+            loss_declaration: LossDeclaration { lost_nodes: lost_nodes.to_vec(), lost_regions: Vec::new() },
+            allows_sole_voters: false,
         }
     }
 }

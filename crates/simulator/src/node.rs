@@ -7,7 +7,7 @@ use hearthdb_front::FrontWorker;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Worker, WorkerStatus};
-use hearthdb_store::StoreWorker;
+use hearthdb_store::{Initializer, StoreWorker};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::cell::Cell;
@@ -34,7 +34,7 @@ pub struct Node {
     pub is_powered_off: bool,
     /// The machine is gone: no process starts on it.
     pub is_destroyed: bool,
-    /// The operator's `--lost-nodes`.
+    /// While these are lost, the operator runs `hearthdb override-quorum` before each start.
     pub lost_nodes: Vec<String>,
     /// The quorum of the node's group has been overridden.
     pub is_overridden: bool,
@@ -92,6 +92,8 @@ pub trait InspectableWorker: Worker {
 }
 
 impl InspectableWorker for FrontWorker {}
+
+impl InspectableWorker for Initializer {}
 
 impl InspectableWorker for StoreWorker {
     fn get_store(&mut self) -> Option<&mut StoreWorker> {

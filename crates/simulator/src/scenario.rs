@@ -10,12 +10,14 @@ use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
 use crate::history::DatabaseHistory;
 use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
+use crate::operator::run_init;
 use crate::replicas::compare_replicas;
 use crate::verification::{verify_database, wait_for_recovery};
 use crate::workload::{Client, Profile};
 use crate::world::World;
 use bson::doc;
 use hearthdb_base::planted_bug::{PlantedBug, set_planted_bug};
+use hearthdb_store::InitRequest;
 use rand::SeedableRng;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -127,6 +129,7 @@ async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
         simulation.shift_clock(node, simulation.draw_number(0..2 * max_skew_ms + 1) as i64 - max_skew_ms as i64);
     }
     REGION_NAMES.iter().for_each(|region| simulation.get_world().start_region(region));
+    run_init(simulation, InitRequest::Cluster).await;
     let replica_count = simulation.get_world().layout.replica_count;
     simulation.count_event(format!("RunsWith{replica_count}Replicas"));
     let mut driver = create_root_driver(simulation);

@@ -3,10 +3,8 @@
 //! - `identity.0` and `identity.1` are equal and say whose data this is. Peers cannot restore them, hence two copies.
 //! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
 //!   configuration lists. If it is damaged, it is fetched again.
-//! - `lost-nodes` records the `--lost-nodes` of the last start, and how far it has been carried out. `lost-nodes.time`
-//!   records when those nodes were first named.
+//! - `quorum-override`, of the first worker, holds a `LossDeclaration` until the next start.
 //! - `founding-id` says to which creation of the region the replicas belong, and `founding-id.marker` that it has existed.
-//! - `store-reports`, on a catalog node, holds what the stores have reported that their own disks may lose.
 //!
 //! A file is the little-endian CRC-32C of the rest, the little-endian format version, and a postcard value.
 
@@ -19,7 +17,8 @@ use crate::host::{Host, JobOwner};
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
-use hearthdb_protocol::region_map::DiskId;
+use hearthdb_protocol::region_map::{DiskId, RegionMap};
+use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,10 +66,15 @@ pub(crate) struct WorkerDirectory {
 
 impl WorkerDirectory {
     pub fn open(file_system: Arc<dyn FileSystem>, worker: u8) -> io::Result<Self> {
-        let path = format!("worker-{worker}");
-        file_system.create_directory(&path)?;
-        file_system.sync_directory("")?;
-        Ok(Self { file_system, path })
+        let directory = Self::locate(file_system, worker);
+        directory.file_system.create_directory(&directory.path)?;
+        directory.file_system.sync_directory("")?;
+        Ok(directory)
+    }
+
+    /// Unlike `open`, creates nothing.
+    pub fn locate(file_system: Arc<dyn FileSystem>, worker: u8) -> Self {
+        Self { file_system, path: format!("worker-{worker}") }
     }
 
     pub fn join_path(&self, name: &str) -> String {
@@ -110,6 +114,26 @@ impl WorkerDirectory {
             Ok(()) => {}
         }
         Ok(DiskId(identity.disk))
+    }
+
+    /// Returns `None` if the directory has no identity.
+    pub fn read_node_name(&self) -> io::Result<Option<String>> {
+        let [first, second] =
+            IDENTITY_FILE_NAMES.map(|name| self.read_versioned_value::<Identity>(name, IDENTITY_VERSION));
+        match first.or(second) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(|(_, identity)| Some(identity.node_name)),
+        }
+    }
+
+    pub fn read_view(&self) -> io::Result<(Topology, RegionMap)> {
+        self.read_value(VIEW_FILE_NAME).map(StoredView::into_view)
+    }
+
+    /// Removes the file durably.
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.file_system.remove_file(&self.join_path(name))?;
+        self.file_system.sync_directory(&self.path)
     }
 
     pub fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
@@ -173,7 +197,7 @@ pub(crate) struct ViewCache {
 impl ViewCache {
     /// Passes the cached view, if it is readable, to the host's router. Fails if it contradicts the configuration.
     pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let view = directory.read_value(VIEW_FILE_NAME).map(StoredView::into_view);
+        let view = directory.read_view();
         if view.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound || !host.replicas.is_empty()) {
             host.router.defer_name_check();
         }

@@ -9,6 +9,7 @@ use crate::data_directory::WorkerDirectory;
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
+use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::region_map::RegionMap;
@@ -50,8 +51,6 @@ pub(crate) enum JobOwner {
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
     ViewCache,
-    LossDeclaration,
-    StoreRegistry,
     FoundingGuard,
 }
 
@@ -68,6 +67,8 @@ pub(crate) struct Host {
     pub region: RegionId,
     /// The `RegionMap::founding_id` to which the replicas belong.
     pub founding_id: Option<u64>,
+    /// From the last `hearthdb init` or quorum override that has reached this process.
+    pub catalog_permission: CatalogPermission,
     pub engine: Box<dyn Engine>,
     pub replication: Replication,
     pub router: Router<CallOwner>,
@@ -124,6 +125,10 @@ impl Host {
         let config = settings.create_replication_config(directory.join_path("log"));
         let replication = Replication::open(context, config, file_system, &checkpoint_metadata)?;
         let mut host = Self {
+            catalog_permission: CatalogPermission {
+                may_create_root: false,
+                lost_regions: settings.loss_declaration.lost_regions.clone(),
+            },
             settings,
             address: context.get_address(),
             region,
@@ -312,11 +317,15 @@ impl Host {
     }
 
     pub fn get_node_name(&self, node: NodeId) -> String {
-        let topology = self.router.get_topology();
-        let configured_nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
+        let configured_nodes = self.router.get_topology().iterate_nodes();
         let mut known_nodes =
             self.get_map().get_store(node).map(|store| &store.node).into_iter().chain(configured_nodes);
         known_nodes.find(|known| known.get_id() == node).map_or_else(|| format!("{node:?}"), |known| known.name.clone())
+    }
+
+    /// Returns the nodes that the operator has declared lost for this start.
+    pub fn list_lost_nodes(&self) -> Vec<NodeId> {
+        self.settings.loss_declaration.lost_nodes.iter().map(|name| NodeId::from_name(name)).collect()
     }
 
     pub fn spawn_job(&mut self, context: &mut dyn Context, job: Job, owner: JobOwner) -> JobId {

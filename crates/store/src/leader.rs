@@ -2,6 +2,7 @@
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
+use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
@@ -158,8 +159,8 @@ impl LeaderContext for ServiceContext<'_> {
         &self.state.overrides
     }
 
-    fn has_declared_lost_nodes(&self) -> bool {
-        !self.host.settings.lost_nodes.is_empty()
+    fn get_catalog_permission(&self) -> CatalogPermission {
+        self.host.catalog_permission.clone()
     }
 
     fn list_configured_regions(&self) -> Vec<String> {

@@ -55,6 +55,10 @@ impl Leaders {
         self.leaders.keys().copied().collect()
     }
 
+    pub fn get_service(&self, shard: ShardId) -> Option<&dyn ShardService> {
+        self.leaders.get(&shard).map(|leader| &*leader.service)
+    }
+
     pub fn get_term(&self, shard: ShardId) -> Option<u64> {
         self.leaders.get(&shard).map(|leader| leader.state.id.term)
     }

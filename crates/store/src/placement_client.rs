@@ -71,7 +71,7 @@ impl PlacementClient {
         leaders: &mut Leaders,
         is_stopping: bool,
         disk_problem: Option<DiskProblem>,
-        declaration_age: Option<Duration>,
+        uptime: Duration,
     ) {
         let now = context.get_time();
         if self.is_placement_reachable() {
@@ -98,13 +98,8 @@ impl PlacementClient {
                 map_version: host.get_map().version,
                 topology_version: host.router.get_topology().version,
                 disk_problem,
-                lost_nodes: host
-                    .settings
-                    .lost_nodes
-                    .iter()
-                    .map(|name| hearthdb_base::NodeId::from_name(name))
-                    .collect(),
-                declaration_age,
+                lost_nodes: host.list_lost_nodes(),
+                declaration_age: uptime,
                 spare_disk_bytes: host.engine.get_spare_disk_bytes().try_into().unwrap_or(0),
                 is_stopping,
                 led_shards: led_shards.collect(),

@@ -1,5 +1,6 @@
 //! The configuration of a store or catalog node.
 
+use crate::recovery::loss_declaration::LossDeclaration;
 use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
@@ -34,9 +35,10 @@ pub struct StoreSettings {
     pub log: LogSettings,
     /// Required on a catalog node.
     pub catalog: Option<CatalogSettings>,
-    /// The operator's override: the names of nodes that are permanently lost. Shards that wait for them after this
-    /// start continue without them, and lose any commit that only those nodes held.
-    pub lost_nodes: Vec<String>,
+    /// Empty unless `hearthdb override-quorum` has preceded this start.
+    pub loss_declaration: LossDeclaration,
+    /// Lets a shard's only voter serve after a restart, although its disk may be an old copy. For development.
+    pub allows_sole_voters: bool,
 }
 
 /// Replaces the defaults of the `ReplicationConfig` fields of the same names. Each applies per store thread.

@@ -3,8 +3,8 @@
 mod maintenance;
 
 use crate::applier::{Applier, Role};
-use crate::bootstrap::founding::{Founding, build_member_reply};
 use crate::bootstrap::founding_guard::FoundingGuard;
+use crate::bootstrap::member::BootstrapMember;
 use crate::bootstrap::store_registry::StoreRegistry;
 use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
@@ -14,10 +14,9 @@ use crate::leader::send_response;
 use crate::leaders::Leaders;
 use crate::membership::restore_catalog_members;
 use crate::placement_client::PlacementClient;
-use crate::recovery::disk_check::DiskCheck;
-use crate::recovery::loss_declaration::LossDeclaration;
 use crate::recovery::quorum_override::QuorumOverride;
 use crate::recovery::rebuild::{Grant, RebuildArbiter};
+use crate::recovery::sole_voters::SoleVoterGuard;
 use crate::registry_recovery::RegistryRecovery;
 use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
@@ -30,7 +29,7 @@ use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
 use hearthdb_protocol::probe::{Probe, ProbeReply};
 use hearthdb_protocol::region_map::DiskId;
 use hearthdb_protocol::service::Caller;
-use hearthdb_protocol::store::{FoundingReply, StoreMessage};
+use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
 use hearthdb_replication::{ReplicationEvent, WaitReason};
 use hearthdb_routing::Completion;
@@ -46,15 +45,14 @@ pub struct StoreWorker {
     session_registry: SessionRegistry,
     registry_recovery: RegistryRecovery,
     applier: Applier,
-    founding: Option<Founding>,
+    bootstrap_member: BootstrapMember,
     founding_guard: FoundingGuard,
-    disk_check: DiskCheck,
+    sole_voter_guard: SoleVoterGuard,
     placement_client: PlacementClient,
     handover: Handover,
     catalog_reachability: CatalogReachability,
     rebuild_arbiter: RebuildArbiter,
     quorum_override: QuorumOverride,
-    declaration: LossDeclaration,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
     view_cache: ViewCache,
@@ -79,7 +77,6 @@ impl StoreWorker {
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = Host::open(context, settings, file_system, &directory)?;
-        let declaration = LossDeclaration::load(&host, directory.clone())?;
         let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
         let now = context.get_time();
         Ok(Self {
@@ -87,19 +84,18 @@ impl StoreWorker {
             session_registry: SessionRegistry::new(now),
             registry_recovery: RegistryRecovery::default(),
             applier: Applier::new(),
-            founding: Founding::start(context, &host),
-            founding_guard: FoundingGuard::load(&mut host, directory.clone())?,
-            disk_check: DiskCheck::start(context, &mut host, disk),
+            bootstrap_member: BootstrapMember::new(context, &host),
+            founding_guard: FoundingGuard::load(&mut host, directory)?,
+            sole_voter_guard: SoleVoterGuard::new(&mut host),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
             catalog_reachability: CatalogReachability::default(),
             rebuild_arbiter: RebuildArbiter::default(),
-            quorum_override: QuorumOverride::default(),
-            declaration,
+            quorum_override: QuorumOverride::new(&host),
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             view_cache,
-            store_registry: StoreRegistry::load(&host, directory, now)?,
+            store_registry: StoreRegistry::default(),
             gauges: WorkerGauges::new(worker),
             status: WorkerStatus::NotReady { reason: "the node is starting".to_owned() },
             shutdown: None,
@@ -235,39 +231,22 @@ impl StoreWorker {
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
-            StoreMessage::FoundingQuery { id, shard, lost_nodes } => {
-                let is_declaration_repeated =
-                    self.store_registry.retain_declaration(from.node, &lost_nodes.into_iter().collect());
-                let reply = match shard.region == host.region {
-                    true => Some(build_member_reply(host, id)),
-                    false => self.store_registry.build_reply(host, id, shard.region, now),
-                };
-                if let Some(reply) = reply {
-                    let reply = FoundingReply { is_declaration_repeated, ..reply };
-                    context.send_message(from, &Message::Store(StoreMessage::FoundingReply(reply)));
-                }
+            StoreMessage::BootstrapRequest(request) => {
+                let status = self.bootstrap_member.handle_request(host, &self.leaders, &self.store_registry, request);
+                context.send_message(from, &Message::Store(StoreMessage::BootstrapStatus(Box::new(status))));
             }
-            StoreMessage::StoreAnnouncement { store, lost_nodes } => {
+            StoreMessage::BootstrapStatus(_) => {}
+            StoreMessage::StoreAnnouncement(store) => {
                 if let Some(reply) = self.store_registry.build_address_notice(host, &store) {
                     context.send_message(from, &Message::Store(reply));
                 }
-                self.store_registry.record_announcement(*store, lost_nodes, now)
+                self.store_registry.record_announcement(*store, now)
             }
             // Otherwise the map distributes the addresses.
             StoreMessage::AddressNotice(stores) if !self.placement_client.is_placement_reachable() => {
                 stores.iter().for_each(|store| context.register_peer(store));
             }
             StoreMessage::AddressNotice(_) => {}
-            StoreMessage::PositionReport { disk, positions } => self.store_registry.record_positions(disk, positions),
-            StoreMessage::PositionQuery { id, disk } => {
-                context.send_message(from, &Message::Store(self.store_registry.build_position_reply(host, id, disk)));
-            }
-            StoreMessage::PositionReply { .. } => self.disk_check.handle_reply(host, from.node, message),
-            StoreMessage::FoundingReply(reply) => {
-                self.founding.take_if(|founding| {
-                    founding.query_id == reply.id && founding.handle_reply(context, host, from.node, reply)
-                });
-            }
             StoreMessage::Topology(topology) if topology.version < host.router.get_topology().version => {
                 send_topology(context, host, from);
             }
@@ -294,8 +273,6 @@ impl StoreWorker {
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
-            Some(JobOwner::LossDeclaration) => self.declaration.file.handle_job(output, context.get_time()),
-            Some(JobOwner::StoreRegistry) => self.store_registry.file.handle_job(output, context.get_time()),
             Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
@@ -389,7 +366,7 @@ impl StoreWorker {
     }
 }
 
-/// Returns whether `message` could create, fill or found a replica of a shard outside `own_region`.
+/// Returns whether `message` could create or fill a replica of a shard outside `own_region`.
 fn names_foreign_replica(message: &Message, own_region: RegionId) -> bool {
     match message {
         Message::Replication(batch) => batch.messages.iter().any(|message| message.shard.region != own_region),

@@ -281,12 +281,12 @@ impl Catalog {
                     format!("region {name:?} already exists with other stores"),
                 );
             }
-            // The list is never replaced: a region that is only down would then be founded a second time.
+            // The list is never replaced: a region that is only down would then be created a second time.
             let omitted_store = region.stores.iter().find(|known| stores.iter().all(|store| store.name != known.name));
             if let Some(store) = omitted_store.filter(|_| !self.regions.is_in_current_history(region.id)) {
                 let message = format!(
                     "region {name:?} already exists with the store {:?}; if that has never run, name it in \
-                     --lost-nodes at the first start of the region's stores",
+                     `hearthdb init --region {name} --lost-nodes`",
                     store.name
                 );
                 return refuse_command(ErrorCode::BadValue, message);
@@ -297,8 +297,7 @@ impl Catalog {
             let message = format!("stores must list at least one node, and each must be a store of region {name:?}");
             return refuse_command(ErrorCode::BadValue, message);
         }
-        let mut nodes = topology.regions.iter().flat_map(|region| &region.stores).chain(&topology.catalog_nodes);
-        if let Some(node) = nodes.find(|node| stores.iter().any(|store| store.name == node.name)) {
+        if let Some(node) = topology.iterate_nodes().find(|node| stores.iter().any(|store| store.name == node.name)) {
             return refuse_command(ErrorCode::BadValue, format!("a node named {:?} already exists", node.name));
         }
         if topology.regions.len() >= MAX_REGIONS {

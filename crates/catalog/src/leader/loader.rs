@@ -1,4 +1,4 @@
-//! Builds the catalog from its stored state once its history has started, and founds a new cluster.
+//! Builds the catalog from its stored state once its history has started, and writes the first entries of a new cluster.
 //!
 //! After a recovery the entries are newer than the counters, tasks and moves, which no directory holds. The counters are
 //! then computed again, and every move is cancelled, because the lost commits may have finished or cancelled it.

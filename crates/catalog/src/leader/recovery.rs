@@ -12,7 +12,10 @@
 //! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
 //!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
 //!   A snapshot of that position need not be complete if the catalog holds all its changes.
-//!   A first start looks the same as such a loss, so it needs all directories.
+//! - A catalog that was empty or overridden hears from every region that the operator has not declared lost. A directory
+//!   that was created again can look complete although it has copied only a lagging one.
+//! - A history starts without a user only with the permission of `hearthdb init`, because `root` then gets its initial
+//!   password.
 
 pub mod lost_moves;
 pub mod lost_shards;
@@ -125,14 +128,11 @@ pub struct Recovery {
     unverified_majority_deadline: Option<Instant>,
     /// The stage continues once this is applied.
     proposal: Option<ProposalId>,
+    /// The regions from which the last tick had no report, and which the operator has not declared lost.
+    awaited_regions: Vec<String>,
+    /// The last round of reports has shown no user.
+    is_cluster_empty: bool,
     next_warning_time: Instant,
-}
-
-/// `known_regions` holds each region's name and whether its report is missing. Other configured regions cannot report.
-fn list_awaited_regions<'a>(known_regions: &[(&'a str, bool)], configured_names: &'a [String]) -> Vec<&'a str> {
-    let silent_names = known_regions.iter().filter(|(_, is_awaited)| *is_awaited).map(|(name, _)| *name);
-    let is_unknown = |name: &&str| known_regions.iter().all(|(known_name, _)| known_name != name);
-    silent_names.chain(configured_names.iter().map(String::as_str).filter(is_unknown)).collect()
 }
 
 impl Recovery {
@@ -144,6 +144,31 @@ impl Recovery {
         matches!(self.stage, Stage::Finished) && self.proposal.is_none()
     }
 
+    pub fn explain_wait(&self) -> String {
+        if self.is_cluster_empty {
+            return "neither the catalog nor any directory holds a user. Check the data directories and their volumes; \
+                    `hearthdb init` without --region and --catalog bootstraps a new cluster"
+                .to_owned();
+        }
+        format!(
+            "the catalog is catching up with the directories, and has no report from {:?}. It needs a majority of the \
+             regions, and after a loss of disks all of them. `hearthdb init --catalog --lost-regions NAMES` continues \
+             without regions that are permanently lost",
+            self.awaited_regions
+        )
+    }
+
+    /// Includes the regions that only the configuration lists, which cannot report.
+    fn list_awaited_regions(&self, context: &dyn LeaderContext) -> Vec<String> {
+        let Stage::Claiming { reports, .. } = &self.stage else { return Vec::new() };
+        let topology = self.metadata.get_known_topology(context);
+        let silent_regions = topology.regions.iter().filter(|region| !reports.contains_key(&region.id));
+        let unknown_names = context.list_configured_regions().into_iter().skip(topology.regions.len());
+        let lost_regions = context.get_catalog_permission().lost_regions;
+        let names = silent_regions.map(|region| region.name.clone()).chain(unknown_names);
+        names.filter(|name| !lost_regions.contains(name)).collect()
+    }
+
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         context.set_timer(context.get_time() + TICK_INTERVAL);
         if let Stage::Unloaded = self.stage {
@@ -152,20 +177,10 @@ impl Recovery {
             let snapshot = context.get_snapshot(Table::Metadata.get_keyspace());
             context.spawn_job(Job::new(JobClass::Read, move || read_metadata(&*snapshot)));
         }
+        self.awaited_regions = self.list_awaited_regions(context);
         if context.get_time() >= self.next_warning_time {
             self.next_warning_time = context.get_time() + WARNING_INTERVAL;
-            let topology = self.metadata.get_known_topology(context);
-            let is_awaited =
-                |region| matches!(&self.stage, Stage::Claiming { reports, .. } if !reports.contains_key(&region));
-            let regions = Vec::from_iter(topology.regions.iter().map(|region| (&*region.name, is_awaited(region.id))));
-            let configured_names = context.list_configured_regions();
-            tracing::warn!(
-                awaited_regions = ?list_awaited_regions(&regions, &configured_names),
-                configured_region_count = configured_names.len(),
-                stored_region_count = self.metadata.topology.regions.len(),
-                "the catalog serves once it has caught up with the directories of a majority of the regions; an empty \
-                 directory counts only if all regions answer, including those that only the configuration lists"
-            );
+            tracing::warn!(awaited_regions = ?self.awaited_regions, "{}", self.explain_wait());
         }
         self.send_requests(context);
         self.evaluate_reports(context);
@@ -265,9 +280,17 @@ impl Recovery {
     }
 
     fn evaluate_reports(&mut self, context: &mut dyn LeaderContext) {
+        let awaited_regions = self.list_awaited_regions(context);
         let Stage::Claiming { reports, deadline, .. } = &mut self.stage else { return };
         let (now, topology) = (context.get_time(), self.metadata.get_known_topology(context));
         if find_majority_value(&topology.regions, |region| reports.contains_key(&region)) != Some(true) {
+            return;
+        }
+        // Both conditions are stored, and hold until the recovery has ended. The catalog's first commit sets `generation`.
+        let has_lost_disks =
+            self.metadata.generation == 0 || self.metadata.override_term < get_last_override_term(context);
+        let is_registered = |name: &String| topology.find_region(name).is_some();
+        if has_lost_disks && awaited_regions.iter().any(is_registered) {
             return;
         }
         let mut replica = self.metadata.to_replica();
@@ -290,7 +313,7 @@ impl Recovery {
                 !summary.is_incomplete(region, report)
                     || (!is_loss_evident && summary.is_load_covered(report, &replica))
             };
-            if !has_majority(&is_counted) {
+            if !awaited_regions.is_empty() && !has_majority(&is_counted) {
                 return;
             }
             if !has_majority(&|region, report| !report.is_unverified && !summary.empty_regions.contains(&region))
@@ -360,6 +383,14 @@ impl Recovery {
     }
 
     fn start_history(&mut self, context: &mut dyn LeaderContext, reports: &BTreeMap<RegionId, ClaimReport>) {
+        let replica = self.metadata.to_replica();
+        self.is_cluster_empty = replica.get_sequences().names == 0
+            && replica.last_user_change_sequence == 0
+            && !context.get_catalog_permission().may_create_root;
+        if self.is_cluster_empty {
+            // The stage has no reports left, so the next tick asks the directories again.
+            return;
+        }
         // The lost commits of an override may have changed only tasks and moves, of which no directory knows.
         let override_term = get_last_override_term(context);
         self.metadata.has_lost_commits |=
@@ -430,15 +461,4 @@ fn build_missing_user_batch(replica: &Replica, reports: &BTreeMap<RegionId, Clai
         "no directory has the names feed from {previous_sequence} to {last_sequence}; recovering its changes of users"
     );
     Some(FeedBatch { previous_sequence, last_sequence, changes: encode_value(&Vec::from_iter(changes.into_values())) })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::list_awaited_regions;
-
-    #[test]
-    fn awaited_regions_include_those_that_only_the_configuration_lists() {
-        let configured_names = ["us", "eu", "ap"].map(str::to_owned);
-        assert_eq!(list_awaited_regions(&[("us", false), ("eu", true)], &configured_names), ["eu", "ap"]);
-    }
 }

@@ -74,6 +74,10 @@ impl ShardService for CatalogService {
         }
     }
 
+    fn explain_wait(&self) -> Option<String> {
+        self.recovery.as_ref().map(Recovery::explain_wait)
+    }
+
     fn stop(self: Box<Self>) -> Vec<Caller> {
         Box::new(self.catalog).stop()
     }

@@ -104,6 +104,7 @@ impl Cluster {
         cluster.add_shard(ShardId::CATALOG, region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
         cluster.run_for_ms(2000);
+        cluster.set_root_permission(false);
         cluster.root = cluster.resolve_user(1, "root").unwrap().map(|user| user.to_actor());
         cluster.get_front(1).logins.clear();
         cluster
@@ -154,8 +155,15 @@ impl Cluster {
         self.shards.get_mut(&id).unwrap().0.is_confirmed_by_placement = is_confirmed;
     }
 
-    pub fn set_lost_nodes_flag(&mut self, id: ShardId, is_set: bool) {
-        self.shards.get_mut(&id).unwrap().0.has_declared_lost_nodes = is_set;
+    /// Acts as `hearthdb init` without further arguments does.
+    pub fn set_root_permission(&mut self, may_create_root: bool) {
+        self.shards.get_mut(&ShardId::CATALOG).unwrap().0.permission.may_create_root = may_create_root;
+    }
+
+    /// Acts as `--lost-regions` does.
+    pub fn declare_lost_regions(&mut self, regions: &[u16]) {
+        let lost_regions = Vec::from_iter(regions.iter().map(u16::to_string));
+        self.shards.get_mut(&ShardId::CATALOG).unwrap().0.permission.lost_regions = lost_regions;
     }
 
     pub fn set_configured_region_count(&mut self, id: ShardId, region_count: usize) {

@@ -98,6 +98,7 @@ fn a_recreated_directory_counts_once_it_has_copied_the_surviving_one() {
     let (mut cluster, _) = create_populated_cluster(3);
     cluster.isolated_regions.insert(2);
     cluster.start_region(1, 3);
+    cluster.declare_lost_regions(&[2]);
     restore_catalog_disks(&mut cluster, 0);
     cluster.run_for_ms(20_000);
     cluster.run_command(1, build_password_change("app", 2)).unwrap();
@@ -119,6 +120,7 @@ fn a_new_cluster_starts_once_all_its_regions_answer() {
         let (mut cluster, _) = create_populated_cluster(region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
         cluster.isolated_regions.insert(region_count);
+        cluster.set_root_permission(true);
         restore_catalog_disks(&mut cluster, 0);
         cluster.run_for_ms(20_000);
         assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
@@ -162,6 +164,7 @@ fn a_lost_database_gets_its_name_back_although_its_first_home_does_not_know_it()
         }
         true
     });
+    cluster.declare_lost_regions(&[2]);
     restore_catalog_disks(&mut cluster, 0);
     cluster.run_for_ms(20_000);
     assert!(cluster.list_databases("", 10).is_empty());
@@ -292,15 +295,24 @@ fn a_catalog_behind_a_snapshot_load_waits_for_its_source() {
 }
 
 #[test]
-fn a_declared_loss_survives_a_restart_without_the_flag_before_the_first_claim() {
+fn empty_disks_get_a_root_user_only_with_the_permission_of_init() {
     let (mut cluster, _) = create_populated_cluster(2);
-    let shard = ShardId::for_directory(RegionId(1));
+    (1..=2).for_each(|region| cluster.start_region(region, 2));
+    restore_catalog_disks(&mut cluster, 0);
+    cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
+    cluster.set_root_permission(true);
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.list_serving_regions(), [1, 2]);
+    assert_eq!(cluster.list_users().len(), 1);
+}
+
+#[test]
+fn a_lost_region_does_not_let_an_empty_catalog_create_a_root_user() {
+    let (mut cluster, _) = create_populated_cluster(2);
     cluster.isolated_regions.insert(2);
     cluster.start_region(1, 2);
-    cluster.set_lost_nodes_flag(shard, true);
-    cluster.run_for_ms(100);
-    cluster.set_lost_nodes_flag(shard, false);
-    cluster.elect_leader(shard);
+    cluster.declare_lost_regions(&[2]);
     restore_catalog_disks(&mut cluster, 0);
     cluster.run_for_ms(60_000);
     assert_eq!(cluster.list_serving_regions(), [] as [u16; 0]);
@@ -354,19 +366,32 @@ fn an_empty_catalog_waits_for_an_unreachable_directory_after_an_undeclared_loss(
     cluster.start_region(1, 2);
     restore_catalog_disks(&mut cluster, 0);
     cluster.run_for_ms(60_000);
-    assert!(cluster.list_serving_regions().is_empty(), "a new cluster was founded");
+    assert!(cluster.list_serving_regions().is_empty(), "a new cluster was created");
     cluster.isolated_regions.clear();
     check_recovered_entries(&mut cluster);
 }
 
-/// An open bug: see `journal/recovery-from-a-lagging-directory.md`.
 #[test]
-#[should_panic(expected = "the dropped user exists again")]
-fn a_dropped_user_stays_dropped_after_a_recovery_from_a_lagging_directory() {
-    let mut cluster = recreate_region_beside_lagging_directory();
-    restore_catalog_disks(&mut cluster, 0);
-    cluster.run_for_ms(20_000);
-    for region in cluster.list_serving_regions() {
-        assert!(!matches!(cluster.resolve_user(region, "app"), Ok(Some(_))), "the dropped user exists again");
+fn a_dropped_user_stays_dropped_after_a_recovery_beside_a_lagging_directory() {
+    for is_override in [false, true] {
+        let mut cluster = recreate_region_beside_lagging_directory();
+        if is_override {
+            cluster.roll_back(ShardId::CATALOG, 5);
+        } else {
+            restore_catalog_disks(&mut cluster, 0);
+        }
+        cluster.run_for_ms(20_000);
+        cluster.elect_leader(ShardId::CATALOG);
+        check_dropped_user(&mut cluster, &[]);
+        cluster.isolated_regions.clear();
+        check_dropped_user(&mut cluster, &[1, 2, 3]);
     }
+}
+
+#[test]
+fn a_catalog_serves_without_a_configured_region_that_is_declared_lost() {
+    let mut cluster = restore_catalog_without_added_region();
+    cluster.declare_lost_regions(&[2]);
+    cluster.run_for_ms(10_000);
+    assert_eq!(cluster.list_serving_regions(), [1]);
 }

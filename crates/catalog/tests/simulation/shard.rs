@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobId, MemoryFileSystem, ShardId};
+use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
@@ -55,7 +56,7 @@ pub struct Shard {
     topology: Topology,
     pub applied_batches: Vec<Bytes>,
     pub is_confirmed_by_placement: bool,
-    pub has_declared_lost_nodes: bool,
+    pub permission: CatalogPermission,
     pub configured_region_count: usize,
     pub quorum_overrides: Vec<QuorumOverride>,
     last_id: u64,
@@ -90,7 +91,7 @@ impl Shard {
             topology,
             applied_batches: Vec::new(),
             is_confirmed_by_placement: true,
-            has_declared_lost_nodes: false,
+            permission: CatalogPermission { may_create_root: true, lost_regions: Vec::new() },
             quorum_overrides: Vec::new(),
             last_id: seed >> 1,
             last_proposal: 0,
@@ -176,8 +177,8 @@ impl LeaderContext for Shard {
         self.is_confirmed_by_placement
     }
 
-    fn has_declared_lost_nodes(&self) -> bool {
-        self.has_declared_lost_nodes
+    fn get_catalog_permission(&self) -> CatalogPermission {
+        self.permission.clone()
     }
 
     fn list_configured_regions(&self) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! Runs the planner against a model in which every shard reaches its target within one round.
 
 use super::*;
-use crate::balancer::select_founders;
+use crate::balancer::select_initial_members;
 use hearthdb_base::{Address, Instant};
 use hearthdb_protocol::placement::{ReplicaReport, WorkerReport};
 use hearthdb_protocol::region_map::{DiskId, StoreRecord};
@@ -18,7 +18,7 @@ struct Model {
     silent_stores: Vec<NodeId>,
     full_stores: Vec<NodeId>,
     lost_nodes: Vec<NodeId>,
-    declaration_age: Option<Duration>,
+    declaration_age: Duration,
     first_generation_size_bytes: u64,
     spare_disk_bytes: u64,
     round_index: usize,
@@ -53,7 +53,7 @@ impl Model {
             silent_stores: Vec::new(),
             full_stores: Vec::new(),
             lost_nodes: Vec::new(),
-            declaration_age: None,
+            declaration_age: Duration::from_secs(3600),
             first_generation_size_bytes: 0,
             spare_disk_bytes: 0,
             round_index: 0,
@@ -173,12 +173,12 @@ impl Model {
 }
 
 #[test]
-fn select_founders_across_zones_in_any_order() {
+fn select_initial_members_across_zones_in_any_order() {
     let mut stores = [0, 3, 1, 2].map(create_descriptor);
-    let founders = select_founders(&stores, &PlacementSettings::default());
+    let founders = select_initial_members(&stores, &PlacementSettings::default());
     assert_eq!(founders[..], [0, 1, 2].map(get_node));
     stores.reverse();
-    assert_eq!(select_founders(&stores, &PlacementSettings::default()), founders);
+    assert_eq!(select_initial_members(&stores, &PlacementSettings::default()), founders);
 }
 
 #[test]
@@ -320,12 +320,10 @@ fn replace_a_directory_only_after_a_recent_declaration() {
     model.silent_stores.extend(&lost_entry.record.target);
     model.lost_nodes.extend(&lost_entry.record.target);
     model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
-    for declaration_age in [None, Some(Duration::from_secs(3600))] {
-        model.declaration_age = declaration_age;
-        (0..10).for_each(|_| _ = model.run_round());
-        assert_eq!(model.state.shards[&shard].record, lost_entry.record);
-    }
-    model.declaration_age = Some(Duration::from_secs(10));
+    model.declaration_age = Duration::from_secs(3600);
+    (0..20).for_each(|_| _ = model.run_round());
+    assert_eq!(model.state.shards[&shard].record, lost_entry.record);
+    model.declaration_age = Duration::from_secs(10);
     model.run_round();
     let record = model.state.shards[&shard].record.clone();
     assert!(record.is_founding() && record.target.len() == 1 && !model.lost_nodes.contains(&record.target[0]));

@@ -127,7 +127,7 @@ fn send_heartbeat(
         topology_version: 0,
         disk_problem: None,
         lost_nodes: Default::default(),
-        declaration_age: None,
+        declaration_age: Default::default(),
         spare_disk_bytes: 0,
         is_stopping: false,
         led_shards: Vec::new(),

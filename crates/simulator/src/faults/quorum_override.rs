@@ -7,10 +7,12 @@ use crate::executor::Simulation;
 use crate::history::Loss;
 use crate::network::{MILLISECOND, NodeIndex, SECOND};
 use crate::node::Node;
+use crate::operator::run_init;
 use crate::replicas::list_replicas;
 use crate::world::World;
 use hearthdb_base::ShardId;
 use hearthdb_replication::GroupStatus;
+use hearthdb_store::InitRequest;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -90,7 +92,7 @@ impl Injector {
         true
     }
 
-    /// Restarts all catalog nodes on empty disks, or on copies from one earlier moment. This needs no override.
+    /// Restarts all catalog nodes on copies from one earlier moment, or on empty disks, which need `hearthdb init`.
     pub(super) async fn replace_catalog_disks(&self, group: &Group) {
         let simulation = &self.simulation;
         let is_rollback = simulation.draw_bool(0.5);
@@ -104,12 +106,15 @@ impl Injector {
         group.nodes.iter().for_each(|node| simulation.get_world().destroy_node(*node));
         simulation.history.borrow_mut().losses[loss_index].end_time = simulation.get_time();
         simulation.sleep_up_to(SECOND).await;
-        let mut world = simulation.get_world();
         // The connections end with the processes, so the old nodes' messages cannot reach the new ones.
-        world.network.drop_messages_between(&group.nodes);
+        simulation.get_world().network.drop_messages_between(&group.nodes);
         for (node, disk) in group.nodes.iter().zip(disks) {
             remove_limits(&disk);
-            world.replace_destroyed_node(*node, disk);
+            simulation.get_world().replace_destroyed_node(*node, disk);
+        }
+        if !is_rollback {
+            let (groups, lost_nodes, lost_regions) = (vec![hearthdb_store::Group::Catalog], Vec::new(), Vec::new());
+            run_init(simulation, InitRequest::LostGroups { groups, lost_nodes, lost_regions }).await;
         }
     }
 

@@ -1,9 +1,12 @@
-//! Adds second instances of nodes, and removes machines for good.
+//! Adds second instances of nodes and machines for `hearthdb init`, and removes machines for good.
 
 use super::World;
+use crate::layout::REGION_NAMES;
 use crate::network::{NodeIndex, WorkerEvent};
-use crate::node::{Machine, Node};
-use hearthdb_base::MemoryFileSystem;
+use crate::node::{Machine, Node, Process, WorkerState};
+use hearthdb_base::{Instant, MemoryFileSystem};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_store::{InitError, InitRequest, Initializer};
 use rand::Rng;
 use std::sync::Arc;
 
@@ -33,6 +36,30 @@ impl World {
         index
     }
 
+    /// Starts `hearthdb init` on a new machine, which counts as destroyed so that no fault or check selects it.
+    pub fn start_initializer(
+        &mut self,
+        request: InitRequest,
+        handle_result: Box<dyn FnOnce(Result<(), InitError>)>,
+    ) -> NodeIndex {
+        let index = self.nodes.len();
+        let region = if let InitRequest::NewRegion(name) = &request { name } else { REGION_NAMES[0] }.to_owned();
+        let (name, zone, peer_address) = (format!("init-{index}"), String::new(), String::new());
+        let descriptor = NodeDescriptor { name, role: NodeRole::Front, region, zone, peer_address };
+        let topology = self.layout.build_topology(&descriptor);
+        let initializer = Initializer::new(request, topology, None, Instant::default(), handle_result);
+        let mut state = WorkerState::default();
+        state.flush_time = Some(self.network.now);
+        let process = Process { workers: vec![(Box::new(initializer), state)], held_events: None };
+        let machine = Machine { index, slowdown: 1, start_count: 1, ..Machine::default() };
+        let node = Node::new(descriptor, MemoryFileSystem::new(0), machine);
+        self.nodes.push(Node { process: Some(process), is_destroyed: true, ..node });
+        self.network.add_node(0);
+        self.assign_address(index);
+        self.schedule_for_worker(0, index, 0, WorkerEvent::Flush);
+        index
+    }
+
     /// Makes new connections to the node's name reach this instance.
     pub fn assign_address(&mut self, index: NodeIndex) {
         self.node_indexes.insert(self.nodes[index].descriptor.get_id(), index);
@@ -43,7 +70,7 @@ impl World {
         self.nodes[index].is_destroyed = true;
     }
 
-    /// Destroys `lost_nodes`, and gives their names to every later start of `survivors`.
+    /// Destroys `lost_nodes`, and declares them lost for every start of `survivors` until they return.
     pub fn declare_lost_nodes(&mut self, lost_nodes: &[NodeIndex], survivors: &[NodeIndex]) {
         let names = Vec::from_iter(lost_nodes.iter().map(|node| self.nodes[*node].descriptor.name.clone()));
         for node in lost_nodes {
@@ -55,6 +82,7 @@ impl World {
 
     /// Starts the nodes that were declared lost again, each on its old disk or an empty one.
     pub fn restart_lost_nodes(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.lost_nodes.clear());
         for index in 0..self.layout.nodes.len() {
             if self.nodes[index].is_destroyed {
                 let random = &mut self.network.random;

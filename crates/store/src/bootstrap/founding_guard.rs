@@ -1,6 +1,6 @@
 //! Keeps two copies of a region apart, if it has been created twice.
 //!
-//! Founders cannot tell a first start from one at which every node that knows the region is down or empty. Both copies then
+//! Stores that the operator has declared lost can return after `hearthdb init` has created their region again. Both copies
 //! have the same shard ids, and their logs and maps would overwrite each other's acknowledged commits.
 //!
 //! # Invariants

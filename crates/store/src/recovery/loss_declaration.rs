@@ -1,145 +1,105 @@
-//! Applies the operator's `--lost-nodes` once to each replica, even if the flag stays among the node's arguments.
+//! The operator's declaration that nodes are permanently lost, which `hearthdb override-quorum` leaves in the data
+//! directory of a stopped survivor.
 //!
-//! The named nodes may return and hold the only copies of later commits, which a second override would discard. So the
-//! data directory records the names, and the shards that may still need the override. Only a start with other names,
-//! or with none, ends a declaration.
+//! # Invariants
+//! - A start deletes the declaration durably before it acts on it. The named nodes may return and hold the only copies
+//!   of later commits, which a second override would discard.
 
-use crate::data_directory::{BackgroundFile, WorkerDirectory};
-use crate::host::{Host, JobOwner};
-use hearthdb_base::{NodeId, ShardId};
-use hearthdb_protocol::replication::ReplicaState;
-use hearthdb_protocol::worker::Context;
-use hearthdb_replication::GroupStatus;
+use crate::data_directory::WorkerDirectory;
+use hearthdb_base::file_system::FileSystem;
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
-const FILE_NAME: &str = "lost-nodes";
-/// Holds the names of the last declaration, and the Unix time in milliseconds of the first start with them.
-const TIME_FILE_NAME: &str = "lost-nodes.time";
-const REPETITION_NOTICE: &str = "--lost-nodes is ignored for shards to which an earlier start may have applied it; to \
-                                 declare the nodes lost now, first start once without the flag";
+const FILE_NAME: &str = "quorum-override";
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct StoredDeclaration {
-    node_names: BTreeSet<String>,
-    /// The `ShardId::index` of each replica to which the declaration still applies, with the term and index of its last
-    /// entry at the first start with these names.
-    pending_indexes: BTreeMap<u32, (u64, u64)>,
-}
-
-pub(crate) struct LossDeclaration {
-    pub file: BackgroundFile,
-    current: StoredDeclaration,
-    is_repeated: bool,
-    age: DeclarationAge,
-}
-
-enum DeclarationAge {
-    Unknown,
-    /// The previous start had other names, and this start has yet to record its time in the file.
-    New(BackgroundFile),
-    /// An earlier start has recorded this Unix time in milliseconds.
-    Stored(i64),
-    /// The age at the start of this process. From then on it follows the monotonic clock.
-    AtStart(Duration),
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossDeclaration {
+    /// Shards that wait for these nodes continue without them, and lose any commit that only they held.
+    pub lost_nodes: Vec<String>,
+    /// An overridden catalog recovers without the directories of these regions.
+    pub lost_regions: Vec<String>,
 }
 
 impl LossDeclaration {
-    /// Blocks.
-    pub fn load(host: &Host, directory: WorkerDirectory) -> io::Result<Self> {
-        let mut file = BackgroundFile::new(directory.clone(), FILE_NAME);
-        let stored: Option<StoredDeclaration> = file.read_value()?;
-        let node_names = BTreeSet::from_iter(host.settings.lost_nodes.iter().cloned());
-        let find_position = |shard: ShardId| match &stored {
-            _ if node_names.is_empty() => None,
-            Some(stored) if stored.node_names == node_names => stored.pending_indexes.get(&shard.index).copied(),
-            Some(_) => host.replication.get_last_position(shard).map(|last| (last.term, last.index)),
-            // The file is damaged, or an earlier release wrote none. The declaration may have been carried out.
-            None => None,
-        };
-        let pending_indexes: BTreeMap<_, _> =
-            host.replicas.keys().filter_map(|shard| Some((shard.index, find_position(*shard)?))).collect();
-        let is_repeated = !node_names.is_empty() && pending_indexes.len() < host.replicas.len();
-        if is_repeated {
-            tracing::warn!("{REPETITION_NOTICE}");
+    /// Stores the declaration for the next start on `file_system`, and returns the name of the directory's node. Blocks.
+    ///
+    /// Fails with `InvalidInput` for a name that neither the directory's cached view nor `configured_topology` has.
+    pub fn store_for_next_start(
+        &self,
+        file_system: Arc<dyn FileSystem>,
+        configured_topology: &Topology,
+    ) -> io::Result<String> {
+        let directory = WorkerDirectory::locate(file_system, 0);
+        let node_name = directory.read_node_name()?.ok_or_else(|| {
+            io::Error::new(ErrorKind::InvalidInput, "it is not the data directory of a store or catalog node")
+        })?;
+        let (topology, map) = directory.read_view().unwrap_or_default();
+        let mapped_stores = map.stores.values().map(|store| &store.record.node);
+        let nodes =
+            Vec::from_iter(mapped_stores.chain(topology.iterate_nodes()).chain(configured_topology.iterate_nodes()));
+        let regions = topology.regions.iter().chain(&configured_topology.regions);
+        self.check_names(&node_name, &nodes, &regions.map(|region| &*region.name).collect())
+            .map_err(|problem| io::Error::new(ErrorKind::InvalidInput, problem))?;
+        directory.write_value(FILE_NAME, self).map(|()| node_name)
+    }
+
+    fn check_names(&self, node_name: &str, nodes: &[&NodeDescriptor], regions: &BTreeSet<&str>) -> Result<(), String> {
+        let survivor = (nodes.iter().find(|node| node.name == node_name))
+            .ok_or_else(|| format!("it has no list of the nodes of {node_name}'s group; pass --config"))?;
+        let is_catalog = survivor.role == NodeRole::Catalog;
+        let members =
+            nodes.iter().filter(|node| node.role == survivor.role && (is_catalog || node.region == survivor.region));
+        let member_names = BTreeSet::from_iter(members.map(|node| &*node.name));
+        if let Some(name) = self.lost_nodes.iter().find(|name| !member_names.contains(name.as_str())) {
+            return Err(format!(
+                "--lost-nodes has {name:?}, but the nodes of {node_name}'s group are {member_names:?}"
+            ));
         }
-        let time_file = BackgroundFile::new(directory, TIME_FILE_NAME);
-        let age = match stored.as_ref().filter(|_| !node_names.is_empty()) {
-            Some(stored) if stored.node_names != node_names => DeclarationAge::New(time_file),
-            Some(_) => match time_file.read_value::<(BTreeSet<String>, i64)>()? {
-                Some((names, time_ms)) if names == node_names => DeclarationAge::Stored(time_ms),
-                _ => DeclarationAge::Unknown,
-            },
-            None => DeclarationAge::Unknown,
-        };
-        let current = StoredDeclaration { node_names, pending_indexes };
-        if stored.as_ref() != Some(&current) {
-            file.write_value(&current);
+        if !is_catalog && !self.lost_regions.is_empty() {
+            return Err(format!("--lost-regions applies only to a catalog node, and {node_name} is a store"));
         }
-        Ok(Self { file, current, is_repeated, age })
+        match self.lost_regions.iter().find(|name| !regions.contains(name.as_str())) {
+            Some(name) => Err(format!("--lost-regions has {name:?}, but the regions are {regions:?}")),
+            None => Ok(()),
+        }
     }
 
-    /// Returns the time since the first start with these names, if it is known. The first call of that start blocks.
-    pub fn measure_age(&mut self, unix_time_ms: i64, uptime: Duration) -> Option<Duration> {
-        let age_at_start = match &mut self.age {
-            DeclarationAge::Unknown => None,
-            DeclarationAge::New(file) => {
-                // After a failure, a later start finds an earlier time or none, and so no recent declaration.
-                file.write_value(&(&self.current.node_names, unix_time_ms));
-                Some(Duration::ZERO)
+    /// Deletes the stored declaration and returns it, or returns an empty one. Blocks.
+    pub fn take_stored(file_system: Arc<dyn FileSystem>) -> io::Result<Self> {
+        let directory = WorkerDirectory::locate(file_system, 0);
+        let declaration = match directory.read_value(FILE_NAME) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::error!("the quorum override is damaged and is not applied; repeat `hearthdb override-quorum`");
+                Self::default()
             }
-            DeclarationAge::Stored(time_ms) => {
-                u64::try_from(unix_time_ms.saturating_sub(*time_ms)).ok().map(Duration::from_millis)
-            }
-            DeclarationAge::AtStart(age) => Some(*age),
+            result => result?,
         };
-        self.age = age_at_start.map_or(DeclarationAge::Unknown, DeclarationAge::AtStart);
-        Some(age_at_start? + uptime)
+        directory.remove_file(FILE_NAME)?;
+        let Self { lost_nodes, lost_regions } = &declaration;
+        tracing::warn!(?lost_nodes, ?lost_regions, "this start, and no later one, applies `hearthdb override-quorum`");
+        Ok(declaration)
     }
-
-    pub fn iterate_pending_shards(&self, host: &Host) -> impl Iterator<Item = ShardId> {
-        host.replicas.keys().copied().filter(|shard| self.current.pending_indexes.contains_key(&shard.index))
-    }
-
-    pub fn extend_wait_reason(&self, reason: String) -> String {
-        if self.is_repeated { format!("{reason} ({REPETITION_NOTICE})") } else { reason }
-    }
-
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host) {
-        let pending_indexes = (self.iterate_pending_shards(host))
-            .map(|shard| (shard, self.current.pending_indexes[&shard.index]))
-            .filter(|(shard, position)| may_need_override(host, *shard, *position))
-            .map(|(shard, position)| (shard.index, position))
-            .collect();
-        self.file.needs_write |= self.current.pending_indexes != pending_indexes;
-        self.current.pending_indexes = pending_indexes;
-        self.file.start_due_write(context, host, JobOwner::LossDeclaration, &self.current);
-    }
-}
-
-/// A group that has recovered beside a lost minority of its voters needs the override after further restarts, unless one
-/// of those voters has registered since `declaration_position`.
-fn may_need_override(host: &Host, shard: ShardId, declaration_position: (u64, u64)) -> bool {
-    let Some(GroupStatus { state, membership, .. }) = host.replication.get_status(shard) else { return false };
-    let lost_nodes = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name));
-    let lost_voter_count = lost_nodes.clone().filter(|node| membership.voters.contains(node)).count();
-    let mut positions = lost_nodes.filter_map(|node| Some(membership.find_registration(node)?.position));
-    state != ReplicaState::Recovered
-        || (lost_voter_count > 0
-            && 2 * lost_voter_count < membership.voters.len()
-            && positions.all(|position| (position.term, position.index) <= declaration_position))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const GOLDEN_BYTES: &[u8] = b"\x02\x01a\x01b\x01\x01r";
+
+    #[test]
+    fn match_the_golden_bytes() {
+        let declaration = LossDeclaration { lost_nodes: vec!["a".into(), "b".into()], lost_regions: vec!["r".into()] };
+        assert_eq!(postcard::to_stdvec(&declaration).unwrap(), GOLDEN_BYTES);
+        assert_eq!(postcard::from_bytes(GOLDEN_BYTES), Ok(declaration));
+    }
+
     #[test]
     fn fuzz_loss_declarations() {
-        hearthdb_fuzz::run_target([b"\x02\x01a\x01b\x02\x01\x03\x04\xac\x02\x05\x06"], |value| {
-            postcard::from_bytes::<StoredDeclaration>(value).is_ok()
-        });
+        hearthdb_fuzz::run_target([GOLDEN_BYTES], |value| postcard::from_bytes::<LossDeclaration>(value).is_ok());
     }
 }

@@ -1,8 +1,8 @@
 //! Carries out the operator's declaration that nodes are permanently lost.
 //!
-//! The override can lose commits, so it applies as narrowly as possible: only shortly after the start that was given
-//! `lost_nodes`, and only to groups that have one of those nodes as a voter and cannot elect a leader by the usual rule.
-//! `LossDeclaration` limits it to once per group.
+//! The override can lose commits, so it applies as narrowly as possible: only shortly after the start that has
+//! taken a `LossDeclaration`, once per group, and only to groups that cannot elect a leader by the usual rule and have one
+//! of those nodes as a voter, or this node as their only one.
 //!
 //! # Invariants
 //! - A replica may override only while no other node reports a later end of the shard's log, or the same end and a
@@ -10,11 +10,13 @@
 //!   elect a leader of its own. So every node that is neither lost nor decommissioned must answer, not only the voters.
 
 use crate::host::Host;
+use crate::recovery::sole_voters::is_sole_voter;
 use hearthdb_base::{Instant, NodeId, ShardId};
-use hearthdb_protocol::replication::LogPosition;
+use hearthdb_protocol::replication::{LogPosition, ReplicaState};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Context;
+use hearthdb_replication::GroupStatus;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -34,30 +36,32 @@ struct Survey {
     next_log_time: Instant,
 }
 
-#[derive(Default)]
 pub(crate) struct QuorumOverride {
+    /// The replicas to which this node's declaration still applies, each with its last entry at the start.
+    pending_shards: BTreeMap<ShardId, LogPosition>,
     surveys: BTreeMap<ShardId, Survey>,
 }
 
 impl QuorumOverride {
-    pub fn handle_tick(
-        &mut self,
-        context: &mut dyn Context,
-        host: &mut Host,
-        pending_shards: Vec<ShardId>,
-        uptime: Duration,
-    ) {
+    pub fn new(host: &Host) -> Self {
+        let shards = host.replicas.keys().filter(|_| !host.list_lost_nodes().is_empty());
+        let pending_shards = shards.filter_map(|shard| Some((*shard, host.replication.get_last_position(*shard)?)));
+        Self { pending_shards: pending_shards.collect(), surveys: BTreeMap::new() }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, uptime: Duration) {
         let now = context.get_time();
+        self.pending_shards
+            .retain(|shard, position| uptime < ACTIVE_UPTIME.end && may_need_override(host, *shard, *position));
         if ACTIVE_UPTIME.contains(&uptime) {
-            let declared_nodes: Vec<_> = host.settings.lost_nodes.iter().map(|name| NodeId::from_name(name)).collect();
-            for shard in pending_shards {
-                self.start_survey(shard, &declared_nodes, now, ACTIVE_UPTIME.end - uptime);
+            for shard in Vec::from_iter(self.pending_shards.keys().copied()) {
+                self.start_survey(shard, &host.list_lost_nodes(), now, ACTIVE_UPTIME.end - uptime);
             }
         }
         self.surveys.retain(|&shard, survey| {
             let is_running = now < survey.expiry_time && host.replication.get_leader(shard).is_none();
             if is_running {
-                survey.advance_survey(context, host, shard);
+                survey.advance_survey(context, host, shard, self.pending_shards.contains_key(&shard));
             } else {
                 host.replication.cancel_quorum_override(shard);
             }
@@ -77,7 +81,11 @@ impl QuorumOverride {
     /// Handles `OverrideQuery` and `OverrideReply`. A query also passes the operator's declaration on.
     pub fn handle_message(&mut self, context: &mut dyn Context, host: &mut Host, from: NodeId, message: StoreMessage) {
         let (shard, position) = match message {
-            StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position } => {
+            StoreMessage::OverrideQuery { shard, lost_nodes, lost_regions, remaining_time, position } => {
+                // Any survivor of the catalog may become its leader.
+                if !lost_regions.is_empty() {
+                    host.catalog_permission.lost_regions = lost_regions;
+                }
                 let own_position = host.replication.get_last_position(shard);
                 if own_position.is_some() {
                     self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
@@ -101,27 +109,41 @@ impl QuorumOverride {
     }
 }
 
+/// The lost nodes may return and hold the only copies of later commits, so a declaration ends for a group once that has
+/// recovered. A group that has recovered beside a lost minority of its voters needs the override after a restart of
+/// another survivor, unless one of those voters has registered since `start_position`.
+fn may_need_override(host: &Host, shard: ShardId, start_position: LogPosition) -> bool {
+    let Some(GroupStatus { state, membership, .. }) = host.replication.get_status(shard) else { return false };
+    let lost_nodes = host.list_lost_nodes();
+    let lost_voter_count = lost_nodes.iter().filter(|node| membership.voters.contains(node)).count();
+    let mut positions = lost_nodes.iter().filter_map(|node| Some(membership.find_registration(*node)?.position));
+    state != ReplicaState::Recovered
+        || (lost_voter_count > 0
+            && 2 * lost_voter_count < membership.voters.len()
+            && positions.all(|position| position <= start_position))
+}
+
 impl Survey {
-    fn advance_survey(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    fn advance_survey(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId, is_declared_here: bool) {
         let (Some(position), Some(status)) =
             (host.replication.get_last_position(shard), host.replication.get_status(shard))
         else {
             return;
         };
         let voters = &status.membership.voters;
-        let names_itself =
-            **voters == [host.address.node] && host.settings.lost_nodes.contains(&host.settings.node.name);
-        if !voters.iter().any(|voter| self.declared_nodes.contains(voter)) {
+        let accepts_own_disk = is_declared_here && is_sole_voter(host, shard);
+        if !accepts_own_disk && !voters.iter().any(|voter| self.declared_nodes.contains(voter)) {
             return;
         }
         let now = context.get_time();
         let mut blocking_nodes = Vec::new();
         for node in self.list_surveyed_nodes(host, voters) {
             let (lost_nodes, remaining_time) = (self.declared_nodes.clone(), self.expiry_time - now);
+            let lost_regions = host.catalog_permission.lost_regions.clone();
             host.send_to_peer(
                 context,
                 node,
-                StoreMessage::OverrideQuery { shard, lost_nodes, remaining_time, position },
+                StoreMessage::OverrideQuery { shard, lost_nodes, lost_regions, remaining_time, position },
             );
             // The election needs every voter that is not declared lost.
             let is_optional =
@@ -139,8 +161,9 @@ impl Survey {
             let is_lost = |node: &NodeId| {
                 self.declared_nodes.contains(node) || matches!(self.positions.get(node), Some((None, _)))
             };
-            // A sole voter that names itself gives up only the entries that its disk has lost.
-            let lost_voters: Vec<_> = voters.iter().copied().filter(|node| is_lost(node) && !names_itself).collect();
+            // A sole voter gives up only the entries that its disk has lost.
+            let lost_voters: Vec<_> =
+                voters.iter().copied().filter(|node| is_lost(node) && !accepts_own_disk).collect();
             host.replication.override_quorum(shard, &lost_voters);
         } else if now >= self.next_log_time {
             self.next_log_time = now + WAIT_LOG_INTERVAL;
@@ -148,7 +171,7 @@ impl Survey {
             tracing::warn!(
                 %shard, ?nodes,
                 "the quorum override waits for nodes that have a later log or do not answer; if they are lost too, \
-                 add them to --lost-nodes"
+                 repeat `hearthdb override-quorum` with them in --lost-nodes"
             );
         }
     }

@@ -57,34 +57,26 @@ impl StoreWorker {
         let condition = self.get_condition(context);
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
-        self.founding.take_if(|founding| founding.handle_tick(context, host));
         self.founding_guard.handle_tick(context, host, now);
         self.store_registry.handle_tick(context, host, now);
         self.registry_recovery.advance_recovery(context, host, &mut self.session_registry);
         if host.settings.node.role == NodeRole::Store {
             let shortage = self.snapshot_receiver.iterate_shortages(host).next();
             let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
-            let declaration_age = self.declaration.measure_age(context.get_unix_time_ms(), now - self.start_time);
             self.placement_client.handle_tick(
                 context,
                 host,
                 &mut self.leaders,
                 condition == Condition::Stopping,
                 disk_problem,
-                declaration_age,
+                now - self.start_time,
             );
         }
         self.leaders.retry_held_requests(context, host);
         self.rebuild_arbiter.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
         self.snapshot_receiver.handle_tick(context, host, now);
-        self.declaration.handle_tick(context, host);
-        self.disk_check.handle_tick(context, host, now);
-        self.quorum_override.handle_tick(
-            context,
-            host,
-            self.declaration.iterate_pending_shards(host).collect(),
-            now - self.start_time,
-        );
+        self.sole_voter_guard.handle_tick(host);
+        self.quorum_override.handle_tick(context, host, now - self.start_time);
         self.snapshot_sender.handle_tick(context, host, now);
         for (shard, snapshot_index) in self.snapshot_sender.iterate_transfers() {
             host.replication.hold_log(shard, snapshot_index);
@@ -130,7 +122,7 @@ impl StoreWorker {
                 return;
             }
         }
-        let reason = self.explain_unreadiness().map(|reason| self.declaration.extend_wait_reason(reason));
+        let reason = self.explain_unreadiness();
         let reason = reason.or_else(|| (condition == Condition::Unreachable).then(|| self.explain_unreachability()));
         let reason = reason.or_else(|| self.registry_recovery.explain_wait(now));
         let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
@@ -163,10 +155,9 @@ impl StoreWorker {
         let host = &self.host;
         if self.shutdown.is_some() {
             Some("the node is shutting down".to_owned())
-        } else if let Some(founding) = &self.founding {
-            Some(founding.explain_wait())
-        } else if let Some(reason) =
-            self.founding_guard.explain_conflict(host).or_else(|| self.disk_check.explain_wait(host))
+        } else if let Some(reason) = (self.bootstrap_member.explain_wait(host))
+            .or_else(|| self.founding_guard.explain_conflict(host))
+            .or_else(|| self.sole_voter_guard.explain_wait(host))
         {
             Some(reason)
         } else if host.settings.node.role == NodeRole::Catalog {

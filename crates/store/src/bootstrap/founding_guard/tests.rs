@@ -91,7 +91,8 @@ impl TestStore {
             placement: Default::default(),
             log: Default::default(),
             catalog: None,
-            lost_nodes: Vec::new(),
+            loss_declaration: Default::default(),
+            allows_sole_voters: false,
         };
         let mut context = MockContext::default();
         Self { worker: StoreWorker::open(settings, disk.clone(), &mut context).unwrap(), context }

@@ -1,0 +1,383 @@
+//! The state machine of `hearthdb init`, which bootstraps a cluster, a new region or a lost group.
+//!
+//! It connects to the nodes as a front does, and repeats one round: it asks every node for its status, and sends the
+//! actions that the answers justify. It stores nothing, so an interrupted run is repeated from the start.
+//!
+//! # Invariants
+//! - A group is created only while every node that is known to belong to it answers that it has no data, apart from
+//!   those that the operator has named as lost.
+//! - A new cluster's regions are created after its catalog. Data in a region without any in the catalog therefore shows
+//!   an existing cluster, and not an interrupted run.
+//! - Only `InitRequest::Cluster` permits the catalog to create `root`.
+
+use super::survey::{Group, Survey};
+use hearthdb_base::{Address, Instant};
+use hearthdb_protocol::bootstrap::{BootstrapAction, BootstrapRequest, CatalogPermission, CatalogState};
+use hearthdb_protocol::message::Message;
+use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// An answer counts for this many rounds, which exceeds a round trip between regions.
+const STATUS_LIFETIME_ROUNDS: u64 = 40;
+const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub enum InitRequest {
+    /// Creates the catalog, every configured region and the user `root`.
+    Cluster,
+    /// Creates a region that has never held data.
+    NewRegion(String),
+    /// Creates `groups` again. `lost_nodes` are their stores, and `lost_regions` the other regions, that need not answer.
+    LostGroups { groups: Vec<Group>, lost_nodes: Vec<String>, lost_regions: Vec<String> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum InitError {
+    InvalidRequest(String),
+    AlreadyInitialized(String),
+    /// Holds what the last round waited for.
+    TimedOut(String),
+}
+
+impl fmt::Display for InitError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::InvalidRequest(message) | Self::AlreadyInitialized(message) => formatter.write_str(message),
+            Self::TimedOut(reason) => write!(formatter, "timed out, and can be repeated safely: {reason}"),
+        }
+    }
+}
+
+impl std::error::Error for InitError {}
+
+/// Why a round has not completed the request.
+enum Obstacle {
+    Wait(String),
+    Refusal(InitError),
+}
+
+fn refuse_request(message: String) -> Result<(), Obstacle> {
+    Err(Obstacle::Refusal(InitError::InvalidRequest(message)))
+}
+
+fn refuse_existing_group(message: String) -> Result<(), Obstacle> {
+    Err(Obstacle::Refusal(InitError::AlreadyInitialized(message)))
+}
+
+fn require_condition(is_met: bool, explain_wait: impl FnOnce() -> String) -> Result<(), Obstacle> {
+    if is_met { Ok(()) } else { Err(Obstacle::Wait(explain_wait())) }
+}
+
+type ResultHandler = Box<dyn FnOnce(Result<(), InitError>)>;
+
+pub struct Initializer {
+    request: InitRequest,
+    survey: Survey,
+    /// Set once the answers have justified the request. Data that appears later is that of the new groups.
+    is_accepted: bool,
+    round: u64,
+    timeout: Option<Duration>,
+    start_time: Instant,
+    next_round_time: Instant,
+    next_log_time: Instant,
+    /// `None` after the end.
+    handle_result: Option<ResultHandler>,
+}
+
+impl Initializer {
+    /// `topology` is that of the configuration. The worker stops after it has called `handle_result`.
+    pub fn new(
+        request: InitRequest,
+        topology: Topology,
+        timeout: Option<Duration>,
+        now: Instant,
+        handle_result: ResultHandler,
+    ) -> Self {
+        Self {
+            request,
+            survey: Survey::new(topology),
+            is_accepted: false,
+            round: 0,
+            timeout,
+            start_time: now,
+            next_round_time: now,
+            next_log_time: now + WAIT_LOG_INTERVAL,
+            handle_result: Some(handle_result),
+        }
+    }
+
+    fn run_round(&mut self, context: &mut dyn Context, now: Instant) -> Option<Result<(), InitError>> {
+        self.round += 1;
+        self.survey.discard_statuses_before(self.round.saturating_sub(STATUS_LIFETIME_ROUNDS));
+        let mut created_groups = BTreeSet::new();
+        let reason = match self.advance_request(&mut created_groups) {
+            Ok(()) => return Some(Ok(())),
+            Err(Obstacle::Refusal(error)) => return Some(Err(error)),
+            Err(Obstacle::Wait(reason)) => reason,
+        };
+        if self.timeout.is_some_and(|timeout| now - self.start_time >= timeout) {
+            return Some(Err(InitError::TimedOut(reason)));
+        }
+        if now >= self.next_log_time {
+            self.next_log_time = now + WAIT_LOG_INTERVAL;
+            tracing::warn!("waiting: {reason}");
+        }
+        let permission = CatalogPermission {
+            may_create_root: self.is_new_cluster(),
+            lost_regions: self.get_lost_names().1.to_vec(),
+        };
+        for (node, status) in self.survey.iterate_nodes() {
+            let action = status.filter(|_| self.is_accepted).map(|status| BootstrapAction {
+                incarnation: status.incarnation,
+                creates_group: (created_groups.iter())
+                    .any(|group| self.survey.iterate_configured_nodes(group).any(|member| member == node)),
+                permission: permission.clone(),
+            });
+            let message = StoreMessage::BootstrapRequest(BootstrapRequest { round: self.round, action });
+            context.register_peer(node);
+            context.send_message(Address { node: node.get_id(), worker: 0 }, &Message::Store(message));
+        }
+        None
+    }
+
+    fn is_new_cluster(&self) -> bool {
+        matches!(self.request, InitRequest::Cluster)
+    }
+
+    /// Returns the lost nodes and the lost regions.
+    fn get_lost_names(&self) -> (&[String], &[String]) {
+        match &self.request {
+            InitRequest::LostGroups { lost_nodes, lost_regions, .. } => (lost_nodes, lost_regions),
+            InitRequest::Cluster | InitRequest::NewRegion(_) => (&[], &[]),
+        }
+    }
+
+    fn list_groups(&self) -> Vec<Group> {
+        match &self.request {
+            InitRequest::Cluster => {
+                let regions = self.survey.list_region_names().into_iter().map(|name| Group::Region(name.to_owned()));
+                [Group::Catalog].into_iter().chain(regions).collect()
+            }
+            InitRequest::NewRegion(name) => vec![Group::Region(name.clone())],
+            InitRequest::LostGroups { groups, .. } => groups.clone(),
+        }
+    }
+
+    /// Adds to `created_groups` those whose initial members are to create their replicas in this round.
+    fn advance_request(&mut self, created_groups: &mut BTreeSet<Group>) -> Result<(), Obstacle> {
+        let groups = self.list_groups();
+        if !self.is_accepted {
+            self.check_configuration(&groups)?;
+            match self.request {
+                InitRequest::Cluster => self.check_new_cluster(&groups)?,
+                InitRequest::NewRegion(_) => self.check_existing_groups(&groups)?,
+                InitRequest::LostGroups { .. } => self.check_lost_groups(&groups)?,
+            }
+            groups.iter().try_for_each(|group| self.check_members(group))?;
+            self.is_accepted = true;
+        }
+        let mut result = Ok(());
+        for group in &groups {
+            result = result.and(self.advance_group(group, created_groups));
+            if self.is_new_cluster() && !self.survey.has_leader(&Group::Catalog) {
+                break;
+            }
+        }
+        result?;
+        match self.survey.find_catalog_state() {
+            _ if !groups.contains(&Group::Catalog) => Ok(()),
+            Some(CatalogState::Recovering { wait_reason }) => Err(Obstacle::Wait(wait_reason.clone())),
+            // The commit that publishes the first topology also creates `root`.
+            state => require_condition(state.is_some() && self.survey.cluster_topology.version > 0, || {
+                "the catalog is starting".to_owned()
+            }),
+        }
+    }
+
+    fn advance_group(&self, group: &Group, created_groups: &mut BTreeSet<Group>) -> Result<(), Obstacle> {
+        if self.survey.find_node_with_data(group).is_none() {
+            self.check_members(group)?;
+            created_groups.insert(group.clone());
+        }
+        require_condition(self.survey.has_leader(group), || format!("{group} has not elected its leaders"))
+    }
+
+    fn check_configuration(&self, groups: &[Group]) -> Result<(), Obstacle> {
+        let Survey { configured_topology, cluster_topology, .. } = &self.survey;
+        if configured_topology.conflicts_with(cluster_topology) {
+            let names = Vec::from_iter(cluster_topology.regions.iter().map(|region| &region.name));
+            return refuse_request(format!(
+                "`regions` must start with the cluster's regions in their order, {names:?}"
+            ));
+        }
+        match groups.iter().find(|group| self.survey.iterate_configured_nodes(group).next().is_none()) {
+            Some(group) if !self.is_new_cluster() => refuse_request(format!("the configuration does not list {group}")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that `group` has data, or that all its nodes answer and agree on its initial members.
+    fn check_members(&self, group: &Group) -> Result<(), Obstacle> {
+        if self.survey.find_node_with_data(group).is_some() {
+            return Ok(());
+        }
+        let silent_nodes = self.survey.list_silent_nodes(group, self.get_lost_names().0);
+        require_condition(silent_nodes.is_empty(), || {
+            let advice = match (&self.request, group) {
+                (InitRequest::LostGroups { .. }, Group::Region(_)) => {
+                    "start them, or name in --lost-nodes those that are permanently lost and not in the configuration"
+                }
+                _ => "start them",
+            };
+            format!("{group} has nodes that do not answer: {}; {advice}", silent_nodes.join(", "))
+        })?;
+        let configured_ids = Vec::from_iter(self.survey.iterate_configured_nodes(group).map(|node| node.get_id()));
+        let answers = self.survey.iterate_answers(group).filter(|(node, _)| configured_ids.contains(&node.get_id()));
+        let answers = Vec::from_iter(answers);
+        let (first_node, first_status) = answers[0];
+        let is_listed = first_status.initial_members.iter().all(|member| configured_ids.contains(member));
+        match answers.iter().find(|(_, status)| status.initial_members != first_status.initial_members) {
+            None if is_listed => Ok(()),
+            other => refuse_request(format!(
+                "the configurations of {} and of {} give {group} different initial members",
+                first_node.name,
+                other.map_or("this command", |(node, _)| &node.name)
+            )),
+        }
+    }
+
+    fn check_new_cluster(&self, groups: &[Group]) -> Result<(), Obstacle> {
+        const ADVICE: &str = "To create a lost group again, pass --region or --catalog";
+        let mut answers = self.survey.iterate_nodes();
+        if let Some((node, _)) =
+            answers.find(|(_, status)| status.is_some_and(|status| status.has_data && status.topology.version > 0))
+        {
+            return refuse_existing_group(format!(
+                "the cluster is already initialized: {} holds its data. {ADVICE}",
+                node.name
+            ));
+        }
+        let silent_nodes = Vec::from_iter(groups.iter().flat_map(|group| self.survey.list_silent_nodes(group, &[])));
+        require_condition(silent_nodes.is_empty(), || {
+            format!("every node must run, and these do not answer: {}", silent_nodes.join(", "))
+        })?;
+        // Otherwise an earlier run was interrupted.
+        match self.survey.iterate_nodes().find(|(_, status)| status.is_some_and(|status| status.has_data)) {
+            Some((node, _)) if self.survey.find_node_with_data(&Group::Catalog).is_none() => refuse_existing_group(
+                format!("the catalog nodes are empty, but {} holds data of a cluster. {ADVICE}", node.name),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a request that has nothing to do. A catalog that exists may still wait for its permission.
+    fn check_existing_groups(&self, groups: &[Group]) -> Result<(), Obstacle> {
+        let find_data = |group| Some((group, self.survey.find_node_with_data(group)?));
+        let existing_groups = Vec::from_iter(groups.iter().filter_map(find_data));
+        let describe_data = |(group, node): &(&Group, &str)| {
+            format!(
+                "{group} exists: {node} holds its data, and empty nodes join it. If it has lost a majority of its disks, \
+                 run `hearthdb override-quorum` on a survivor"
+            )
+        };
+        let is_catalog_serving = self.survey.find_catalog_state() == Some(&CatalogState::Serving);
+        if existing_groups.len() == groups.len() && (is_catalog_serving || !groups.contains(&Group::Catalog)) {
+            return refuse_existing_group(describe_data(&existing_groups[0]));
+        }
+        existing_groups.iter().try_for_each(|existing| {
+            let has_leader = match existing.0 {
+                Group::Catalog => self.survey.find_catalog_state().is_some(),
+                region => self.survey.has_leader(region),
+            };
+            require_condition(has_leader, || describe_data(existing))
+        })
+    }
+
+    fn check_lost_groups(&self, groups: &[Group]) -> Result<(), Obstacle> {
+        let (survey, (lost_nodes, lost_regions)) = (&self.survey, self.get_lost_names());
+        self.check_existing_groups(groups)?;
+        // The catalog nodes know the stores that have joined a region, and the regions that were added.
+        let answer_count = survey.iterate_answers(&Group::Catalog).count();
+        let has_majority = 2 * answer_count > survey.configured_topology.catalog_nodes.len();
+        require_condition(has_majority || survey.find_catalog_state().is_some(), || {
+            let silent_nodes = survey.list_silent_nodes(&Group::Catalog, &[]).join(", ");
+            format!("most catalog nodes must run, on empty disks if necessary, and these do not answer: {silent_nodes}")
+        })?;
+        let region_names = survey.list_region_names();
+        let is_recreated = |name: &str| groups.contains(&Group::Region(name.to_owned()));
+        let is_cluster_known = survey.cluster_topology.version > 0;
+        let is_unregistered = |name: &str| is_cluster_known && survey.cluster_topology.find_region(name).is_none();
+        if let Some(name) = region_names.iter().find(|name| is_recreated(name) && is_unregistered(name)) {
+            return refuse_request(format!("the cluster has no region {name:?}; add it with `hearthdb add-region`"));
+        }
+        let other_names = Vec::from_iter(region_names.iter().copied().filter(|name| !is_recreated(name)));
+        let awaited_regions = other_names.iter().filter(|name| !lost_regions.iter().any(|lost| lost == *name));
+        let awaited_regions = Vec::from_iter(awaited_regions.map(|name| Group::Region((*name).to_owned())));
+        // A name may be unknown only because the node that knows it has not answered yet.
+        if survey.iterate_nodes().all(|(_, status)| status.is_some()) || self.round >= STATUS_LIFETIME_ROUNDS {
+            if let Some(name) = lost_regions.iter().find(|name| !other_names.contains(&name.as_str())) {
+                return refuse_request(format!(
+                    "--lost-regions has {name:?}, but the other regions are {other_names:?}"
+                ));
+            }
+            let is_known = |name: &&String| groups.iter().any(|group| survey.has_node(group, name));
+            if let Some(name) = lost_nodes.iter().find(|name| !is_known(name)) {
+                return refuse_request(format!("--lost-nodes has {name:?}, which is no known node of these groups"));
+            }
+        } else {
+            return Err(Obstacle::Wait("not all nodes have answered yet".to_owned()));
+        }
+        for region in &awaited_regions {
+            require_condition(survey.has_leader(region), || {
+                format!(
+                    "the directory of {region} does not answer, and may hold changes that no other has. Bring it back, \
+                     create it again in the same command with --region, or name it in --lost-regions"
+                )
+            })?;
+        }
+        let has_survivor = survey.iterate_nodes().any(|(_, status)| status.is_some_and(|status| status.has_data));
+        if !has_survivor {
+            return refuse_request(
+                "no node that answers holds data, so there is nothing to recover from. `hearthdb init` without \
+                 --region and --catalog bootstraps a new cluster"
+                    .to_owned(),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Worker for Initializer {
+    fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
+        match event {
+            Event::Message { from, message: Message::Store(StoreMessage::BootstrapStatus(status)) } => {
+                self.survey.record_status(from.node, *status);
+            }
+            Event::ClientConnected(connection) => context.close_client(connection),
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        let now = context.get_time();
+        if now >= self.next_round_time && self.handle_result.is_some() {
+            self.next_round_time = now + ROUND_INTERVAL;
+            if let Some(result) = self.run_round(context, now) {
+                self.handle_result.take().expect("the request has not ended before")(result);
+            }
+        }
+        self.next_round_time.max(now + ROUND_INTERVAL / 50)
+    }
+
+    fn get_status(&self) -> WorkerStatus {
+        if self.handle_result.is_some() { WorkerStatus::Ready } else { WorkerStatus::Stopped }
+    }
+}
+
+#[cfg(test)]
+mod tests;
