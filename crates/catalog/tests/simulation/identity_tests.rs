@@ -12,11 +12,12 @@ fn elect_catalog_leaders(cluster: &mut Cluster, election_count: usize) {
     }
 }
 
-fn found_new_cluster(cluster: &mut Cluster, wiped_regions: &[u16]) {
+fn bootstrap_new_cluster(cluster: &mut Cluster, wiped_regions: &[u16]) {
     stop_catalog(cluster);
     for region in wiped_regions {
         cluster.restore_former_group(ShardId::for_directory(RegionId(*region)), Vec::new());
     }
+    cluster.set_root_permission(true);
     cluster.roll_back(ShardId::CATALOG, 0);
     cluster.run_for_ms(3000);
 }
@@ -29,7 +30,7 @@ fn a_front_of_the_previous_cluster_fails() {
         assert_eq!(cluster.get_front(1).client.get_failure(), None);
         let paused_front = cluster.fronts.remove(&RegionId(1)).unwrap();
         cluster.restart_front(1, 1);
-        found_new_cluster(&mut cluster, &[1]);
+        bootstrap_new_cluster(&mut cluster, &[1]);
         elect_catalog_leaders(&mut cluster, new_election_count);
 
         cluster.restart_front(1, 1);
@@ -59,7 +60,7 @@ fn a_region_of_the_previous_cluster_is_not_used() {
         let old_shard = ShardId::for_directory(RegionId(3));
         let (old_log, old_front) = (cluster.copy_log(old_shard), cluster.fronts.remove(&RegionId(3)).unwrap());
         cluster.restart_front(3, 3);
-        found_new_cluster(&mut cluster, &[1, 2, 3]);
+        bootstrap_new_cluster(&mut cluster, &[1, 2, 3]);
         cluster.isolated_regions.insert(3);
         cluster.restore_former_group(old_shard, old_log);
         cluster.restart_front(3, 3);

@@ -41,6 +41,7 @@ fn wipe_catalog(cluster: &mut Cluster, region: u16) {
     stop_catalog(cluster);
     cluster.filter_request = Box::new(|_, _| true);
     cluster.isolated_regions.remove(&0);
+    cluster.declare_lost_regions(&Vec::from_iter(cluster.isolated_regions.clone()));
     cluster.roll_back(ShardId::CATALOG, 0);
     cluster.run_for_ms(5000);
 }

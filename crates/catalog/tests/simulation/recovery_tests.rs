@@ -89,6 +89,7 @@ fn changes_that_only_an_unreachable_directory_holds_are_merged_when_it_returns()
 
     stop_catalog(&mut cluster);
     cluster.isolated_regions.remove(&0);
+    cluster.declare_lost_regions(&[3]);
     cluster.roll_back(ShardId::CATALOG, surviving_index);
     cluster.run_for_ms(12_000);
     for command in [
@@ -130,6 +131,7 @@ fn lost_password_changes_do_not_undo_a_later_one() {
     assert_eq!(get_password(&cluster.resolve_user(3, "app").unwrap().unwrap()), 3);
     stop_catalog(&mut cluster);
     cluster.isolated_regions.remove(&0);
+    cluster.declare_lost_regions(&[3]);
     cluster.roll_back(ShardId::CATALOG, surviving_index);
     cluster.run_for_ms(12_000);
     cluster.run_command(1, build_password_change("app", 4)).unwrap();

@@ -10,7 +10,7 @@
 //!   an existing cluster, and not an interrupted run.
 //! - Only `InitRequest::Cluster` permits the catalog to create `root`.
 
-use super::survey::{Group, Survey};
+use super::survey::{Group, Survey, describe_node};
 use hearthdb_base::{Address, Instant};
 use hearthdb_protocol::bootstrap::{BootstrapAction, BootstrapRequest, CatalogPermission, CatalogState};
 use hearthdb_protocol::message::Message;
@@ -174,7 +174,7 @@ impl Initializer {
         if !self.is_accepted {
             self.check_configuration(&groups)?;
             match self.request {
-                InitRequest::Cluster => self.check_new_cluster(&groups)?,
+                InitRequest::Cluster => self.check_new_cluster()?,
                 InitRequest::NewRegion(_) => self.check_existing_groups(&groups)?,
                 InitRequest::LostGroups { .. } => self.check_lost_groups(&groups)?,
             }
@@ -251,7 +251,7 @@ impl Initializer {
         }
     }
 
-    fn check_new_cluster(&self, groups: &[Group]) -> Result<(), Obstacle> {
+    fn check_new_cluster(&self) -> Result<(), Obstacle> {
         const ADVICE: &str = "To create a lost group again, pass --region or --catalog";
         let mut answers = self.survey.iterate_nodes();
         if let Some((node, _)) =
@@ -262,7 +262,9 @@ impl Initializer {
                 node.name
             ));
         }
-        let silent_nodes = Vec::from_iter(groups.iter().flat_map(|group| self.survey.list_silent_nodes(group, &[])));
+        // These include the stores of a region that the configuration omits, if they have announced themselves.
+        let silent_nodes = self.survey.iterate_nodes().filter(|(_, status)| status.is_none());
+        let silent_nodes = Vec::from_iter(silent_nodes.map(|(node, _)| describe_node(node)));
         require_condition(silent_nodes.is_empty(), || {
             format!("every node must run, and these do not answer: {}", silent_nodes.join(", "))
         })?;

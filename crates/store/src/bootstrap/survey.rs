@@ -31,6 +31,10 @@ impl fmt::Display for Group {
     }
 }
 
+pub(super) fn describe_node(node: &NodeDescriptor) -> String {
+    format!("{} at {}", node.name, node.peer_address)
+}
+
 pub(super) struct Survey {
     pub configured_topology: Topology,
     /// The topology of the highest version that a node has reported. Its version is 0 if no catalog has published any.
@@ -114,6 +118,6 @@ impl Survey {
                 && !lost_nodes.contains(&node.name)
                 && self.nodes[&node.get_id()].peer_address != node.peer_address
         });
-        silent_nodes.chain(relocated_stores).map(|node| format!("{} at {}", node.name, node.peer_address)).collect()
+        silent_nodes.chain(relocated_stores).map(describe_node).collect()
     }
 }
