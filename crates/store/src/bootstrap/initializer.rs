@@ -131,6 +131,7 @@ impl Initializer {
             may_create_root: self.is_new_cluster(),
             lost_regions: self.get_lost_names().1.to_vec(),
         };
+        let is_recreation = self.is_accepted && matches!(self.request, InitRequest::LostGroups { .. });
         for (node, status) in self.survey.iterate_nodes() {
             let action = status.filter(|_| self.is_accepted).map(|status| BootstrapAction {
                 incarnation: status.incarnation,
@@ -139,8 +140,14 @@ impl Initializer {
                 permission: permission.clone(),
             });
             let message = StoreMessage::BootstrapRequest(BootstrapRequest { round: self.round, action });
+            let address = Address { node: node.get_id(), worker: 0 };
             context.register_peer(node);
-            context.send_message(Address { node: node.get_id(), worker: 0 }, &Message::Store(message));
+            // The configuration of an empty catalog node may omit a region from which it must recover.
+            let topology = &self.survey.cluster_topology;
+            if is_recreation && status.is_some_and(|status| status.topology.version < topology.version) {
+                context.send_message(address, &Message::Store(StoreMessage::Topology(Box::new(topology.clone()))));
+            }
+            context.send_message(address, &Message::Store(message));
         }
         None
     }
@@ -343,6 +350,8 @@ impl Initializer {
             })?;
         }
         let has_survivor = survey.iterate_nodes().any(|(_, status)| status.is_some_and(|status| status.has_data));
+        // Stores that no configuration lists become known through their announcements.
+        require_condition(has_survivor || self.round >= STATUS_LIFETIME_ROUNDS, || "no node holds data".to_owned())?;
         if !has_survivor {
             return refuse_request(
                 "no node that answers holds data, so there is nothing to recover from. `hearthdb init` without \

@@ -127,8 +127,9 @@ impl Context for MockCluster {
     }
 
     fn send_message(&mut self, to: Address, message: &Message) {
-        let Message::Store(StoreMessage::BootstrapRequest(request)) = message else { panic!("{message:?}") };
-        self.requests.push((to.node, request.clone()));
+        if let Message::Store(StoreMessage::BootstrapRequest(request)) = message {
+            self.requests.push((to.node, request.clone()));
+        }
     }
 
     fn spawn_job(&mut self, _: Job) -> JobId {
