@@ -292,6 +292,8 @@ def run_move_lost_with_catalog_disks(cluster: Cluster, has_old_disks: bool) -> V
     cluster.run_cli("cluster", "restart", "us-east-store-2", "--lost-nodes", ",".join(lost_names))
     time.sleep(3)
     restart_nodes(cluster, catalog_names)
+    if not has_old_disks:
+        cluster.start_init("--catalog", "--lost-regions", "eu-west")
     cluster.run_cli("cluster", "restart", "us-east-front-0")
     source_entries = cluster.create_client(timeoutMS=5000).user_a.entries
     capture_status(source_entries.find_one)
@@ -339,6 +341,7 @@ def run_request_across_rebuild(cluster: Cluster, send_request: Callable[[MongoCl
         for name in names:
             shutil.rmtree(cluster.directory / name, ignore_errors=True)
         restart_nodes(cluster, names)
+        cluster.start_init()
         new_client: MongoClient = cluster.cleanup.enter_context(MongoClient(f"{user_info}@{second_front['address']}"))
         command = {"createDatabase": "user_b", "region": "us-east"}
         is_serving = wait_until(lambda: capture_status(new_client.admin.command, command) == "ok", 30)

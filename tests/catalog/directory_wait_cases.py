@@ -96,22 +96,19 @@ def check_repeated_create_in_paused_region_control(cluster: Cluster) -> Verdict:
 
 def recreate_only_region(cluster: Cluster, lists_second_region: bool) -> Verdict:
     deployment = create_deployment(cluster)
-    names, stores = list(deployment.arguments), deployment.founding_stores[FIRST_REGION]
+    names, stores = list(deployment.arguments), deployment.initial_members[FIRST_REGION]
     if lists_second_region:
         deployment.define_region(ADDED_REGION)
         deployment.write_configuration()
     deployment.stop_nodes(names)
     deployment.erase_disks(stores)
-    for name in names:
-        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if name in stores else []))
+    deployment.start_nodes(names)
+    deployment.run_init("--region", FIRST_REGION, *(["--lost-regions", ADDED_REGION] if lists_second_region else []))
     is_serving = wait_for_catalog(deployment, 20)
     return is_serving, f"{is_serving=}"
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(
-    "After the only region is created again, the catalog waits for a configured region that was never added"
-)
 @define_case()
 def check_recreation_before_add_region(cluster: Cluster) -> Verdict:
     """An intact catalog serves its recreated only region if the configuration lists a region that was never added."""
@@ -127,7 +124,7 @@ def check_recreation_before_add_region_control(cluster: Cluster) -> Verdict:
 
 def move_to_full_region(cluster: Cluster, is_created_later: bool) -> Verdict:
     deployment = create_deployment(cluster, region_count=2)
-    admin, stores = deployment.create_client(socketTimeoutMS=30_000).admin, deployment.founding_stores[ADDED_REGION]
+    admin, stores = deployment.create_client(socketTimeoutMS=30_000).admin, deployment.initial_members[ADDED_REGION]
     admin.command("createDatabase", "earlier", region=FIRST_REGION)
     require_condition(wait_until(lambda: has_loaded_directory(deployment, ADDED_REGION), 30), "the feeds are loaded")
     deployment.stop_nodes(stores, signal.SIGTERM)

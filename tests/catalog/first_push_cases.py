@@ -7,21 +7,18 @@ import urllib.request
 
 import pytest
 
-from cli.administration_cases import require_success
 from faults.deployment import Deployment
 from faults.harness import (
     PASSWORD,
     REGIONS,
     Cluster,
     Verdict,
-    capture_outcome,
     capture_status,
     define_case,
     require_condition,
     wait_until,
 )
 from recovery.empty_directory_cases import (
-    PAUSE_DURATION_S,
     REVOCATION_DELAY_S,
     create_three_regions,
     signal_stores,
@@ -29,56 +26,12 @@ from recovery.empty_directory_cases import (
     wait_for_catalog,
     wait_for_read,
 )
-from recovery.lost_first_region_cases import ADDED_REGION, FIRST_REGION, NEW_ROOT_PASSWORD, create_grown_deployment
+from recovery.lost_first_region_cases import ADDED_REGION, FIRST_REGION, create_grown_deployment
 
 
 def require_ready_nodes(deployment: Deployment, names: list[str]) -> None:
     for name in names:
         require_condition(deployment.wait_until_ready(name), f"{name} is ready")
-
-
-def restart_after_declared_loss(cluster: Cluster, keeps_flag: bool) -> Verdict:
-    """Create the first region and the catalog again, and restart them, while the added region is paused."""
-    deployment = create_grown_deployment(cluster)
-    client = deployment.create_client()
-    client.admin.command("createDatabase", "user_a", region=ADDED_REGION)
-    client.user_a.entries.insert_one({"_id": 1})
-    client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
-    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
-    deployment.stop_nodes(catalog_nodes + deployment.list_nodes(FIRST_REGION))
-    deployment.erase_disks(catalog_nodes)
-    signal_stores(deployment, ADDED_REGION, signal.SIGSTOP)
-    deployment.start_nodes(catalog_nodes)
-    start_empty_first_region(deployment)
-    require_ready_nodes(deployment, catalog_nodes + stores)
-    time.sleep(2)
-
-    deployment.stop_nodes(catalog_nodes + stores)
-    deployment.start_nodes(catalog_nodes)
-    for name in stores:
-        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if keeps_flag else []))
-    require_ready_nodes(deployment, catalog_nodes + stores)
-    revoked_client = deployment.create_client(timeoutMS=1500)
-    is_revived = wait_until(lambda: capture_status(revoked_client.list_database_names) == "ok", PAUSE_DURATION_S)
-    signal_stores(deployment, ADDED_REGION, signal.SIGCONT)
-    collection = deployment.create_client(timeoutMS=1500, password=NEW_ROOT_PASSWORD).user_a.entries
-    wait_until(lambda: capture_outcome(collection.distinct, "_id") == [1], 10)
-    ids = capture_outcome(collection.distinct, "_id")
-    return ids == [1] and not is_revived, f"{is_revived=}, {ids=}"
-
-
-@pytest.mark.slow
-@define_case()
-def check_restart_without_lost_nodes_flag(cluster: Cluster) -> Verdict:
-    """A declared loss survives a restart without --lost-nodes: no revoked password works, and the data returns."""
-    return restart_after_declared_loss(cluster, keeps_flag=False)
-
-
-@pytest.mark.slow
-@define_case()
-def check_restart_without_lost_nodes_flag_control(cluster: Cluster) -> Verdict:
-    """The same holds if the stores keep the flag."""
-    return restart_after_declared_loss(cluster, keeps_flag=True)
 
 
 def find_catalog_leader(deployment: Deployment) -> str:
@@ -97,7 +50,7 @@ def read_beside_deposed_leader(cluster: Cluster, resumes_leader: bool) -> Verdic
     admin.command("createUser", "dropped", pwd=PASSWORD, roles=[{"role": "read", "db": "user_a"}])
     # Unlike createUser, this waits for every responsive directory.
     admin.command("updateUser", "dropped", pwd=PASSWORD)
-    third_stores, leader = deployment.founding_stores[REGIONS[2]], find_catalog_leader(deployment)
+    third_stores, leader = deployment.initial_members[REGIONS[2]], find_catalog_leader(deployment)
     followers = [name for name in deployment.list_nodes("catalog") if name != leader]
     deployment.stop_nodes(third_stores)
     deployment.processes[leader].send_signal(signal.SIGSTOP)
@@ -108,10 +61,10 @@ def read_beside_deposed_leader(cluster: Cluster, resumes_leader: bool) -> Verdic
     deployment.start_nodes(third_stores)
     time.sleep(REVOCATION_DELAY_S)
 
-    # The founding of a region needs a majority of the catalog nodes.
+    # `hearthdb init` needs a majority of the catalog nodes.
     deployment.start_nodes(followers)
     start_empty_first_region(deployment)
-    require_ready_nodes(deployment, deployment.founding_stores[FIRST_REGION])
+    require_ready_nodes(deployment, deployment.initial_members[FIRST_REGION])
     deployment.stop_nodes(followers)
     time.sleep(2)
     if resumes_leader:
@@ -136,7 +89,7 @@ def check_first_push_from_deposed_leader_control(cluster: Cluster) -> Verdict:
 
 def count_snapshot_rows(deployment: Deployment, region: str) -> int:
     opener, row_count = urllib.request.build_opener(urllib.request.ProxyHandler({})), 0
-    for name in deployment.founding_stores[region]:
+    for name in deployment.initial_members[region]:
         if deployment.get_readiness(name)[0] is not None:
             with opener.open(f"http://127.0.0.1:{deployment.ports[name] + 1}/metrics", timeout=10) as response:
                 metrics = response.read().decode()
@@ -162,14 +115,15 @@ def elect_during_snapshot_load(cluster: Cluster, is_lagging: bool, elects_before
         admin.command("createDatabase", name, region=ADDED_REGION)
     third_nodes = deployment.define_region(REGIONS[2])
     deployment.write_configuration()
-    require_success(deployment, "add-region", REGIONS[2], "--config", deployment.configuration_path)
-    deployment.stop_nodes(deployment.founding_stores[ADDED_REGION])
+    deployment.register_region(REGIONS[2])
+    deployment.stop_nodes(deployment.initial_members[ADDED_REGION])
     if is_lagging:
         admin.command("createDatabase", "user_c", region=FIRST_REGION)
     if elects_before_load:
         deployment.stop_nodes(catalog_nodes)
         deployment.start_nodes(catalog_nodes)
     deployment.start_nodes(third_nodes)
+    deployment.start_init("--region", REGIONS[2], "--lost-regions", ADDED_REGION)
     is_loading = wait_until(lambda: count_snapshot_rows(deployment, REGIONS[2]) > 5, 30, 0.005)
     signal_stores(deployment, FIRST_REGION, signal.SIGSTOP)
     deployment.stop_nodes(catalog_nodes)
@@ -179,7 +133,7 @@ def elect_during_snapshot_load(cluster: Cluster, is_lagging: bool, elects_before
     require_condition(
         is_loading and row_count < len(names) + len(users), f"the snapshot load is incomplete, but {row_count=}"
     )
-    deployment.start_nodes(deployment.founding_stores[ADDED_REGION])
+    deployment.start_nodes(deployment.initial_members[ADDED_REGION])
     second_admin = deployment.create_client(ADDED_REGION, timeoutMS=1500).admin
 
     def is_catalog_serving() -> bool:

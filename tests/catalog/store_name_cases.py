@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from bootstrap import EMPTY_NODE_REASON
 from cli.admin_tool_cases import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
 from cli.administration_cases import create_databases, create_deployment, insert_document, require_success
 from faults.deployment import Deployment
@@ -26,7 +27,7 @@ from faults.harness import (
 def restart_region_during_decommissioning(cluster: Cluster, first_name: str, is_automatic: bool) -> Verdict:
     """The second region's fourth store keeps its replicas, because one of the other three stores is down."""
     deployment, names = create_two_regions(cluster)
-    stores, client = deployment.founding_stores[REGIONS[1]], deployment.create_client(REGIONS[1])
+    stores, client = deployment.initial_members[REGIONS[1]], deployment.create_client(REGIONS[1])
     catalog_nodes = deployment.list_nodes("catalog") if is_automatic else []
     for name in catalog_nodes:
         deployment.processes[name].send_signal(signal.SIGSTOP)
@@ -87,13 +88,13 @@ def upgrade_without_volumes(cluster: Cluster, has_database: bool) -> Verdict:
         create_databases(deployment.create_client(), 1, region=REGIONS[2])
     time.sleep(3)
     deployment.stop_nodes(signal_number=signal.SIGTERM)
-    deployment.binary, stores = cluster.options.binary, deployment.founding_stores[REGIONS[2]]
+    deployment.binary, stores = cluster.options.binary, deployment.initial_members[REGIONS[2]]
     for name in stores:
         (deployment.directory / name).rename(deployment.directory / f"{name}-volume")
     deployment.start_nodes()
     if not deployment.wait_until_ready(stores[0], 20):
         readiness = deployment.get_readiness(stores[0])
-        return "has held data" in readiness[1], f"/ready of an empty store: {readiness}"
+        return EMPTY_NODE_REASON in readiness[1], f"/ready of an empty store: {readiness}"
     require_condition(deployment.wait_until_healthy(), "the second copy is healthy")
     client = deployment.create_client()
     client.admin.command("createDatabase", "user_a", region=REGIONS[2])
@@ -104,13 +105,13 @@ def upgrade_without_volumes(cluster: Cluster, has_database: bool) -> Verdict:
         (deployment.directory / f"{name}-volume").rename(deployment.directory / name)
     deployment.start_nodes(stores)
     is_healthy, status = deployment.wait_until_healthy(), capture_status(client.user_a.entries.find_one)
-    return False, f"the region was founded again; with its volumes, {is_healthy=} and a new database gives {status}"
+    return False, f"the region was created again; with its volumes, {is_healthy=} and a new database gives {status}"
 
 
 @pytest.mark.slow
 @define_case()
 def check_upgrade_of_unused_region_without_volumes(cluster: Cluster) -> Verdict:
-    """A region that ran without a database before an upgrade is not founded again by stores that lack their volumes."""
+    """A region that ran without a database before an upgrade is not created again by stores that lack their volumes."""
     return upgrade_without_volumes(cluster, has_database=False)
 
 
@@ -130,12 +131,12 @@ def start_region_after_upgrade(cluster: Cluster, has_queued_move: bool) -> Verdi
     deployment.stop_nodes(signal_number=signal.SIGTERM)
     deployment.binary = cluster.options.binary
     deployment.start_nodes()
+    deployment.run_init("--region", REGIONS[2])
     is_ready = wait_until(lambda: deployment.get_readiness(nodes[0])[0] == 200, 40)
     return is_ready, f"/ready of a new store: {deployment.get_readiness(nodes[0])}"
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region that was added before an upgrade refuses its first start after it")
 @define_case()
 def check_first_start_after_upgrade_with_queued_move(cluster: Cluster) -> Verdict:
     """A region that was added before an upgrade starts after it, although a move into it is queued."""
@@ -143,7 +144,6 @@ def check_first_start_after_upgrade_with_queued_move(cluster: Cluster) -> Verdic
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region that was added before an upgrade refuses its first start after it")
 @define_case()
 def check_first_start_after_upgrade_with_queued_move_control(cluster: Cluster) -> Verdict:
     """The same holds without the move."""

@@ -179,7 +179,7 @@ def restore_two_regions(cluster: Cluster, disk_mib: int) -> Verdict:
     create_databases(client, 4, region=REGIONS[1])
     names = create_databases(client, 1000, bytes(300_000))
     require_success(deployment, "backup", "--all", "--output", path)
-    move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]][-1:], disk_mib)
+    move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[1]][-1:], disk_mib)
     for name in names:
         client[name].entries.insert_one({"_id": "new"})
     process = deployment.start_cli("restore", "--drop", "--input", path, "--concurrency", 16)
@@ -230,7 +230,7 @@ def check_restore_into_local_and_slow_region_control(cluster: Cluster) -> Verdic
 def move_back_and_forth(cluster: Cluster, disk_mib: int) -> Verdict:
     deployment = create_deployment(cluster, region_count=2)
     names = fill_databases(deployment, database_count=8, document_count=2000)
-    [disk] = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]][-1:], disk_mib)
+    [disk] = move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[1]][-1:], disk_mib)
     for index in range(1, 17):
         result = deployment.run_cli("move-database", *names, "--to-region", REGIONS[index % 2])
         if result.returncode != 0:

@@ -360,7 +360,7 @@ def relocate_store(cluster: Cluster, new_name: str) -> Verdict:
 
     def restart_stores() -> Verdict:
         # A new leader of the placement shard publishes all store records again.
-        for name in deployment.founding_stores[REGIONS[0]]:
+        for name in deployment.initial_members[REGIONS[0]]:
             deployment.stop_nodes([name], signal.SIGTERM)
             deployment.start_node(name)
             require_condition(deployment.wait_until_ready(name), f"{name} is ready after a restart")

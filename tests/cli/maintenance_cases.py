@@ -37,13 +37,15 @@ def add_region_around_upgrade(cluster: Cluster, is_before_upgrade: bool) -> Verd
     if not is_before_upgrade:
         require_condition(deployment.wait_until_healthy(), "the upgraded cluster is healthy")
         deployment.write_configuration()
-        require_success(deployment, *command)
     deployment.start_nodes(new_nodes)
+    if is_before_upgrade:
+        deployment.run_init("--region", REGIONS[2])
+    else:
+        require_success(deployment, *command)
     return deployment.wait_until_ready(new_nodes[0]), f"/ready of a new store: {deployment.get_readiness(new_nodes[0])}"
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region that was added before an upgrade refuses its first start after it")
 @define_case()
 def check_region_registered_before_upgrade(cluster: Cluster) -> Verdict:
     """A region that was registered before the upgrade serves once its nodes start for the first time after it."""
@@ -91,7 +93,7 @@ def check_store_name_of_another_region_control(cluster: Cluster) -> Verdict:
 def restart_joined_stores(cluster: Cluster, changes_addresses: bool) -> Verdict:
     deployment = create_deployment(cluster)
     replace_founding_stores(deployment)
-    stores = [name for name in deployment.list_nodes("store") if name not in deployment.founding_stores[REGIONS[0]]]
+    stores = [name for name in deployment.list_nodes("store") if name not in deployment.initial_members[REGIONS[0]]]
     time.sleep(2)
     deployment.stop_nodes(deployment.list_nodes("store"), signal.SIGTERM)
     for name in stores if changes_addresses else []:

@@ -76,7 +76,7 @@ def replace_founding_stores(deployment: Deployment) -> list[str]:
         name = deployment.define_joining_store(REGIONS[0], f"us-east-store-{index}")
         deployment.start_node(name)
         require_condition(deployment.wait_until_ready(name), f"{name} has joined")
-    founders = deployment.founding_stores[REGIONS[0]]
+    founders = deployment.initial_members[REGIONS[0]]
     for name in founders:
         require_success(deployment, "decommission-store", name, "--region", REGIONS[0])
     is_complete = wait_until(lambda: list(deployment.get_store_states().values()).count("decommissioned") == 3, 90, 0.3)
@@ -155,6 +155,7 @@ def restore_into_new_cluster(cluster: Cluster, restarts_front: bool) -> Verdict:
         deployment.start_node(FRONT)
     del deployment.arguments[FRONT]
     deployment.start_nodes([*nodes, deployment.define_front(REGIONS[0], 1)])
+    deployment.run_init()
     require_condition(deployment.wait_until_healthy(), "the new cluster is healthy")
     require_success(deployment, "restore", "--concurrency", 1, "--input", backup_path)
     deployment.wait_until_ready(FRONT, 10)
@@ -407,10 +408,12 @@ def add_region_during_outage(cluster: Cluster, adds_region: bool) -> Verdict:
     require_condition(read_ids(client.user_a.entries) == ["user_a"], "two of three regions serve")
     exit_code = None
     if adds_region:
-        deployment.define_region("us-west")
+        names = deployment.define_region("us-west")
         deployment.write_configuration()
+        deployment.start_nodes(names)
         arguments = ("--config", deployment.configuration_path, "--uri", deployment.get_uri(REGIONS[1]))
         exit_code = deployment.run_cli("add-region", "us-west", *arguments).returncode
+        deployment.stop_nodes(names)
     time.sleep(15)
     ids = read_ids(client.user_a.entries)
     return ids == ["user_a"], f"add-region exits {exit_code}; 15 s later a read in {REGIONS[1]} returns {ids}"
@@ -666,7 +669,7 @@ def upgrade_around_catalog_override(cluster: Cluster, is_override_first: bool) -
     def override_quorum() -> None:
         deployment.stop_nodes(deployment.list_nodes("catalog"))
         deployment.erase_disks(lost_nodes)
-        deployment.start_node("catalog-2", "--lost-nodes", ",".join(lost_nodes))
+        deployment.start_survivor("catalog-2", lost_nodes)
         require_condition(deployment.wait_until_ready("catalog-2"), "the override elects a leader")
         deployment.start_nodes(lost_nodes)
 
@@ -775,19 +778,21 @@ def restart_after_finished_override(cluster: Cluster, keeps_flag: bool) -> Verdi
     create_databases(client, ["user_a"])
     time.sleep(1)
     *lost_nodes, survivor = deployment.list_nodes("store")
-    flag = ("--lost-nodes", ",".join(lost_nodes))
     deployment.stop_nodes([*lost_nodes, survivor])
     deployment.erase_disks(lost_nodes)
-    deployment.start_node(survivor, *flag)
+    deployment.start_survivor(survivor, lost_nodes)
     require_condition(deployment.wait_until_ready(survivor), "the override elects leaders")
     deployment.start_nodes(lost_nodes)
     require_condition(deployment.wait_until_healthy(), "the lost nodes are rebuilt")
     deployment.stop_nodes([survivor])
     client.user_a.entries.insert_one({"_id": "later"})
     deployment.stop_nodes(lost_nodes)
-    process = deployment.start_node(survivor, *(flag if keeps_flag else ()))
+    if keeps_flag:
+        deployment.start_with_removed_flag(survivor, lost_nodes)
+    else:
+        deployment.start_node(survivor)
     time.sleep(8)
-    deployment.start_nodes(lost_nodes if process.poll() is None else [*lost_nodes, survivor])
+    deployment.start_nodes(lost_nodes)
     require_condition(deployment.wait_until_healthy(), "the region is healthy after the power loss")
     ids = read_ids(client.user_a.entries)
     return ids == ["later", "user_a"], f"documents: {ids}"

@@ -1,9 +1,8 @@
 """Checks backups at a front's connection limit, an empty --lost-nodes, and a running catalog node's replacement."""
 
-import time
-
 import pytest
 
+from bootstrap import EMPTY_NODE_REASON
 from cli.administration_cases import assign_new_addresses, create_databases, create_deployment
 from faults.harness import Cluster, Verdict, define_case, require_condition
 
@@ -63,33 +62,33 @@ def check_backup_with_few_connections_control(cluster: Cluster) -> Verdict:
     return back_up_many_databases(cluster)
 
 
-def start_empty_founders(cluster: Cluster, *arguments: str) -> Verdict:
+def start_empty_initial_members(cluster: Cluster, *init_arguments: str) -> Verdict:
+    """With `init_arguments`, `hearthdb init --region` must refuse them."""
     deployment = create_deployment(cluster)
     create_databases(deployment.create_client(), 1)
-    # The stores report to the catalog nodes that the region holds data.
-    time.sleep(3)
     stores = deployment.list_nodes("store")
     deployment.stop_nodes(stores)
     deployment.erase_disks(stores)
-    for name in stores:
-        deployment.start_node(name, *arguments)
+    deployment.start_nodes(stores)
+    if init_arguments:
+        deployment.run_init("--region", "us-east", *init_arguments, check=False)
     is_ready = deployment.wait_until_ready(stores[0], 8)
     readiness = deployment.get_readiness(stores[0])
-    return not is_ready and "the region has held data" in readiness[1], f"{readiness=}"
+    return not is_ready and EMPTY_NODE_REASON in readiness[1], f"{readiness=}"
 
 
 @pytest.mark.slow
 @define_case()
 def check_empty_lost_nodes(cluster: Cluster) -> Verdict:
-    """Founders on empty disks do not create a region that has held data again if --lost-nodes names no node."""
-    return start_empty_founders(cluster, "--lost-nodes=")
+    """Stores on empty disks do not create a region that has held data again if --lost-nodes names no node."""
+    return start_empty_initial_members(cluster, "--lost-nodes=")
 
 
 @pytest.mark.slow
 @define_case()
 def check_empty_lost_nodes_control(cluster: Cluster) -> Verdict:
-    """The same holds without the flag."""
-    return start_empty_founders(cluster)
+    """The same holds without `hearthdb init`."""
+    return start_empty_initial_members(cluster)
 
 
 def replace_catalog_nodes(cluster: Cluster, stops_predecessor: bool) -> Verdict:

@@ -160,7 +160,7 @@ def replace_lost_stores(cluster: Cluster, extra_configuration: str) -> Verdict:
     create_databases(client, DATABASE_NAMES)
     survivor, *lost_stores = deployment.list_nodes("store")
     deployment.stop_nodes([survivor, *lost_stores])
-    deployment.start_node(survivor, "--lost-nodes", ",".join(lost_stores))
+    deployment.start_survivor(survivor, lost_stores)
     require_condition(deployment.wait_until_ready(survivor), "the survivor serves after the override")
     is_dead = wait_until(lambda: list(deployment.get_store_states().values()).count("dead") == 2, 30, 0.5)
     require_condition(is_dead, "the lost stores count as dead")
@@ -197,6 +197,8 @@ def start_without_volumes(deployment: Deployment, names: Sequence[str]) -> bool:
     for name in names:
         (deployment.directory / name).rename(deployment.directory / f"{name}.volume")
     deployment.start_nodes()
+    if set(deployment.catalog_regions) <= set(names):
+        deployment.run_init("--catalog")
     return deployment.wait_until_healthy(20)
 
 
@@ -302,12 +304,12 @@ def restore_lost_region(cluster: Cluster, min_shard_count: int) -> Verdict:
     time.sleep(5)
     client, names = deployment.create_client(), [f"user_{index}" for index in range(12)]
     create_databases(client, names, region)
-    path, stores = deployment.directory / "backup", deployment.founding_stores[region]
+    path, stores = deployment.directory / "backup", deployment.initial_members[region]
     require_success(deployment, "backup", "--all", "--output", path)
     deployment.stop_nodes(stores)
     deployment.erase_disks(stores)
-    for name in stores:
-        deployment.start_node(name, "--lost-nodes", ",".join(stores))
+    deployment.start_nodes(stores)
+    deployment.run_init("--region", region)
     require_condition(deployment.wait_until_healthy(), "the region is created again")
     process = deployment.start_cli("restore", "--input", path, "--drop")
     wait_until(lambda: process.poll() is not None, 45)
@@ -340,7 +342,7 @@ def move_to_small_disks(cluster: Cluster, deployment: Deployment, stores: Sequen
 
 def move_into_small_region(cluster: Cluster, database_count: int, *, must_stay_writable: bool = False) -> Verdict:
     deployment = create_deployment(cluster, region_count=2, extra_configuration=SMALL_DISK_CONFIGURATION)
-    disks = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]], 100)
+    disks = move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[1]], 100)
     client, names = deployment.create_client(), fill_databases(deployment, database_count, document_count=2000)
     create_databases(client, ["bystander"], REGIONS[1])
     require_success(deployment, "move-database", *names, "--to-region", REGIONS[1], "--no-wait")

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from pymongo.errors import ServerSelectionTimeoutError
 
+from bootstrap import UNAVAILABLE, run_init
 from harness import (
     BINARY_PATH,
     REPOSITORY_DIRECTORY,
@@ -114,20 +115,34 @@ def test_nodes_start_one_by_one_from_the_sample_configuration(tmp_path: Path) ->
         commands = [["front", "--region", "us-east", "--listen", f"127.0.0.1:{base_port}"]]
         for name, role in re.findall(r'name = "([\w-]+-(store|catalog)-\d)"', sample):
             commands.append([role, "--name", name, "--data-dir", str(tmp_path / name)])
-        for command in commands:
+
+        def start_node(command: list[str]) -> None:
             process = subprocess.Popen([BINARY_PATH, *command, "--config", config_path, "--threads", "2"])
             cleanup.callback(process.wait)
             cleanup.callback(process.kill)
+
+        for command in commands[:-1]:
+            start_node(command)
+        result = run_init(config_path, "--timeout-seconds=1", check=False)
+        assert result.returncode == UNAVAILABLE and commands[-1][2] in result.stderr
+        start_node(commands[-1])
+        run_init(config_path)
 
         password = (tmp_path / "root.password").read_text().strip()
         uri = f"mongodb://root:{password}@127.0.0.1:{base_port}/?tls=true&tlsCAFile={tmp_path}/ca.pem"
         arguments = ["create-database", "user_1", "--region", "ap-south", "--uri", uri]
         wait_until(lambda: run_hearthdb(*arguments, check=False).returncode == 0, "a database is created")
 
+        names = [f"new-{index}" for index in range(3)]
+        stores = ", ".join(f'{{name = "{name}", address = "localhost:{next(ports)}"}}' for name in names)
         with config_path.open("a") as file:
-            file.write(f'[[regions]]\nname = "new"\nstores = [{{name = "new-0", address = "localhost:{next(ports)}"}}]')
+            file.write(f'[[regions]]\nname = "new"\nstores = [{stores}]')
+        for name in names:
+            start_node(["store", "--name", name, "--data-dir", str(tmp_path / name)])
         assert run_hearthdb("add-region", "other", "--config", config_path, "--uri", uri, check=False).returncode == 2
-        run_hearthdb("add-region", "new", "--config", config_path, "--uri", uri)
+        for _ in range(2):
+            run_hearthdb("add-region", "new", "--config", config_path, "--uri", uri)
+        run_hearthdb("create-database", "user_2", "--region", "new", "--uri", uri)
 
 
 def test_configuration_mistake_names_the_file_and_the_key(tmp_path: Path) -> None:

@@ -40,7 +40,7 @@ def judge_corrupt_log_with_three_voters(cluster: Cluster, was_sole_voter: bool) 
     time.sleep(1)
     cluster.kill_nodes(*(node.name for node in stores))
     if was_sole_voter:
-        store.start("--lost-nodes", ",".join(node.name for node in other_stores))
+        store.start_as_survivor(other_stores)
         require_condition(wait_until_ready([store]), "the survivor is ready")
         for journal in journals:
             journal.update_one({"_id": "first"}, {"$set": {"version": 2}})
@@ -136,15 +136,15 @@ def check_moves_beside_slow_disk_control(cluster: Cluster) -> Verdict:
 
 
 def judge_first_start_of_added_region(cluster: Cluster, port_error: int) -> Verdict:
-    """Run add-region with one store's port off by `port_error`, then with the correct one, and start the stores."""
+    """Start the stores, and run add-region with one store's port off by `port_error`, then with the correct one."""
     deployment = create_deployment(cluster)
     names = deployment.define_region(REGIONS[1])
-    correct_port = deployment.ports[names[2]]
-    for port in (correct_port + port_error, correct_port):
-        deployment.ports[names[2]] = port
-        deployment.write_configuration()
-        require_success(deployment, "add-region", REGIONS[1], "--config", deployment.configuration_path)
+    deployment.write_configuration()
     deployment.start_nodes(names)
+    first_path, port = deployment.directory / "first.toml", deployment.ports[names[2]]
+    first_path.write_text(deployment.configuration_path.read_text().replace(f":{port}", f":{port + port_error}"))
+    deployment.run_cli("add-region", REGIONS[1], "--config", first_path, "--timeout-seconds", 5)
+    require_success(deployment, "add-region", REGIONS[1], "--config", deployment.configuration_path)
     deployment.wait_until_ready(names[0], 20)
     with pymongo.timeout(15):
         status = capture_status(create_databases, deployment.create_client(), ["user_a"], REGIONS[1])
@@ -173,6 +173,7 @@ def judge_start_with_empty_catalog(cluster: Cluster, starts_founders: bool) -> V
     deployment.stop_nodes(catalog_nodes + fronts)
     deployment.erase_disks(founders + catalog_nodes)
     deployment.start_nodes((founders if starts_founders else []) + catalog_nodes + fronts)
+    deployment.run_init("--catalog")
     deployment.wait_until_healthy(20)
     time.sleep(5)
     client = deployment.create_client()
@@ -228,12 +229,11 @@ def judge_upgrade_after_override(cluster: Cluster, keeps_flag: bool) -> Verdict:
     """On 0.1.0, override and rebuild two stores. For the upgrade, the survivor stops first and starts first."""
     require_condition("HEARTHDB_0_1_0" in os.environ, "HEARTHDB_0_1_0 names a build of f3f6b10")
     deployment = create_deployment(cluster, binary=os.path.abspath(os.environ["HEARTHDB_0_1_0"]))
-    *lost_stores, survivor = stores = deployment.founding_stores[REGIONS[0]]
-    flag = ["--lost-nodes", ",".join(lost_stores)]
+    *lost_stores, survivor = stores = deployment.initial_members[REGIONS[0]]
     time.sleep(2)
     deployment.stop_nodes(stores)
     deployment.erase_disks(lost_stores)
-    deployment.start_node(survivor, *flag)
+    deployment.start_survivor(survivor, lost_stores)
     require_condition(deployment.wait_until_ready(survivor), "the survivor is ready")
     deployment.start_nodes(lost_stores)
     time.sleep(5)
@@ -246,7 +246,10 @@ def judge_upgrade_after_override(cluster: Cluster, keeps_flag: bool) -> Verdict:
     deployment.stop_nodes(signal_number=signal.SIGTERM)
     deployment.binary = cluster.options.binary
     deployment.start_nodes([name for name in deployment.arguments if name not in stores])
-    deployment.start_node(survivor, *(flag if keeps_flag else []))
+    if keeps_flag:
+        deployment.start_with_removed_flag(survivor, lost_stores)
+    else:
+        deployment.start_node(survivor)
     time.sleep(10)
     deployment.start_nodes(lost_stores)
     require_condition(deployment.wait_until_healthy(), "the upgraded cluster is healthy")

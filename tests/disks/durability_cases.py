@@ -511,7 +511,7 @@ def judge_corrupt_log_of_sole_voter(cluster: Cluster, frame_index: int) -> Verdi
     journal = create_journals(cluster, 1)[0]
     time.sleep(1)
     cluster.kill_nodes(*(node.name for node in list_stores(cluster)))
-    store.start("--lost-nodes", ",".join(node.name for node in lost_stores))
+    store.start_as_survivor(lost_stores)
     require_condition(wait_until_ready([store]), "the survivor is ready")
     deadline, acknowledged_count = time.monotonic() + 100, 1
     while time.monotonic() < deadline:
@@ -522,7 +522,7 @@ def judge_corrupt_log_of_sole_voter(cluster: Cluster, frame_index: int) -> Verdi
     path, offset = list_log_frames(store)[frame_index]
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset + 36)[0] ^ 1]), offset + 36)
-    store.start()
+    store.start_as_survivor(lost_stores)
     wait_until(lambda: store.process.poll() is not None or store.is_ready(), 30)
     if store.process.poll() is not None:
         return True, f"exit_code={store.process.poll()}: {store.log_path.read_text()[-260:]}"

@@ -43,14 +43,14 @@ def restart_survivor(cluster: Cluster, segment_bytes: int) -> Verdict:
     deployment = create_filled_deployment(cluster, segment_bytes)
     survivor, *lost_names = deployment.list_nodes("store")
     deployment.stop_nodes([survivor, *lost_names], signal.SIGTERM)
-    deployment.start_node(survivor, "--lost-nodes", ",".join(lost_names))
+    deployment.start_survivor(survivor, lost_names)
     require_condition(deployment.wait_until_ready(survivor), "the survivor is ready after the override")
     entries = deployment.create_client().user_a.later_entries
     require_condition(wait_until(lambda: capture_outcome(entries.find_one) is None, 20), "the survivor serves")
     for _ in range(DOCUMENT_COUNT):
         entries.insert_one({"body": os.urandom(60_000)})
     deployment.stop_nodes([survivor], signal.SIGTERM)
-    process = deployment.start_node(survivor)
+    process = deployment.start_survivor(survivor, lost_names)
     wait_until(lambda: process.poll() is not None or deployment.get_readiness(survivor)[0] == 200, 20)
     if process.poll() is not None:
         return False, f"exit code {process.returncode}: {deployment.read_log(survivor)[-1]}"

@@ -3,9 +3,9 @@
 import shutil
 from pathlib import Path
 
+from bootstrap import find_config_path, run_init
 from harness import run_hearthdb, wait_until
 from node_status import get_unreadiness, read_log, wait_until_serving
-from recovery.test_second_founding import restart_nodes
 from region_helpers import create_databases, run_region, wait_until_ready
 
 
@@ -15,7 +15,8 @@ def test_catalog_node_with_a_disk_from_before_the_recovery_exits(tmp_path: Path)
         cluster.kill_nodes(*(node.name for node in nodes))
         for node in nodes:
             shutil.move(node.data_dir, tmp_path / node.name)
-        restart_nodes(cluster, *(node.name for node in nodes))
+        cluster.restart_nodes(*(node.name for node in nodes))
+        run_init(find_config_path(cluster.directory), "--catalog")
         for node in nodes:
             wait_until_ready(cluster, node.name)
         wait_until_serving(cluster)
@@ -45,18 +46,16 @@ def test_restarted_catalog_majority_outlasts_an_earlier_history_with_a_higher_te
         nodes = cluster.list_nodes("catalog")
         names = [node.name for node in nodes]
 
-        def start_catalog() -> None:
-            restart_nodes(cluster, *names)
-            for name in names:
-                wait_until_ready(cluster, name)
-
         for _ in range(3):
             cluster.kill_nodes(*names)
-            start_catalog()
+            cluster.restart_nodes(*names)
+            for name in names:
+                wait_until_ready(cluster, name)
         cluster.kill_nodes(*names)
         for node in nodes:
             shutil.move(node.data_dir, tmp_path / node.name)
-        start_catalog()
+        cluster.restart_nodes(*names)
+        run_init(find_config_path(cluster.directory), "--catalog")
         wait_until_serving(cluster)
         databases += create_databases(cluster, 10)
 

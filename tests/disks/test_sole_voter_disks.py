@@ -2,21 +2,19 @@
 
 import os
 import shutil
-import time
+import subprocess
 from pathlib import Path
 
 import pymongo
 import pytest
 from pymongo.errors import PyMongoError
 
-from harness import BrokenPromiseError, Cluster, Database, Node, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, Database, Node, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
-from recovery.test_second_founding import restart_nodes
-from region_helpers import REGION, add_store, run_region, wait_for_members, wait_until_ready
+from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
 
 FIRST_SEGMENT_BYTES = 256 << 10
-# A sole voter reports its position within 100 ms, and again after 1 s.
-REPORT_DELAY_S = 2
+BLOCKED_REASON = "cannot tell whether its disk is an old copy"
 
 
 def check_unavailable(database: Database) -> None:
@@ -35,12 +33,19 @@ def check_refusal(cluster: Cluster, store: Node, database: Database, reason: str
     check_unavailable(database)
 
 
+def create_sole_voter(cluster: Cluster) -> tuple[Node, list[str]]:
+    """Returns the survivor of a quorum override in a region of three stores, and the stopped stores."""
+    store, *peers = cluster.list_nodes("store")
+    cluster.wait_for_replicas(REGION)
+    cluster.kill_nodes(*(peer.name for peer in peers))
+    accept_disk(cluster, store)
+    return store, [peer.name for peer in peers]
+
+
 def copy_disk(cluster: Cluster, store: Node, copy_directory: Path) -> None:
-    cluster.kill_nodes(store.name)
+    cluster.pause_node(store.name)
     shutil.copytree(store.data_dir, copy_directory)
-    cluster.restart_node(store.name)
-    wait_until_ready(cluster, store.name)
-    wait_until_serving(cluster)
+    cluster.resume_node(store.name)
 
 
 def restore_disk(store: Node, copy_directory: Path) -> None:
@@ -49,7 +54,8 @@ def restore_disk(store: Node, copy_directory: Path) -> None:
 
 
 def accept_disk(cluster: Cluster, store: Node) -> None:
-    run_hearthdb("cluster", "restart", store.name, "--dir", cluster.directory, "--lost-nodes", store.name)
+    lost_nodes = ",".join(name for name in list_stores(cluster) if name != store.name)
+    run_hearthdb("cluster", "restart", store.name, "--dir", cluster.directory, "--lost-nodes", lost_nodes)
     wait_until_ready(cluster, store.name)
     wait_until_serving(cluster)
 
@@ -91,90 +97,69 @@ def test_unaligned_segment_size_is_rounded_and_an_unaligned_segment_opens() -> N
 
 
 def test_former_sole_voter_on_an_old_disk_serves_no_old_data(tmp_path: Path) -> None:
-    with run_region(store_count=1) as cluster:
-        [store], database = cluster.list_nodes("store"), cluster.create_database()
+    with run_region() as cluster:
+        database = cluster.create_database()
+        store, peers = create_sole_voter(cluster)
         database.entries.insert_one({"_id": "before_copy"})
         copy_disk(cluster, store, tmp_path / store.name)
-        peers = [add_store(cluster), add_store(cluster)]
+        cluster.restart_nodes(*peers)
         wait_for_members(cluster, [store.name, *peers])
         cluster.wait_for_replicas(REGION)
         database.entries.insert_one({"_id": "after_copy"})
         cluster.kill_nodes(store.name, *peers)
         restore_disk(store, tmp_path / store.name)
         cluster.restart_node(store.name)
-        check_refusal(cluster, store, database, "its log lacks commits")
+        check_refusal(cluster, store, database, BLOCKED_REASON)
 
-        restart_nodes(cluster, *peers)
+        cluster.restart_nodes(*peers)
         wait_until_ready(cluster, store.name)
         wait_until_serving(cluster)
         assert sorted(database.entries.distinct("_id")) == ["after_copy", "before_copy"]
 
 
-def test_sole_voter_serves_an_old_disk_only_after_naming_itself_as_lost(tmp_path: Path) -> None:
-    with run_region(store_count=1) as cluster:
-        [store], database = cluster.list_nodes("store"), cluster.create_database()
-        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
-        database.entries.insert_one({"_id": "before_copy"})
-        copy_disk(cluster, store, tmp_path / store.name)
-        database.entries.insert_one({"_id": "after_copy"})
-        time.sleep(REPORT_DELAY_S)
-        cluster.kill_nodes(store.name, *catalog_nodes)
-        restore_disk(store, tmp_path / store.name)
-        cluster.restart_node(store.name)
-        check_refusal(cluster, store, database, "waits until a majority of the catalog nodes")
-        restart_nodes(cluster, *catalog_nodes)
-        check_refusal(cluster, store, database, "its log lacks commits")
-
-        accept_disk(cluster, store)
-        database.entries.insert_one({"_id": "after_override"})
-        cluster.restart_node(store.name)
-        wait_until_ready(cluster, store.name)
-        wait_until_serving(cluster)
-        assert sorted(database.entries.distinct("_id")) == ["after_override", "before_copy"]
-
-
-@pytest.mark.xfail(reason="no catalog node has a report from after the copy", raises=BrokenPromiseError, strict=True)
-def test_sole_voter_refuses_a_disk_copy_that_is_newer_than_its_last_report(tmp_path: Path) -> None:
-    with run_region(store_count=1) as cluster:
-        [store], database = cluster.list_nodes("store"), cluster.create_database()
-        catalog_nodes = [node.name for node in cluster.list_nodes("catalog")]
+def test_sole_voter_serves_a_disk_copy_only_after_an_override(tmp_path: Path) -> None:
+    """No other node can know of the last commit, because the catalog is down."""
+    with run_region() as cluster:
+        database, catalog_nodes = cluster.create_database(), [node.name for node in cluster.list_nodes("catalog")]
+        store, _ = create_sole_voter(cluster)
         database.entries.insert_one({"_id": "before_copy"})
         cluster.kill_nodes(*catalog_nodes)
-        cluster.pause_node(store.name)
-        shutil.copytree(store.data_dir, tmp_path / store.name)
-        cluster.resume_node(store.name)
+        copy_disk(cluster, store, tmp_path / store.name)
         database.entries.insert_one({"_id": "after_copy"})
         cluster.kill_nodes(store.name)
         restore_disk(store, tmp_path / store.name)
-        restart_nodes(cluster, store.name, *catalog_nodes)
+        cluster.restart_nodes(store.name, *catalog_nodes)
+        check_refusal(cluster, store, database, BLOCKED_REASON)
 
-        def get_decision() -> str | None:
-            reason = get_unreadiness(cluster, store.name)
-            return "accepted" if reason is None else "refused" if "its log lacks commits" in reason else None
-
-        if wait_until(get_decision, "the store has checked its disk") == "refused":
-            return check_unavailable(database)
-        wait_until_serving(cluster)
-        if "after_copy" not in (document_ids := database.entries.distinct("_id")):
-            raise BrokenPromiseError(f"{store.name} serves {document_ids=} without an acknowledged insert")
+        accept_disk(cluster, store)
+        database.entries.insert_one({"_id": "after_override"})
+        assert sorted(database.entries.distinct("_id")) == ["after_override", "before_copy"]
 
 
-def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_itself_as_lost(tmp_path: Path) -> None:
+def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_itself_as_lost() -> None:
     with run_region("storage.erasure_deadline_seconds=3", store_count=1) as cluster:
         [store], database, document_id = cluster.list_nodes("store"), cluster.create_database(), os.urandom(16)
         database.entries.insert_one({"_id": document_id})
         [segment] = [path for path in Path(store.data_dir).glob("*/log/*.log") if document_id in path.read_bytes()]
         wait_until(lambda: not segment.exists(), "a checkpoint covers the first insert")
-        copy_disk(cluster, store, tmp_path / store.name)
         database.entries.insert_one({"_id": "after_checkpoint"})
-        time.sleep(REPORT_DELAY_S)
         cluster.kill_nodes(store.name)
-        restore_disk(store, tmp_path / store.name)
         shutil.rmtree(segment.parent)
-        cluster.restart_node(store.name)
-        check_refusal(cluster, store, database, "its log lacks commits")
-        accept_disk(cluster, store)
-        assert database.entries.find_one({"_id": document_id})
+        config_path = cluster.directory / "config" / f"{store.name}.toml"
+        command = [str(BINARY_PATH), "store", "--config", str(config_path), "--set=allow_sole_voters=false"]
+        with subprocess.Popen(command) as process:
+            try:
+                check_refusal(cluster, store, database, BLOCKED_REASON)
+            finally:
+                process.kill()
+        run_hearthdb("override-quorum", "--data-dir", store.data_dir, "--lost-nodes", store.name)
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until_ready(cluster, store.name)
+                wait_until_serving(cluster)
+                assert database.entries.find_one({"_id": document_id})
+            finally:
+                process.kill()
 
 
 def test_commits_survive_the_removal_of_a_running_log() -> None:

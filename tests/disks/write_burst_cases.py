@@ -27,7 +27,7 @@ max_retained_log_bytes = 33_554_432
 
 def fill_and_drop(cluster: Cluster, write_interval_s: float) -> Verdict:
     deployment = create_deployment(cluster, extra_configuration=CONFIGURATION, choose_thread_count=lambda name: 2)
-    disks = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[0]], 250)
+    disks = move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[0]], 250)
     client, body = deployment.create_client(), os.urandom(500_000)
     names = create_databases(client, WRITER_COUNT)
 

@@ -16,7 +16,6 @@ from harness import REPOSITORY_DIRECTORY, BrokenPromiseError, Cluster, Database,
 from journal_writers import write_entry
 from node_status import get_unreadiness, wait_until_serving
 from recovery.test_repeated_override import restart_with_lost_nodes
-from recovery.test_second_founding import restart_nodes
 from region_helpers import REGION, list_stores, run_region, wait_until_ready
 from sessions.test_session_identity import INCREMENT, generate_write_fields
 
@@ -84,13 +83,13 @@ def test_stores_on_old_disks_serve_no_old_data(tmp_path: Path) -> None:
         cluster.kill_nodes(*names)
         for store in stores:
             shutil.copytree(store.data_dir, tmp_path / store.name)
-        restart_nodes(cluster, *names)
+        cluster.restart_nodes(*names)
         wait_until_serving(cluster)
         database.entries.insert_one({"_id": "after_copy"})
         cluster.kill_nodes(*names)
         for store in stores:
             restore_disk(store, tmp_path / store.name)
-        restart_nodes(cluster, *names)
+        cluster.restart_nodes(*names)
         try:
             wait_until(lambda: get_unreadiness(cluster, names[0]) is None, "a store accepts its old disk")
         except TimeoutError:

@@ -42,7 +42,7 @@ def count_marked_files(deployment: Deployment, marker: str, regions: Sequence[st
     return {
         region: sum(
             count_files_with_marker(deployment.directory / store, marker.encode())
-            for store in deployment.founding_stores[region]
+            for store in deployment.initial_members[region]
         )
         for region in regions
     }
@@ -94,7 +94,7 @@ def check_compact_during_move_control(cluster: Cluster) -> Verdict:
 
 def compact_beside_blocked_move(cluster: Cluster, cancels_move: bool) -> Verdict:
     deployment = create_deployment(cluster, region_count=2, extra_configuration=CONFIGURATION)
-    move_to_small_disks(cluster, deployment, deployment.founding_stores[TARGET_REGION], 100)
+    move_to_small_disks(cluster, deployment, deployment.initial_members[TARGET_REGION], 100)
     database, marker = create_marked_database(deployment, size_mb=60)
     start_move(deployment, database, marker)
     time.sleep(5)
@@ -122,12 +122,12 @@ def compact_beside_stalled_link(cluster: Cluster, cancels_move: bool) -> Verdict
     """Stall the link from the source's stores to the target's. The catalog and the third region still reach both."""
     deployment = create_deployment(cluster, region_count=3, extra_configuration=CONFIGURATION)
     link, overrides = RateLimitedLink(2_500_000), []
-    for name in deployment.founding_stores[TARGET_REGION]:
+    for name in deployment.initial_members[TARGET_REGION]:
         port = deployment.ports[name]
         link.forward_port(cluster, port + 100, port)
         overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
-    deployment.stop_nodes(deployment.founding_stores[SOURCE_REGION])
-    for name in deployment.founding_stores[SOURCE_REGION]:
+    deployment.stop_nodes(deployment.initial_members[SOURCE_REGION])
+    for name in deployment.initial_members[SOURCE_REGION]:
         deployment.start_node(name, *overrides)
     require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
     database, marker = create_marked_database(deployment, size_mb=8)

@@ -350,6 +350,8 @@ class FaultInjector(ProxiedNetwork):
                 self.kill_process(name)
                 shutil.rmtree(directory)
                 shutil.move(copy, directory)
+        if not has_copies:
+            self.cluster.start_init("--catalog")
         time.sleep(12)
 
     def corrupt_file(self) -> None:

@@ -25,6 +25,7 @@ import pytest
 from pymongo import MongoClient
 from pymongo.database import Database
 
+from bootstrap import declare_lost_nodes
 from faults.disk_faults import wait_until_ready
 from faults.harness import (
     Cluster,
@@ -86,9 +87,8 @@ class RecoveryInjector(MachineFaultInjector):
             with self.lock:
                 self.cuts = [other for other in self.cuts if other is not links]
             for name in survivors:
-                self.instance_arguments[name] = ["--lost-nodes", ",".join(lost_names)]
+                declare_lost_nodes(self.cluster.options.binary, self.replicas[name].data_directory, lost_names)
                 self.start_node(name)
-                del self.instance_arguments[name]
             if not wait_until_ready(nodes := [self.replicas[name] for name in survivors], 50):
                 self.failed_recoveries += [f"{node.name}: {node.fetch_endpoint('/ready')}" for node in nodes]
             time.sleep(random.choice([0, 2]))
@@ -100,7 +100,7 @@ class RecoveryInjector(MachineFaultInjector):
                 self.start_node(name)
             if not wait_until(lambda: self.count_healthy_replicas(group) == {replica_count}, 120, 0.5):
                 self.failed_recoveries.append(f"{group} lacks healthy replicas at {time.monotonic():.0f}")
-            # A start without the flag allows the next override.
+            # An override stays armed for a minute, or until the next start.
             for name in survivors:
                 self.kill_process(name)
                 self.start_node(name)

@@ -99,12 +99,12 @@ def move_over_limited_link(cluster: Cluster, bytes_per_second: int) -> Verdict:
     """Move 20 databases of 1 MB at once, and wait until they have moved or the link has carried twice their size."""
     deployment = create_deployment(cluster, region_count=2)
     link, overrides = RateLimitedLink(bytes_per_second), []
-    for name in deployment.founding_stores[TARGET_REGION]:
+    for name in deployment.initial_members[TARGET_REGION]:
         port = deployment.ports[name]
         link.forward_port(cluster, port + 100, port)
         overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
-    deployment.stop_nodes(deployment.founding_stores[SOURCE_REGION])
-    for name in deployment.founding_stores[SOURCE_REGION]:
+    deployment.stop_nodes(deployment.initial_members[SOURCE_REGION])
+    for name in deployment.initial_members[SOURCE_REGION]:
         deployment.start_node(name, *overrides)
     require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
     client, document_count = deployment.create_client(SOURCE_REGION), 10

@@ -20,11 +20,11 @@ def move_databases(cluster: Cluster, store_bytes_per_second: int) -> Verdict:
     deployment = create_deployment(cluster, region_count=2)
     names = fill_databases(deployment, DATABASE_COUNT, DOCUMENT_COUNT)
     region_link, store_link = RateLimitedLink(FAST_BYTES_PER_SECOND), RateLimitedLink(store_bytes_per_second)
-    stores, ports = deployment.founding_stores[REGIONS[1]], deployment.ports
+    stores, ports = deployment.initial_members[REGIONS[1]], deployment.ports
     for store in stores:
         region_link.forward_port(cluster, ports[store] + 100, ports[store])
     store_link.forward_port(cluster, ports[stores[2]] + 101, ports[stores[2]])
-    sources = deployment.founding_stores[REGIONS[0]]
+    sources = deployment.initial_members[REGIONS[0]]
     deployment.stop_nodes([*sources, *stores])
     for name in sources:
         deployment.start_node(name, *(f"--set=peer_addresses.{peer}=127.0.0.1:{ports[peer] + 100}" for peer in stores))

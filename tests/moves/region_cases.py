@@ -681,6 +681,8 @@ def run_move_back_after_catalog_restart(cluster: Cluster, loses_disks: bool) -> 
         if loses_disks:
             shutil.rmtree(cluster.directory / name)
         cluster.start_process("catalog", "--config", cluster.directory / "config" / f"{name}.toml")
+    if loses_disks:
+        cluster.start_init("--catalog")
     require_condition(wait_until(lambda: capture_status(admin.command, "listMoves") == "ok", 30), "the catalog serves")
     status = capture_status(admin.command, "moveDatabase", "user_a", toRegion="us-east")
     time.sleep(15)
@@ -789,6 +791,7 @@ def run_return_of_two_regions(cluster: Cluster, misses_creation: bool) -> Verdic
     partition_network({"us-east", "eu-west", "catalog"}, {"ap-south"}, {"sa-east"})
     for name in catalog_names:
         network.start_node(name)
+    cluster.start_init("--catalog", "--lost-regions", "ap-south,sa-east")
     require_condition(wait_until(lambda: capture_status(admin.command, "listMoves") == "ok", 30), "the catalog serves")
     partition_network({"us-east", "eu-west", "catalog", "ap-south"}, {"sa-east"})
     time.sleep(10)

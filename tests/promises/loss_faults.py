@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 from functools import partial
 
+from bootstrap import find_config_path, run_init
 from harness import Cluster, run_hearthdb
 from promises.faults import FaultInjector
 from promises.loss_clients import LossRound, run_concurrently
@@ -77,4 +78,5 @@ class LossInjector(FaultInjector):
         with self._kill_nodes(self._list_catalog()):
             for name in self._list_catalog():
                 self._damage_disk(name, "empty")
+        run_init(find_config_path(self._cluster.directory), "--catalog")
         loss_round.run_after_window()

@@ -12,7 +12,7 @@ from faults.harness import REGIONS, Cluster, Verdict, define_case, require_condi
 def restart_draining_store(cluster: Cluster, first_name: str, is_view_damaged: bool) -> Verdict:
     """The second region's fourth store keeps its replicas, because one of the other three stores is down."""
     deployment, names = create_two_regions(cluster)
-    stores, client = deployment.founding_stores[REGIONS[1]], deployment.create_client(REGIONS[1])
+    stores, client = deployment.initial_members[REGIONS[1]], deployment.create_client(REGIONS[1])
     start_second_store(deployment, FIRST_STORE)
     time.sleep(10)
     deployment.stop_nodes(stores[:1])

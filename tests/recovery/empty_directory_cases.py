@@ -44,18 +44,17 @@ def recover_after_pause(cluster: Cluster, loses_stores: bool) -> Verdict:
     client.admin.command("createUser", "app", pwd=PASSWORD, roles=[{"role": "readWrite", "db": "user_a"}])
     client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
 
-    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.initial_members[FIRST_REGION]
     fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
     deployment.stop_nodes(catalog_nodes + stores + fronts)
     deployment.erase_disks(catalog_nodes + (stores if loses_stores else []))
-    paused_processes = [deployment.processes[name] for name in deployment.founding_stores[ADDED_REGION]]
+    paused_processes = [deployment.processes[name] for name in deployment.initial_members[ADDED_REGION]]
     for process in paused_processes:
         process.send_signal(signal.SIGSTOP)
-    deployment.start_nodes(catalog_nodes + fronts)
-    for name in stores:
-        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if loses_stores else []))
-    for name in catalog_nodes + stores:
-        require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    deployment.start_nodes(catalog_nodes + stores + fronts)
+    deployment.start_init(
+        "--catalog", *(["--region", FIRST_REGION] if loses_stores else ["--lost-regions", ADDED_REGION])
+    )
     time.sleep(PAUSE_DURATION_S)
     revoked_login = capture_status(deployment.create_client(FIRST_REGION, timeoutMS=1500).list_database_names)
     for process in paused_processes:
@@ -99,12 +98,9 @@ def check_all_regions_recreated_in_turn(cluster: Cluster) -> Verdict:
     stores, fronts = deployment.list_nodes("store"), deployment.list_nodes("front")
     deployment.stop_nodes(catalog_nodes + stores + fronts)
     deployment.erase_disks(stores)
-    deployment.start_nodes(catalog_nodes + fronts)
-    for founders in (deployment.founding_stores[region] for region in regions):
-        for name in founders:
-            deployment.start_node(name, "--lost-nodes", ",".join(founders))
-        for name in founders:
-            require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    deployment.start_nodes(catalog_nodes + stores + fronts)
+    deployment.run_init("--region", FIRST_REGION, "--lost-regions", ADDED_REGION)
+    deployment.run_init("--region", ADDED_REGION)
     clients = [deployment.create_client(region, timeoutMS=1500, password=NEW_ROOT_PASSWORD) for region in regions]
 
     def list_statuses() -> list[object]:
@@ -114,7 +110,7 @@ def check_all_regions_recreated_in_turn(cluster: Cluster) -> Verdict:
 
 
 def signal_stores(deployment: Deployment, region: str, signal_number: int) -> None:
-    for name in deployment.founding_stores[region]:
+    for name in deployment.initial_members[region]:
         deployment.processes[name].send_signal(signal_number)
 
 
@@ -124,21 +120,22 @@ def recreate_first_region(deployment: Deployment, declares_loss: bool, restores_
     client.admin.command("createDatabase", "user_a", region=ADDED_REGION)
     client.user_a.entries.insert_one({"_id": 1})
     client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
-    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.initial_members[FIRST_REGION]
     fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
     deployment.stop_nodes(catalog_nodes + stores + fronts)
     deployment.erase_disks(catalog_nodes + stores)
     for name in catalog_nodes if restores_catalog else []:
         (deployment.directory / f"{name}.copy").rename(deployment.directory / name)
     signal_stores(deployment, ADDED_REGION, signal.SIGSTOP)
-    deployment.start_nodes(catalog_nodes + fronts)
-    for name in stores:
-        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if declares_loss else []))
-    for name in catalog_nodes + stores:
-        require_condition(deployment.wait_until_ready(name), f"{name} is ready")
+    deployment.start_nodes(catalog_nodes + stores + fronts)
+    init_arguments = ["--region", FIRST_REGION, *([] if restores_catalog else ["--catalog"])]
+    if declares_loss:
+        deployment.start_init(*init_arguments)
     revoked_client = deployment.create_client(timeoutMS=1500)
     is_revived = wait_until(lambda: capture_status(revoked_client.list_database_names) == "ok", PAUSE_DURATION_S)
     signal_stores(deployment, ADDED_REGION, signal.SIGCONT)
+    if not declares_loss:
+        deployment.run_init(*init_arguments)
     collection = deployment.create_client(timeoutMS=1500, password=NEW_ROOT_PASSWORD).user_a.entries
     wait_until(lambda: capture_outcome(collection.distinct, "_id") == [1], 10)
     ids, later_login = capture_outcome(collection.distinct, "_id"), capture_status(revoked_client.list_database_names)
@@ -148,14 +145,14 @@ def recreate_first_region(deployment: Deployment, declares_loss: bool, restores_
 @pytest.mark.slow
 @define_case()
 def check_undeclared_loss_beside_paused_directory(cluster: Cluster) -> Verdict:
-    """Empty nodes without --lost-nodes revive no revoked password, and use the paused region once it resumes."""
+    """Empty nodes without `hearthdb init` revive no revoked password, and use the paused region once it resumes."""
     return recreate_first_region(create_grown_deployment(cluster), declares_loss=False)
 
 
 @pytest.mark.slow
 @define_case()
 def check_undeclared_loss_beside_paused_directory_control(cluster: Cluster) -> Verdict:
-    """The same holds with --lost-nodes."""
+    """The same holds if `hearthdb init` runs during the pause."""
     return recreate_first_region(create_grown_deployment(cluster), declares_loss=True)
 
 
@@ -204,7 +201,7 @@ def change_users_before_outage(cluster: Cluster, is_lagging: bool) -> Deployment
     admin.command("createUser", "dropped", pwd=PASSWORD, roles=roles)
     # Unlike createUser, this waits for every responsive directory.
     admin.command("updateUser", "dropped", pwd=PASSWORD)
-    third_stores = deployment.founding_stores[REGIONS[2]]
+    third_stores = deployment.initial_members[REGIONS[2]]
     if is_lagging:
         deployment.stop_nodes(third_stores)
     admin.command("createUser", "created", pwd=PASSWORD, roles=roles)
@@ -228,17 +225,18 @@ def wait_for_catalog(deployment: Deployment, timeout_s: float) -> bool:
 
 
 def start_empty_first_region(deployment: Deployment) -> None:
-    stores = deployment.founding_stores[FIRST_REGION]
+    stores = deployment.initial_members[FIRST_REGION]
     deployment.erase_disks(stores)
-    for name in stores:
-        deployment.start_node(name, "--lost-nodes", ",".join(stores))
-    deployment.start_nodes(deployment.list_nodes(f"{FIRST_REGION}-front"))
+    deployment.start_nodes(stores + deployment.list_nodes(f"{FIRST_REGION}-front"))
+    deployment.start_init("--region", FIRST_REGION, "--lost-regions", REGIONS[1])
 
 
 def recover_from_third_region(cluster: Cluster, is_lagging: bool) -> Verdict:
     deployment = change_users_before_outage(cluster, is_lagging)
     revocation_deadline = time.monotonic() + REVOCATION_DELAY_S
-    restart_first_region(deployment, loses_stores=True, awaits_fronts=False)
+    restart_first_region(
+        deployment, loses_stores=True, awaits_fronts=False, lost_region=None if is_lagging else REGIONS[1]
+    )
     is_serving = wait_for_catalog(deployment, 20)
     time.sleep(max(0, revocation_deadline - time.monotonic()))
     is_revived = wait_for_read(deployment, "dropped", 3)
@@ -249,7 +247,6 @@ def recover_from_third_region(cluster: Cluster, is_lagging: bool) -> Verdict:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A recovery from a lagging directory loses a new user and revives a dropped one")
 @define_case()
 def check_users_after_copy_of_lagging_directory(cluster: Cluster) -> Verdict:
     """An acknowledged createUser and dropUser stay in effect if only a paused region of three still holds them."""
@@ -259,7 +256,7 @@ def check_users_after_copy_of_lagging_directory(cluster: Cluster) -> Verdict:
 @pytest.mark.slow
 @define_case()
 def check_users_after_copy_of_lagging_directory_control(cluster: Cluster) -> Verdict:
-    """The same holds if the third region has them too, and the catalog then serves during the pause."""
+    """The same holds if the third region has them too, and with --lost-regions the catalog serves during the pause."""
     return recover_from_third_region(cluster, is_lagging=False)
 
 
@@ -289,10 +286,10 @@ def check_dropped_user_beside_intact_catalog_control(cluster: Cluster) -> Verdic
 
 def elect_beside_third_region(cluster: Cluster, overrides_quorum: bool) -> Verdict:
     deployment = create_three_regions(cluster)
-    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[REGIONS[2]]
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.initial_members[REGIONS[2]]
     deployment.stop_nodes(catalog_nodes + deployment.list_nodes("store") + deployment.list_nodes(FIRST_REGION))
     if overrides_quorum:
-        deployment.start_node(stores[2], "--lost-nodes", ",".join(stores[:2]))
+        deployment.start_survivor(stores[2], stores[:2])
     else:
         deployment.start_nodes(stores)
     deployment.start_nodes(catalog_nodes)

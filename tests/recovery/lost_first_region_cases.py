@@ -7,7 +7,7 @@ import urllib.request
 
 import pytest
 
-from cli.administration_cases import create_deployment, require_success
+from cli.administration_cases import create_deployment
 from faults.deployment import Deployment
 from faults.harness import (
     PASSWORD,
@@ -29,17 +29,19 @@ MERGE_DELAY_S = 4
 
 
 def add_region(deployment: Deployment) -> None:
+    """Return as soon as the region is registered, and its directory has started to load."""
     names = deployment.define_region(ADDED_REGION)
     deployment.write_configuration()
-    require_success(deployment, "add-region", ADDED_REGION, "--config", deployment.configuration_path)
+    deployment.register_region(ADDED_REGION)
     deployment.start_nodes(names)
+    deployment.run_init("--region", ADDED_REGION)
 
 
 def has_loaded_directory(deployment: Deployment, region: str) -> bool:
     """Return whether the directory of `region` has a revocation proof, and no lag in the names feed."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     patterns = (r"^hearthdb_directory_proof_age_seconds\S* \d", r'^hearthdb_directory_lag_changes\S*"names"\S* 0$')
-    for name in deployment.founding_stores[region]:
+    for name in deployment.initial_members[region]:
         with opener.open(f"http://127.0.0.1:{deployment.ports[name] + 1}/metrics", timeout=10) as response:
             metrics = response.read().decode()
         if all(re.search(pattern, metrics, re.MULTILINE) for pattern in patterns):
@@ -69,16 +71,18 @@ def create_loading_deployment(cluster: Cluster) -> Deployment:
     return deployment
 
 
-def restart_first_region(deployment: Deployment, loses_stores: bool, awaits_fronts: bool = True) -> None:
-    """Restart its nodes with empty catalog disks. With `loses_stores`, create the region again by --lost-nodes."""
-    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.founding_stores[FIRST_REGION]
+def restart_first_region(
+    deployment: Deployment, loses_stores: bool, awaits_fronts: bool = True, lost_region: str | None = None
+) -> None:
+    """Restart its nodes with empty catalog disks, and with `loses_stores` its stores too, and start `hearthdb init`."""
+    catalog_nodes, stores = deployment.list_nodes("catalog"), deployment.initial_members[FIRST_REGION]
     fronts = deployment.list_nodes(f"{FIRST_REGION}-front")
     deployment.stop_nodes(catalog_nodes + stores + fronts)
     deployment.erase_disks(catalog_nodes + (stores if loses_stores else []))
-    deployment.start_nodes(catalog_nodes + fronts)
-    for name in stores:
-        deployment.start_node(name, *(["--lost-nodes", ",".join(stores)] if loses_stores else []))
-    for name in catalog_nodes + stores + (fronts if awaits_fronts else []):
+    deployment.start_nodes(catalog_nodes + stores + fronts)
+    arguments = ["--region", FIRST_REGION] if loses_stores else []
+    deployment.start_init("--catalog", *arguments, *(["--lost-regions", lost_region] if lost_region else []))
+    for name in catalog_nodes + stores + fronts if awaits_fronts else []:
         require_condition(deployment.wait_until_ready(name), f"{name} is ready")
     time.sleep(MERGE_DELAY_S)
 
@@ -160,11 +164,12 @@ def recover_beside_paused_region(cluster: Cluster, loses_stores: bool) -> Verdic
     client = deployment.create_client()
     client.admin.command("createDatabase", "user_a", region=ADDED_REGION)
     client.user_a.entries.insert_one({"_id": 1})
-    processes = [deployment.processes[name] for name in deployment.founding_stores[ADDED_REGION]]
+    processes = [deployment.processes[name] for name in deployment.initial_members[ADDED_REGION]]
     for process in processes:
         process.send_signal(signal.SIGSTOP)
     # With `loses_stores`, only the paused region holds the users, so no front may become ready.
-    restart_first_region(deployment, loses_stores, awaits_fronts=not loses_stores)
+    lost_region = None if loses_stores else ADDED_REGION
+    restart_first_region(deployment, loses_stores, awaits_fronts=not loses_stores, lost_region=lost_region)
     for process in processes:
         process.send_signal(signal.SIGCONT)
     collections = [deployment.create_client(region, timeoutMS=1500).user_a.entries for region in REGIONS[:2]]

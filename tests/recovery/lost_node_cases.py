@@ -2,7 +2,7 @@
 
 import pytest
 
-from cli.operator_limit_cases import start_empty_founders
+from cli.operator_limit_cases import start_empty_initial_members
 from faults.harness import (
     REGIONS,
     Cluster,
@@ -20,18 +20,17 @@ SIX_STORES = ("--stores=6", "--zones=6", *SETTINGS)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A misspelled name in --lost-nodes lets empty founders create a region again")
 @define_case()
 def check_misspelled_lost_node(cluster: Cluster) -> Verdict:
-    """Founders on empty disks do not create a region that has held data again if --lost-nodes has an unknown name."""
-    return start_empty_founders(cluster, "--lost-nodes=us-east-stroe-0")
+    """Stores on empty disks do not create a region that has held data again if --lost-nodes has an unknown name."""
+    return start_empty_initial_members(cluster, "--lost-nodes=us-east-stroe-0")
 
 
 @pytest.mark.slow
 @define_case()
 def check_misspelled_lost_node_control(cluster: Cluster) -> Verdict:
-    """The same holds without the flag."""
-    return start_empty_founders(cluster)
+    """The same holds without `hearthdb init`."""
+    return start_empty_initial_members(cluster)
 
 
 def drop_database_on_lost_shard(cluster: Cluster, loses_placement_shard: bool) -> Verdict:

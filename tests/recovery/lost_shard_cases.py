@@ -160,20 +160,20 @@ def check_drop_before_lost_shard_returns_control(cluster: Cluster) -> Verdict:
 
 def create_database_unknown_to_first_store(cluster: Cluster) -> Layout:
     """Stop the first store, add four, and create a database on a new shard that only those hold."""
-    survivor, *_ = founders = list_stores(cluster)
+    survivor, *_ = initial_members = list_stores(cluster)
     wait_until_settled(cluster)
     old_shards = set(map_replica_nodes(cluster))
     cluster.kill_nodes(survivor)
     for _ in range(4):
         cluster.run_cli("cluster", "add-store", REGION)
-    new_stores = [store for store in list_stores(cluster) if store not in founders]
+    new_stores = [store for store in list_stores(cluster) if store not in initial_members]
     time.sleep(8)
     cluster.client.admin.command("configureRegion", REGION, minShards=30)
     time.sleep(12)
     nodes, names = map_replica_nodes(cluster), create_databases(cluster)
     shards = [shard for shard in names if shard not in old_shards and nodes[shard] <= set(new_stores)]
     require_condition(shards, "a new shard is on new stores only")
-    return Layout(survivor, founders[1:], shards[0], names[shards[0]])
+    return Layout(survivor, initial_members[1:], shards[0], names[shards[0]])
 
 
 def override_without_new_stores(cluster: Cluster, layout: Layout) -> list[str]:
@@ -271,15 +271,17 @@ def check_cached_route_to_forgotten_shard_control(cluster: Cluster) -> Verdict:
 
 
 def run_return_to_recreated_region(cluster: Cluster, restarts_added_stores: bool) -> Verdict:
-    founders, layout = list_stores(cluster), create_database_unknown_to_first_store(cluster)
+    initial_members, layout = list_stores(cluster), create_database_unknown_to_first_store(cluster)
     stores, remote_entries = list_stores(cluster), cluster.create_client("eu-west")[layout.name].entries
     remote_entries.insert_one({"_id": "dropped"})
     cluster.kill_nodes(*stores)
-    for store in founders:
+    for store in initial_members:
         shutil.rmtree(cluster.directory / store)
-    added_stores = [store for store in stores if store not in founders]
-    for store in founders:
-        cluster.run_cli("cluster", "restart", store, "--lost-nodes", ",".join(added_stores))
+    added_stores = [store for store in stores if store not in initial_members]
+    for store in initial_members:
+        cluster.run_cli("cluster", "restart", store)
+    exit_code = cluster.start_init("--region", REGION, "--lost-nodes", ",".join(added_stores)).wait(60)
+    require_condition(exit_code == 0, "the region is created again")
     wait_until_settled(cluster)
     if (status := capture_status(cluster.client.drop_database, layout.name)) != "ok":
         require_condition(getattr(status, "code", None) == 262, f"the drop succeeds or times out, but {status=}")

@@ -22,14 +22,15 @@ def recover_first_region(cluster: Cluster, omits_surviving_region: bool) -> Verd
     client.admin.command("createDatabase", "user_a", region=ADDED_REGION)
     client.user_a.entries.insert_one({"_id": 1})
     client.admin.command("updateUser", "root", pwd=NEW_ROOT_PASSWORD)
-    stateful_nodes = deployment.list_nodes("catalog") + deployment.founding_stores[FIRST_REGION]
+    stateful_nodes = deployment.list_nodes("catalog") + deployment.initial_members[FIRST_REGION]
     nodes = stateful_nodes + deployment.list_nodes(f"{FIRST_REGION}-front")
     deployment.stop_nodes(nodes)
     deployment.erase_disks(stateful_nodes)
     if omits_surviving_region:
-        del deployment.founding_stores[ADDED_REGION]
+        del deployment.initial_members[ADDED_REGION]
         deployment.write_configuration()
     deployment.start_nodes(nodes)
+    deployment.start_init("--catalog", "--region", FIRST_REGION)
     current_client = deployment.create_client(timeoutMS=3000, password=NEW_ROOT_PASSWORD)
     revoked_client = deployment.create_client(timeoutMS=3000)
     outcomes: dict[str, object] = {}
@@ -43,7 +44,6 @@ def recover_first_region(cluster: Cluster, omits_surviving_region: bool) -> Verd
     return outcomes["ids"] == [1] and outcomes["revoked_login"] != "ok", str(outcomes)
 
 
-@pytest.mark.known_issue("A configuration that omits the surviving region founds a new cluster")
 @define_case()
 def check_configuration_without_surviving_region(cluster: Cluster) -> Verdict:
     """Empty nodes whose configuration omits a surviving region recover its database, and revive no password."""

@@ -1,4 +1,4 @@
-"""Checks the separation of two copies of a region, and a sole voter's disk check against the catalog nodes.
+"""Checks the separation of two copies of a region, and the restart of a sole voter.
 
 The upgrade cases need a build of 6d89d5c in HEARTHDB_6D89D5C.
 """
@@ -17,13 +17,11 @@ from pymongo import MongoClient
 from cli.operation_cases import create_databases, create_deployment, read_ids
 from cli.procedure_cases import mount_volumes_in_turn, start_without_volumes
 from faults.deployment import Deployment
-from faults.disk_faults import Node, wait_until_ready
+from faults.disk_faults import Node
 from faults.harness import REGIONS, Cluster, Verdict, define_case, require_condition, wait_until
 
 SINGLE_STORE = ("--stores", "1")
 DATABASE_NAMES = [f"user_{index}" for index in range(6)]
-# A sole voter reports its position within 100 ms, and again after 1 s.
-REPORT_DELAY_S = 2
 
 
 def list_unreadable_databases(client: MongoClient, timeout_s: float = 20) -> dict[str, object]:
@@ -40,9 +38,9 @@ def count_deleted_replicas(deployment: Deployment, stores: Sequence[str]) -> Cou
 
 
 def recreate_lost_region(cluster: Cluster, store_count: int) -> Deployment:
-    """Grow a region of three stores to `store_count`, stop them all, and create it again with --lost-nodes."""
+    """Grow a region of three stores to `store_count`, stop them all, and create it again with `hearthdb init`."""
     deployment = create_deployment(cluster, extra_configuration="[placement]\nreplica_count = 3\n")
-    founders = deployment.list_nodes("store")
+    initial_members = deployment.list_nodes("store")
     for index in range(3, store_count):
         deployment.start_node(deployment.define_joining_store(REGIONS[0], f"{REGIONS[0]}-store-{index}"))
     stores = deployment.list_nodes("store")
@@ -54,10 +52,10 @@ def recreate_lost_region(cluster: Cluster, store_count: int) -> Deployment:
         require_condition(deployment.wait_until_healthy(), "the first copy is healthy after a restart")
     time.sleep(3)
     deployment.stop_nodes(stores)
-    deployment.erase_disks(founders)
-    for name in founders:
-        deployment.start_node(name, "--lost-nodes", ",".join(stores))
-    require_condition(all(map(deployment.wait_until_ready, founders)), "the region is created again")
+    deployment.erase_disks(initial_members)
+    deployment.start_nodes(initial_members)
+    deployment.run_init("--region", REGIONS[0], "--lost-nodes", ",".join(stores))
+    require_condition(all(map(deployment.wait_until_ready, initial_members)), "the region is created again")
     require_condition(deployment.wait_until_healthy(), "the new region is healthy")
     # The catalog asks for a region's shards every 2 s.
     time.sleep(6)
@@ -65,17 +63,17 @@ def recreate_lost_region(cluster: Cluster, store_count: int) -> Deployment:
 
 
 def judge_return_of_lost_store(cluster: Cluster, store_count: int, is_store_started: bool) -> Verdict:
-    """Create a lost region again with --lost-nodes, start a lost store on its old disk, and pause each new store."""
+    """Create a lost region again with `hearthdb init`, start a lost store on its old disk, and pause each new store."""
     deployment = recreate_lost_region(cluster, store_count)
-    stores, founders = deployment.list_nodes("store"), deployment.founding_stores[REGIONS[0]]
-    restarted_nodes = founders + deployment.list_nodes("front")
+    stores, initial_members = deployment.list_nodes("store"), deployment.initial_members[REGIONS[0]]
+    restarted_nodes = initial_members + deployment.list_nodes("front")
     create_databases(deployment.create_client(), DATABASE_NAMES)
-    previous_deletions = count_deleted_replicas(deployment, founders)
+    previous_deletions = count_deleted_replicas(deployment, initial_members)
     if is_store_started:
         deployment.start_node(stores[-1])
     # A store asks other nodes for the region's map while it searches for a leader.
-    for name in founders * 5:
-        if (count_deleted_replicas(deployment, founders) - previous_deletions).total() >= store_count:
+    for name in initial_members * 5:
+        if (count_deleted_replicas(deployment, initial_members) - previous_deletions).total() >= store_count:
             break
         deployment.processes[name].send_signal(signal.SIGSTOP)
         time.sleep(1.5)
@@ -84,10 +82,10 @@ def judge_return_of_lost_store(cluster: Cluster, store_count: int, is_store_star
     deployment.stop_nodes([stores[-1], *restarted_nodes], signal.SIGTERM)
     deployment.start_nodes(restarted_nodes)
     unreadable = list_unreadable_databases(deployment.create_client())
-    deletions = dict(count_deleted_replicas(deployment, founders) - previous_deletions)
+    deletions = dict(count_deleted_replicas(deployment, initial_members) - previous_deletions)
     is_healthy = deployment.wait_until_healthy(10)
     return is_healthy and not unreadable and not deletions, (
-        f"{deletions=}, {unreadable=}, {is_healthy=}, /ready={deployment.get_readiness(founders[0])}"
+        f"{deletions=}, {unreadable=}, {is_healthy=}, /ready={deployment.get_readiness(initial_members[0])}"
     )
 
 
@@ -167,24 +165,14 @@ def list_catalog_nodes(cluster: Cluster) -> list[Node]:
 
 
 def judge_sole_voter_restart(cluster: Cluster, is_catalog_down: bool) -> Verdict:
-    """Restart the only store. If it does not serve, restart it with its own name in --lost-nodes."""
     store = Node(cluster, f"{REGIONS[0]}-store-0")
     create_databases(cluster.client, DATABASE_NAMES)
-    time.sleep(REPORT_DELAY_S)
     for node in list_catalog_nodes(cluster) if is_catalog_down else []:
         node.kill()
-    for arguments in ([], ["--lost-nodes", store.name]):
-        store.kill()
-        store.start(*arguments)
-        if not (unreadable := list_unreadable_databases(cluster.client, 15)):
-            break
-    return not unreadable, f"{arguments=}, {unreadable=}, /ready={store.fetch_endpoint('/ready')}"
-
-
-@define_case(cluster_arguments=SINGLE_STORE)
-def check_sole_voter_restart_without_catalog(cluster: Cluster) -> Verdict:
-    """A sole voter that restarts while the catalog is down serves, at the latest after naming itself as lost."""
-    return judge_sole_voter_restart(cluster, is_catalog_down=True)
+    store.kill()
+    store.start()
+    unreadable = list_unreadable_databases(cluster.client, 15)
+    return not unreadable, f"{unreadable=}, /ready={store.fetch_endpoint('/ready')}"
 
 
 @pytest.mark.slow
@@ -192,58 +180,6 @@ def check_sole_voter_restart_without_catalog(cluster: Cluster) -> Verdict:
 def check_sole_voter_restart_without_catalog_control(cluster: Cluster) -> Verdict:
     """A sole voter that restarts while the catalog is up serves."""
     return judge_sole_voter_restart(cluster, is_catalog_down=False)
-
-
-def find_catalog_leader(nodes: Sequence[Node]) -> Node:
-    """Return the node with the latest election. Log lines start with their timestamp."""
-    return max(nodes, key=lambda node: max(node.find_log_lines("elected leader"), default=""))
-
-
-def judge_old_disk_of_sole_voter(cluster: Cluster, replaces_catalog_disk: bool) -> Verdict:
-    """Start the store on an old disk once the catalog node of its region, which has restarted, leads the catalog."""
-    store, catalog_nodes = Node(cluster, f"{REGIONS[0]}-store-0"), list_catalog_nodes(cluster)
-    [local_node] = [node for node in catalog_nodes if cluster.get_node(node.name)["region"] == REGIONS[0]]
-    entries, copy_directory = cluster.create_database().entries, cluster.temporary_directory / "copy"
-    entries.insert_one({"_id": "before_copy"})
-    store.kill()
-    shutil.copytree(store.data_directory, copy_directory)
-    store.start()
-    require_condition(wait_until(lambda: read_ids(entries) == ["before_copy"], 30), "the store serves again")
-    entries.insert_one({"_id": "after_copy"})
-    time.sleep(REPORT_DELAY_S)
-    store.kill()
-    local_node.kill()
-    if replaces_catalog_disk:
-        shutil.rmtree(local_node.data_directory)
-    local_node.start()
-    for _ in range(15):
-        require_condition(wait_until_ready(catalog_nodes), "the catalog nodes are ready")
-        time.sleep(1)
-        if (leader := find_catalog_leader(catalog_nodes)) is local_node:
-            break
-        leader.kill()
-        time.sleep(4)
-        leader.start()
-    require_condition(leader is local_node, f"{local_node.name} leads the catalog")
-    shutil.rmtree(store.data_directory)
-    shutil.move(copy_directory, store.data_directory)
-    store.start()
-    wait_until(lambda: isinstance(read_ids(entries), list), 12)
-    result = read_ids(entries)
-    return isinstance(result, str) or "after_copy" in result, f"{result=}, /ready={store.fetch_endpoint('/ready')}"
-
-
-@define_case(region_count=3, cluster_arguments=SINGLE_STORE)
-def check_old_sole_voter_beside_rebuilt_catalog_leader(cluster: Cluster) -> Verdict:
-    """A sole voter serves no old disk while two of three catalog nodes have its later report."""
-    return judge_old_disk_of_sole_voter(cluster, replaces_catalog_disk=True)
-
-
-@pytest.mark.slow
-@define_case(region_count=3, cluster_arguments=SINGLE_STORE)
-def check_old_sole_voter_beside_rebuilt_catalog_leader_control(cluster: Cluster) -> Verdict:
-    """A sole voter serves no old disk while all catalog nodes have its later report."""
-    return judge_old_disk_of_sole_voter(cluster, replaces_catalog_disk=False)
 
 
 def judge_return_of_catalog_disk(cluster: Cluster, restart_count: int) -> Verdict:

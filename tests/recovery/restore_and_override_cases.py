@@ -27,6 +27,7 @@ from bson import Int64
 from pymongo import MongoClient
 from pymongo.errors import PyMongoError
 
+from bootstrap import declare_lost_nodes
 from faults.deployment import Deployment
 from faults.harness import (
     PASSWORD,
@@ -71,6 +72,10 @@ def find_leader(cluster: Cluster, region: str = "us-east") -> str:
 def start_node(cluster: Cluster, name: str, *arguments: object) -> None:
     config_path = cluster.directory / "config" / f"{name}.toml"
     cluster.start_process(cluster.get_node(name)["role"], "--config", config_path, *arguments)
+
+
+def start_survivor(cluster: Cluster, name: str, lost_nodes: Sequence[str]) -> None:
+    start_node(cluster, name, *declare_lost_nodes(cluster.options.binary, cluster.directory / name, lost_nodes))
 
 
 def kill_proxied_nodes(network: ProxiedNetwork, names: Sequence[str]) -> None:
@@ -322,7 +327,7 @@ def run_transaction_in_aged_cluster(cluster: Cluster, name_bytes: int) -> Verdic
     deployment.catalog_regions[deployment.define_node("catalog-0", "catalog")] = "us-east"
     store, front = deployment.define_region("us-east", store_count=1)
     deployment.write_configuration()
-    deployment.start_nodes()
+    deployment.bootstrap_cluster()
     require_condition(deployment.wait_until_ready(front), "the front serves")
     client, name = deployment.create_client(serverSelectionTimeoutMS=2000), "a" * name_bytes
     for _ in range(130):
@@ -428,7 +433,7 @@ def run_aborted_commit(cluster: Cluster, overrides_quorum: bool) -> Verdict:
     network.discard_held_bytes()
     network.heal_links()
     if overrides_quorum:
-        start_node(cluster, leader, "--lost-nodes", ",".join(followers))
+        start_survivor(cluster, leader, followers)
     time.sleep(3)
     wait_for_success("user_a serves", entries.find_one)
     ids = entries.distinct("_id")
@@ -470,11 +475,13 @@ def run_lost_move(cluster: Cluster, loses_catalog_disks: bool) -> Verdict:
     is_moved = wait_until(lambda: "homeRegion" not in clients["ap-south"].user_a.command("find", "entries"), 10)
     require_condition(is_moved, "ap-south serves user_a")
     cluster.kill_nodes("eu-west-store-0", "eu-west-store-1")
-    start_node(cluster, "eu-west-store-2", "--lost-nodes", "eu-west-store-0,eu-west-store-1")
+    start_survivor(cluster, "eu-west-store-2", ["eu-west-store-0", "eu-west-store-1"])
     for name in list_catalog_names(cluster):
         if loses_catalog_disks:
             shutil.rmtree(cluster.directory / name)
         start_node(cluster, name)
+    if loses_catalog_disks:
+        cluster.start_init("--catalog")
     wait_for_success("the catalog serves", admin.command, "listMoves")
     # The catalog scans the shards for lost moves after 10 s, and again after 240 s.
     time.sleep(float(os.environ.get("LOST_MOVE_WAIT_SECONDS", "15")))
@@ -526,6 +533,7 @@ def lose_user_commands(cluster: Cluster, commands: Sequence[dict[str, Any]]) -> 
     for name in catalog_names:
         shutil.rmtree(cluster.directory / name)
         network.start_node(name)
+    cluster.start_init("--catalog", "--lost-regions", "ap-south")
     wait_for_success("the catalog serves", admin.command, "listMoves")
     return network
 

@@ -7,6 +7,7 @@ import pytest
 from pymongo.errors import ExecutionTimeout, NetworkTimeout, OperationFailure
 
 from audit_log import list_audit_records
+from bootstrap import find_config_path, run_init
 from control import PASSWORD, create_user, find_catalog_leader
 from harness import REGIONS, Cluster, run_cluster, run_hearthdb, wait_until
 
@@ -103,7 +104,8 @@ def test_names_and_revocations_survive_lost_commits(small_cluster: Cluster, loss
         small_cluster.kill_nodes(*(node.name for node in nodes))
         for node in nodes:
             shutil.rmtree(node.data_dir)
-            small_cluster.restart_node(node.name)
+        small_cluster.restart_nodes(*(node.name for node in nodes))
+        run_init(find_config_path(small_cluster.directory), "--catalog")
     wait_for_catalog(small_cluster)
 
     for database in old_databases:

@@ -10,7 +10,6 @@ from pymongo.errors import OperationFailure
 from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, read_log
-from recovery.test_second_founding import restart_nodes
 from region_helpers import (
     REGION,
     add_store,
@@ -76,7 +75,7 @@ def test_cached_route_to_a_returned_shard_serves_no_dropped_database() -> None:
         client[name].command("dropDatabase")
         # An acknowledged drop must not depend on a later request of the catalog.
         cluster.kill_nodes(*catalog_nodes)
-        restart_nodes(cluster, *lost_stores)
+        cluster.restart_nodes(*lost_stores)
 
         def has_shard_returned() -> bool:
             shards = client.admin.command("describeRegion", REGION)["shards"]
@@ -91,7 +90,7 @@ def test_cached_route_to_a_returned_shard_serves_no_dropped_database() -> None:
         # Only the catalog can confirm that a name is unused, so these reads may fail.
         for _ in range(3):
             try_read()
-        restart_nodes(cluster, *catalog_nodes)
+        cluster.restart_nodes(*catalog_nodes)
         wait_until(try_read, "the front answers")
 
 
@@ -122,7 +121,7 @@ def test_restored_database_survives_the_return_of_its_former_shard(tmp_path: Pat
         run_hearthdb("restore", "--input", tmp_path / "backup", "--drop", "--dir", cluster.directory)
         with expect_error(UNAVAILABLE, "is unavailable"):
             client[other_name].entries.insert_one({"_id": "refused"})
-        restart_nodes(cluster, *lost_stores)
+        cluster.restart_nodes(*lost_stores)
         assert client[name].entries.distinct("_id") == ["backed up"]
 
         def read_other_database() -> list[str]:
@@ -161,7 +160,7 @@ def test_region_creates_databases_after_its_directory_had_no_survivor(
 
         wait_until(try_creation, "the region creates a database", timeout_s=10 if should_add_stores else 60)
         cluster.connect_client().admin.command("dropUser", user)
-        restart_nodes(cluster, *nodes[DIRECTORY])
+        cluster.restart_nodes(*nodes[DIRECTORY])
         with pytest.raises(OperationFailure, match="uthentication"):
             cluster.connect_client(username=user, password=PASSWORD).admin.command("ping")
         wait_until(try_creation, "the region creates a database after the former replicas have returned")

@@ -1,4 +1,4 @@
-"""`--lost-nodes` acts once, even if it stays among a store's arguments."""
+"""`hearthdb override-quorum` applies to one start of a survivor, and checks its arguments."""
 
 import shutil
 import time
@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from bootstrap import INVALID_USAGE
 from harness import Cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness, read_log, wait_until_serving
@@ -33,34 +34,53 @@ def override_and_rebuild(cluster: Cluster) -> None:
     cluster.wait_for_replicas(REGION)
 
 
-@pytest.mark.parametrize("has_record", [True, False], ids=["current_release", "previous_release"])
-def test_flag_that_stays_in_the_arguments_loses_no_commit(has_record: bool) -> None:
+def test_later_start_of_the_survivor_loses_no_commit() -> None:
     with run_region() as cluster:
         survivor, *other_stores = list_stores(cluster)
-        # Release 0.1.0 left no trace of an override.
-        if has_record:
-            override_and_rebuild(cluster)
-        cluster.wait_for_replicas(REGION)
+        override_and_rebuild(cluster)
         database = cluster.create_database()
         acknowledged = [write_entry(database)]
         cluster.kill_nodes(survivor)
         acknowledged.append(write_entry(database))
         cluster.kill_nodes(*other_stores)
-        if not has_record:
-            for path in Path(cluster.get_node(survivor).data_dir).glob("*/lost-nodes"):
-                path.unlink()
-        restart_with_lost_nodes(cluster)
+        config_path = cluster.directory / "config" / f"{survivor}.toml"
+        result = run_hearthdb("store", "--config", config_path, "--lost-nodes", ",".join(other_stores), check=False)
+        assert result.returncode == INVALID_USAGE and "hearthdb override-quorum" in result.stderr
+        cluster.restart_node(survivor)
         time.sleep(OVERRIDE_DURATION_S)
-        reason = get_unreadiness(cluster, survivor)
+        assert get_unreadiness(cluster, survivor) is not None
         for store in other_stores:
             cluster.restart_node(store)
         wait_until_ready(cluster, survivor)
         wait_until_serving(cluster)
         check_entries(database, acknowledged)
-        assert "--lost-nodes is ignored" in (reason or "")
 
 
-def test_same_nodes_can_be_declared_lost_after_a_start_without_the_flag() -> None:
+def test_override_refuses_a_running_node_and_unknown_names(tmp_path: Path) -> None:
+    with run_region() as cluster:
+        survivor, *other_stores = list_stores(cluster)
+        data_directory, lost_nodes = Path(cluster.get_node(survivor).data_dir), ",".join(other_stores)
+
+        def check_refusal(directory: Path, message: str, *arguments: str) -> None:
+            result = run_hearthdb("override-quorum", "--data-dir", directory, *arguments, check=False)
+            assert result.returncode != 0 and message in result.stderr, result.stderr
+            assert not list(directory.glob("*/quorum-override"))
+
+        check_refusal(data_directory, "must be stopped", "--lost-nodes", lost_nodes)
+        cluster.kill_nodes(survivor, *other_stores)
+        for name in ("us-east-stroe-1", "", "us-east-catalog-0"):
+            check_refusal(data_directory, f'--lost-nodes has "{name}"', "--lost-nodes", f"{lost_nodes},{name}")
+        check_refusal(data_directory, "only to a catalog node", "--lost-nodes", lost_nodes, "--lost-regions", REGION)
+        check_refusal(data_directory, "--lost-nodes <NAMES>")
+        check_refusal(tmp_path, "not the data directory", "--lost-nodes", lost_nodes)
+        check_refusal(tmp_path / "missing", "cannot open", "--lost-nodes", lost_nodes)
+        assert not list(tmp_path.iterdir())
+        run_hearthdb("override-quorum", "--data-dir", data_directory, "--lost-nodes", lost_nodes)
+        cluster.restart_node(survivor)
+        wait_until_ready(cluster, survivor)
+
+
+def test_same_nodes_can_be_declared_lost_a_second_time() -> None:
     with run_region() as cluster:
         survivor, *other_stores = list_stores(cluster)
         database = cluster.create_database()
@@ -68,8 +88,6 @@ def test_same_nodes_can_be_declared_lost_after_a_start_without_the_flag() -> Non
         time.sleep(1)
         override_and_rebuild(cluster)
         cluster.kill_nodes(*other_stores)
-        cluster.restart_node(survivor)
-        wait_until(lambda: "shard" in (get_unreadiness(cluster, survivor) or ""), "the survivor has opened its data")
         restart_with_lost_nodes(cluster)
         wait_until_ready(cluster, survivor)
         wait_until_serving(cluster)
@@ -92,7 +110,7 @@ def test_override_proceeds_after_the_preferred_survivor_has_lost_its_data(surviv
         wait_until_ready(cluster, stores[survivor_index])
 
 
-def test_flag_still_applies_to_a_shard_that_recovered_without_an_override() -> None:
+def test_repeated_override_applies_to_a_shard_that_recovered_without_an_override() -> None:
     with run_region(store_count=5) as cluster:
         survivor, other_store, *_, lost_store = list_stores(cluster)
         cluster.wait_for_replicas(REGION)

@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from bootstrap import find_config_path, run_init
 from harness import run_cluster, wait_until
 
 
@@ -13,8 +14,8 @@ def test_front_exits_when_its_cluster_is_replaced() -> None:
         cluster.kill_nodes(*(node.name for node in nodes))
         for node in nodes:
             shutil.rmtree(node.data_dir)
-        for node in nodes:
-            cluster.restart_node(node.name)
+        cluster.restart_nodes(*(node.name for node in nodes))
+        run_init(find_config_path(cluster.directory))
 
         wait_until(
             lambda: all(front.state == "exited" for front in cluster.list_nodes("front")), "the fronts have exited"

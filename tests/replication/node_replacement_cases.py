@@ -93,7 +93,7 @@ def run_host_replacement(cluster: Cluster, signal_number: int) -> Verdict:
     deployment.stop_nodes()
     deployment.erase_disks(deployment.list_nodes("store") + deployment.list_nodes("catalog"))
     deployment.configuration_path.write_text(configuration.replace(f"127.0.0.1:{port}", f"store.test:{port}"))
-    deployment.start_nodes()
+    deployment.bootstrap_cluster()
     require_condition(deployment.wait_until_healthy(), "the deployment with a host name is healthy")
     client = deployment.create_client(retryWrites=False)
     names = create_databases(client, 24)

@@ -39,7 +39,7 @@ def create_sole_voter(cluster: Cluster) -> tuple[Node, list[Node], list[Collecti
     journals = create_journals(cluster, 4)
     time.sleep(1)
     cluster.kill_nodes(*(store.name for store in stores))
-    survivor.start("--lost-nodes", ",".join(peer.name for peer in peers))
+    survivor.start_as_survivor(peers)
     require_condition(wait_until_ready([survivor]), "the survivor is ready")
     for journal in journals:
         journal.update_one({"_id": "first"}, {"$set": {"version": 2}})
@@ -119,7 +119,10 @@ def judge_old_disk(cluster: Cluster, is_copy_of_sole_voter: bool) -> Verdict:
         rebuild_peers(cluster, peers, [])
     store.kill()
     shutil.copytree(store.data_directory, copy_directory)
-    store.start()
+    if is_copy_of_sole_voter:
+        store.start_as_survivor(peers)
+    else:
+        store.start()
     require_condition(wait_until_ready([store]), "the store is ready after the copy")
     rebuild_peers(cluster, peers if is_copy_of_sole_voter else [], journals)
     store.kill()
@@ -164,6 +167,8 @@ def judge_start_of_empty_founders(cluster: Cluster, has_old_catalog_disks: bool)
     for store in stores:
         store.send_signal(signal.SIGSTOP)
     deployment.start_nodes(catalog_nodes + founders + fronts)
+    if not has_old_catalog_disks:
+        deployment.start_init("--catalog")
     time.sleep(1)
     for store in stores:
         store.send_signal(signal.SIGCONT)
@@ -194,9 +199,9 @@ def judge_empty_founder_after_override(cluster: Cluster, keeps_flag: bool) -> Ve
     # `status --check` fails for a region with one store.
     with mock.patch.object(Deployment, "wait_until_healthy", lambda self: self.wait_until_ready("us-east-front-0")):
         deployment = create_deployment(cluster, port_offset=800, store_count=1)
-    [founder], names = deployment.founding_stores[REGIONS[0]], [f"user_{index}" for index in range(8)]
+    [founder], names = deployment.initial_members[REGIONS[0]], [f"user_{index}" for index in range(8)]
     peers = [deployment.define_joining_store(REGIONS[0], f"us-east-store-{index}") for index in (1, 2)]
-    client, flag = deployment.create_client(), ["--lost-nodes", ",".join(peers)]
+    client = deployment.create_client()
 
     def has_three_replicas() -> bool:
         region = capture_outcome(client.admin.command, "describeRegion", REGIONS[0])
@@ -207,7 +212,7 @@ def judge_empty_founder_after_override(cluster: Cluster, keeps_flag: bool) -> Ve
     require_condition(wait_until(has_three_replicas, 60), "the added stores vote")
     deployment.stop_nodes([founder, *peers])
     deployment.erase_disks(peers)
-    deployment.start_node(founder, *flag)
+    deployment.start_survivor(founder, peers)
     require_condition(deployment.wait_until_ready(founder), "the survivor is ready")
     deployment.start_nodes(peers)
     require_condition(wait_until(has_three_replicas, 60), "the lost stores vote again")
@@ -216,7 +221,10 @@ def judge_empty_founder_after_override(cluster: Cluster, keeps_flag: bool) -> Ve
     deployment.stop_nodes()
     deployment.erase_disks([founder])
     deployment.start_nodes(deployment.list_nodes("catalog") + deployment.list_nodes("front"))
-    deployment.start_node(founder, *(flag if keeps_flag else []))
+    if keeps_flag:
+        deployment.start_with_removed_flag(founder, peers)
+    else:
+        deployment.start_node(founder)
     early_client = deployment.create_client(timeoutMS=2000)
     if wait_until(lambda: capture_status(create_databases, early_client, ["user_new"]) == "ok", 12):
         names.append("user_new")

@@ -61,7 +61,7 @@ def restart_stores_beside_refused_store(cluster: Cluster, restarts_refused_store
         process.send_signal(signal.SIGCONT)
     require_condition(wait_until(deployment.processes[SECOND_STORE].poll, 40), "the second store exits")
     time.sleep(8)
-    deployment.stop_nodes(deployment.founding_stores[REGIONS[1]][:2])
+    deployment.stop_nodes(deployment.initial_members[REGIONS[1]][:2])
     if restarts_refused_store:
         deployment.start_node(SECOND_STORE)
     time.sleep(3)
@@ -69,7 +69,7 @@ def restart_stores_beside_refused_store(cluster: Cluster, restarts_refused_store
     time.sleep(3)
     deployment.start_node(FIRST_STORE)
     is_ready = deployment.wait_until_ready(FIRST_STORE, 20)
-    deployment.stop_nodes(deployment.founding_stores[REGIONS[0]][:1])
+    deployment.stop_nodes(deployment.initial_members[REGIONS[0]][:1])
     time.sleep(5)
     client = deployment.create_client()
     failures = [name for name in names if name.startswith(REGIONS[0]) and insert_document(client, name) != "ok"]

@@ -15,6 +15,7 @@ from typing import Any
 
 from pymongo import MongoClient
 
+from bootstrap import INVALID_USAGE, declare_lost_nodes, has_init_command, run_init, start_init
 from faults.harness import REGIONS, require_condition, wait_until
 
 
@@ -30,7 +31,7 @@ class Deployment:
         self.arguments: dict[str, list[object]] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.catalog_regions: dict[str, str] = {}
-        self.founding_stores: dict[str, list[str]] = {}
+        self.initial_members: dict[str, list[str]] = {}
         self.configuration_path = directory / "hearthdb.toml"
         for name in ("cluster.secret", "root.password"):
             subprocess.run([binary, "generate-secret", directory / name], check=True)
@@ -55,7 +56,7 @@ class Deployment:
 
     def define_region(self, region: str, store_count: int = 3, front_count: int = 1) -> list[str]:
         stores = [self.define_node(f"{region}-store-{index}", "store") for index in range(store_count)]
-        self.founding_stores[region] = stores
+        self.initial_members[region] = stores
         return stores + [self.define_front(region, index) for index in range(front_count)]
 
     def write_configuration(self) -> None:
@@ -63,12 +64,14 @@ class Deployment:
             f'cluster_id = "{self.cluster_id}"',
             'secret_file = "cluster.secret"',
             'root_password_file = "root.password"',
-            "catalog_nodes = [",
         ]
+        if any(len(stores) < 3 for stores in self.initial_members.values()) and has_init_command(self.binary):
+            lines.append("allow_sole_voters = true")
+        lines.append("catalog_nodes = [")
         for name, region in self.catalog_regions.items():
             lines.append(f'{{ name = "{name}", region = "{region}", address = "127.0.0.1:{self.ports[name]}" }},')
         lines.append("]")
-        for region, stores in self.founding_stores.items():
+        for region, stores in self.initial_members.items():
             lines += ["[[regions]]", f'name = "{region}"', "stores = ["]
             lines += [f'{{ name = "{name}", address = "127.0.0.1:{self.ports[name]}" }},' for name in stores]
             lines.append("]")
@@ -86,6 +89,34 @@ class Deployment:
     def start_nodes(self, names: Sequence[str] = ()) -> None:
         for name in names or self.arguments:
             self.start_node(name)
+
+    def start_survivor(self, name: str, lost_nodes: Sequence[str]) -> subprocess.Popen[bytes]:
+        return self.start_node(name, *declare_lost_nodes(self.binary, self.directory / name, lost_nodes))
+
+    def start_with_removed_flag(self, name: str, lost_nodes: Sequence[str]) -> subprocess.Popen[bytes]:
+        """Start a node with `--lost-nodes` among its arguments, and again without the flag after its refusal."""
+        exit_code = self.start_node(name, "--lost-nodes", ",".join(lost_nodes)).wait(30)
+        is_refused = exit_code == INVALID_USAGE and "override-quorum" in self.read_log(name)[-1]
+        require_condition(is_refused, f"{name} refuses the flag, but {exit_code=}")
+        return self.start_node(name)
+
+    def run_init(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return run_init(self.configuration_path, *arguments, binary=self.binary, check=check)
+
+    def start_init(self, *arguments: object) -> subprocess.Popen[bytes]:
+        return start_init(self.cleanup, self.configuration_path, *arguments, binary=self.binary)
+
+    def bootstrap_cluster(self) -> None:
+        """Start all nodes of a new cluster. A release without `hearthdb init` needs nothing more."""
+        self.start_nodes()
+        if has_init_command(self.binary):
+            self.run_init()
+
+    def register_region(self, region: str) -> None:
+        """Register a region whose stores need not run, unlike `hearthdb add-region`."""
+        addresses = {name: f"127.0.0.1:{self.ports[name]}" for name in self.initial_members[region]}
+        stores = [{"name": name, "zone": name, "address": address} for name, address in addresses.items()]
+        self.create_client().admin.command("addRegion", region, stores=stores)
 
     def stop_nodes(self, names: Sequence[str] = (), signal_number: int = signal.SIGKILL) -> None:
         processes = [self.processes[name] for name in names or self.processes]
@@ -170,6 +201,6 @@ def start_deployment(
         for region in REGIONS[:region_count]:
             deployment.define_region(region, store_count, front_count)
         deployment.write_configuration()
-        deployment.start_nodes()
+        deployment.bootstrap_cluster()
         require_condition(deployment.wait_until_healthy(), "the deployment is healthy after its first start")
         yield deployment

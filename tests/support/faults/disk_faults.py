@@ -12,8 +12,10 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
 
+from bootstrap import declare_lost_nodes
 from faults.harness import PROGRAM_DIRECTORY, REGIONS, Cluster, Failure, capture_outcome, require_condition, wait_until
 
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
@@ -110,6 +112,10 @@ class Node:
         self.cluster.processes.append(self.process)
         self.cluster.cleanup.callback(self.process.wait)
         self.cluster.cleanup.callback(self.process.kill)
+
+    def start_as_survivor(self, lost_nodes: Sequence["Node"]) -> None:
+        lost_names = [node.name for node in lost_nodes]
+        self.start(*declare_lost_nodes(self.cluster.options.binary, self.data_directory, lost_names))
 
     def move_to_disk(self, disk: Path) -> None:
         """The node must be stopped."""

@@ -21,6 +21,8 @@ from pymongo.collection import Collection
 from pymongo.database import Database
 from pymongo.errors import BulkWriteError, OperationFailure, PyMongoError
 
+from bootstrap import find_config_path, start_init
+
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "programs"
 REGIONS = ("us-east", "eu-west", "ap-south")
 PASSWORD = "test-password"
@@ -172,6 +174,10 @@ class Cluster:
         message = " ".join(result.stderr.split()).removeprefix("error: ")
         require_condition(result.returncode == 0 or not check, f"{command[1:3]} succeeds, but it printed {message!r}")
         return "ok" if result.returncode == 0 else Failure(result.returncode, message)
+
+    def start_init(self, *arguments: object) -> subprocess.Popen[bytes]:
+        """Run `hearthdb init` in the background."""
+        return start_init(self.cleanup, find_config_path(self.directory), *arguments, binary=self.options.binary)
 
     def read_state(self) -> dict[str, Any]:
         return json.loads((self.directory / "cluster.json").read_text())

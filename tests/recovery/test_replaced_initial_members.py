@@ -14,20 +14,20 @@ def wipe_store(cluster: Cluster, store: str) -> None:
     wait_until_ready(cluster, store)
 
 
-def test_nodes_find_a_region_whose_founders_were_replaced() -> None:
+def test_nodes_find_a_region_whose_initial_members_were_replaced() -> None:
     with run_region() as cluster:
         database = cluster.create_database()
         acknowledged = [write_entry(database)]
-        founders = list_stores(cluster)
-        members = list(founders)
-        for founder in founders:
-            if founder == founders[-1]:
-                wipe_store(cluster, founder)
+        initial_members = list_stores(cluster)
+        members = list(initial_members)
+        for store in initial_members:
+            if store == initial_members[-1]:
+                wipe_store(cluster, store)
             members = [*members[1:], add_store(cluster)]
             wait_until_ready(cluster, members[-1])
-            database.client.admin.command("decommissionStore", founder, region=REGION)
+            database.client.admin.command("decommissionStore", store, region=REGION)
             wait_for_members(cluster, members)
-            cluster.kill_nodes(founder)
+            cluster.kill_nodes(store)
 
         wipe_store(cluster, members[0])
         wait_until_ready(cluster, add_store(cluster))
