@@ -175,6 +175,12 @@ def judge_sole_voter_restart(cluster: Cluster, is_catalog_down: bool) -> Verdict
     return not unreadable, f"{unreadable=}, /ready={store.fetch_endpoint('/ready')}"
 
 
+@define_case(cluster_arguments=SINGLE_STORE)
+def check_sole_voter_restart_without_catalog(cluster: Cluster) -> Verdict:
+    """With allow_sole_voters, a sole voter that restarts while the catalog is down serves."""
+    return judge_sole_voter_restart(cluster, is_catalog_down=True)
+
+
 @pytest.mark.slow
 @define_case(cluster_arguments=SINGLE_STORE)
 def check_sole_voter_restart_without_catalog_control(cluster: Cluster) -> Verdict:
