@@ -83,6 +83,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Quorum overrides on stores](recovery/store-overrides.md): one home for each database after `--lost-nodes`.
 - [Second instances of a node](recovery/second-instances.md): a paused process resumes after its replacement.
 - [Empty founders created their region again](recovery/second-founding.md): telling a first start from a loss.
+- [Explicit bootstrap](recovery/explicit-bootstrap.md): `init` and `override-quorum` replace the inference from empty disks.
 - [An empty directory counted toward the catalog's majority](recovery/empty-directory-in-catalog-majority.md): which directories the catalog may recover from.
 - [Limits for which no fix is known](recovery/limits-without-a-fix.md): the arguments behind the fault model.
 - [Bugs](recovery/bugs.md)
