@@ -397,7 +397,9 @@ removed, and the others waited for it until the override expired.
 - **Cost.** Version 3 of the node protocol, which is unreleased, has one more query. A true 96 takes two more round trips to the
   catalog and one to the shard.
 
-## Open: a recovery from a lagging directory revives a dropped user
+## A recovery from a lagging directory revived a dropped user
+
+The [explicit bootstrap](explicit-bootstrap.md) has closed this, by giving up the recovery below unless the operator asks for it.
 
 **Found by** a model-run test of the fix in [empty-directory-in-catalog-majority.md](empty-directory-in-catalog-majority.md).
 

@@ -32,7 +32,7 @@ catalog, which cannot tell its disks from old copies.
 **Failed attempt.** The first version kept a directory's empty report for the whole round, so it never saw the copy finish,
 and blocked with one of three regions down. Such a directory is now asked again at every tick.
 
-**Later fixes.** Of the bugs below, only the [recovery from a lagging directory](bugs.md#open-a-recovery-from-a-lagging-directory-revives-a-dropped-user) is still
+**Later fixes.** Of the bugs below, only the [recovery from a lagging directory](bugs.md#a-recovery-from-a-lagging-directory-revived-a-dropped-user) is still
 open. The exception for a first start [is removed](bugs.md#empty-nodes-founded-a-new-cluster-beside-a-silent-region).
 
 **Open bug.** `moved_database_of_surviving_region` still failed in some runs. The logged reports showed that the second

@@ -25,7 +25,7 @@ Each founding now draws a random id, which its workers store. A worker takes no 
 A model-run check found two gaps. A restarted store sent its cached map without the id, and the other copy deleted replicas by it. And after an
 upgrade, disks took the first id that they heard, and the catalog nodes knew of no used region. Such disks now have id 0, and such nodes count every region as used.
 
-**Open.** The second creation itself. The running nodes have the disks, configuration and messages of a first start. Only an explicit
+**Closed later,** by an [explicit bootstrap](explicit-bootstrap.md), which also replaced these tests. The second creation itself. The running nodes have the disks, configuration and messages of a first start. Only an explicit
 initialization command could separate the two, and the documented first start has none.
 
 **Cost.** A new cluster starts 2 s later, and no region is created within 2 s of the start of the catalog nodes.

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct BootstrapRequest {
     /// Increases with each round of one `hearthdb init`.
     pub round: u64,
+    /// The highest version that the sender knows.
+    pub topology_version: u64,
     pub action: Option<BootstrapAction>,
 }
 
@@ -44,8 +46,10 @@ pub struct BootstrapStatus {
     pub has_leader: bool,
     /// Set by the leader of the catalog.
     pub catalog_state: Option<CatalogState>,
-    pub topology: Topology,
-    /// The stores that the node knows from a map or an announcement, which `topology` may lack.
+    pub topology_version: u64,
+    /// Set if it is newer than that of the request.
+    pub newer_topology: Option<Topology>,
+    /// The stores that the node knows from a map or an announcement, which the topology may lack.
     pub known_stores: Vec<NodeDescriptor>,
 }
 

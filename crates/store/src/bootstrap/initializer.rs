@@ -139,12 +139,16 @@ impl Initializer {
                     .any(|group| self.survey.iterate_configured_nodes(group).any(|member| member == node)),
                 permission: permission.clone(),
             });
-            let message = StoreMessage::BootstrapRequest(BootstrapRequest { round: self.round, action });
+            let message = StoreMessage::BootstrapRequest(BootstrapRequest {
+                round: self.round,
+                topology_version: self.survey.cluster_topology.version,
+                action,
+            });
             let address = Address { node: node.get_id(), worker: 0 };
             context.register_peer(node);
             // The configuration of an empty catalog node may omit a region from which it must recover.
             let topology = &self.survey.cluster_topology;
-            if is_recreation && status.is_some_and(|status| status.topology.version < topology.version) {
+            if is_recreation && status.is_some_and(|status| status.topology_version < topology.version) {
                 context.send_message(address, &Message::Store(StoreMessage::Topology(Box::new(topology.clone()))));
             }
             context.send_message(address, &Message::Store(message));
@@ -233,14 +237,14 @@ impl Initializer {
         if self.survey.find_node_with_data(group).is_some() {
             return Ok(());
         }
-        let silent_nodes = self.survey.list_silent_nodes(group, self.get_lost_names().0);
+        let mut silent_nodes = self.survey.list_silent_nodes(group, self.get_lost_names().0);
+        let mut advice = "start them";
+        if let (InitRequest::LostGroups { lost_nodes, .. }, Group::Region(_)) = (&self.request, group) {
+            silent_nodes.extend(self.survey.list_relocated_stores(group, lost_nodes));
+            advice = "start them. Name in --lost-nodes those that are permanently lost, unless the configuration lists \
+                      them at that address";
+        }
         require_condition(silent_nodes.is_empty(), || {
-            let advice = match (&self.request, group) {
-                (InitRequest::LostGroups { .. }, Group::Region(_)) => {
-                    "start them, or name in --lost-nodes those that are permanently lost and not in the configuration"
-                }
-                _ => "start them",
-            };
             format!("{group} has nodes that do not answer: {}; {advice}", silent_nodes.join(", "))
         })?;
         let configured_ids = Vec::from_iter(self.survey.iterate_configured_nodes(group).map(|node| node.get_id()));
@@ -262,7 +266,7 @@ impl Initializer {
         const ADVICE: &str = "To create a lost group again, pass --region or --catalog";
         let mut answers = self.survey.iterate_nodes();
         if let Some((node, _)) =
-            answers.find(|(_, status)| status.is_some_and(|status| status.has_data && status.topology.version > 0))
+            answers.find(|(_, status)| status.is_some_and(|status| status.has_data && status.topology_version > 0))
         {
             return refuse_existing_group(format!(
                 "the cluster is already initialized: {} holds its data. {ADVICE}",

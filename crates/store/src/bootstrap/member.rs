@@ -47,7 +47,7 @@ impl BootstrapMember {
         host: &mut Host,
         leaders: &Leaders,
         registry: &StoreRegistry,
-        BootstrapRequest { round, action }: BootstrapRequest,
+        BootstrapRequest { round, topology_version, action }: BootstrapRequest,
     ) -> BootstrapStatus {
         if let Some(action) = action.filter(|action| action.incarnation == self.incarnation) {
             host.catalog_permission = action.permission;
@@ -66,6 +66,7 @@ impl BootstrapMember {
             _ => ShardId::for_directory(host.region),
         };
         let probe_answer = host.replication.get_probe_answer(serving_shard);
+        let topology = host.router.get_topology();
         BootstrapStatus {
             round,
             incarnation: self.incarnation,
@@ -78,7 +79,8 @@ impl BootstrapMember {
                 Some(wait_reason) => CatalogState::Recovering { wait_reason },
                 None => CatalogState::Serving,
             }),
-            topology: host.router.get_topology().clone(),
+            topology_version: topology.version,
+            newer_topology: (topology.version > topology_version).then(|| topology.clone()),
             known_stores: registry.list_known_stores(host),
         }
     }

@@ -50,9 +50,11 @@ impl Survey {
         Self { configured_topology, cluster_topology: Topology::default(), nodes, statuses: BTreeMap::new() }
     }
 
-    pub fn record_status(&mut self, node: NodeId, status: BootstrapStatus) {
-        if status.topology.version > self.cluster_topology.version {
-            self.cluster_topology = status.topology.clone();
+    pub fn record_status(&mut self, node: NodeId, mut status: BootstrapStatus) {
+        if let Some(topology) =
+            status.newer_topology.take_if(|topology| topology.version > self.cluster_topology.version)
+        {
+            self.cluster_topology = topology;
         }
         for known in status.known_stores.iter().chain(self.cluster_topology.iterate_nodes()) {
             self.nodes.entry(known.get_id()).or_insert_with(|| known.clone());
@@ -108,16 +110,20 @@ impl Survey {
         let is_required = |node: &NodeDescriptor| {
             !lost_nodes.contains(&node.name) || self.iterate_configured_nodes(group).any(|other| other == node)
         };
-        let silent_nodes = (self.iterate_nodes())
+        (self.iterate_nodes())
             .filter(|(node, status)| status.is_none() && group.contains_node(node) && is_required(node))
-            .map(|(node, _)| node);
-        // A name reaches only its configured address, so the store at the registered one cannot answer.
-        let relocated_stores = self.cluster_topology.iterate_nodes().filter(|node| {
-            node.role == NodeRole::Store
-                && group.contains_node(node)
-                && !lost_nodes.contains(&node.name)
-                && self.nodes[&node.get_id()].peer_address != node.peer_address
-        });
-        silent_nodes.chain(relocated_stores).map(describe_node).collect()
+            .map(|(node, _)| describe_node(node))
+            .collect()
+    }
+
+    /// Lists the stores of `group`, other than `lost_nodes`, that the cluster has registered at another address than the
+    /// configured one. A name reaches only one address, so they cannot answer.
+    pub fn list_relocated_stores(&self, group: &Group, lost_nodes: &[String]) -> Vec<String> {
+        let stores = self.cluster_topology.regions.iter().flat_map(|region| &region.stores);
+        stores
+            .filter(|store| group.contains_node(store) && !lost_nodes.contains(&store.name))
+            .filter(|store| self.nodes[&store.get_id()].peer_address != store.peer_address)
+            .map(describe_node)
+            .collect()
     }
 }

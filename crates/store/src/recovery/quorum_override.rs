@@ -82,8 +82,8 @@ impl QuorumOverride {
     pub fn handle_message(&mut self, context: &mut dyn Context, host: &mut Host, from: NodeId, message: StoreMessage) {
         let (shard, position) = match message {
             StoreMessage::OverrideQuery { shard, lost_nodes, lost_regions, remaining_time, position } => {
-                // Any survivor of the catalog may become its leader.
-                if !lost_regions.is_empty() {
+                // Any survivor of the catalog may become its leader, and must not use the names of an earlier command.
+                if host.list_lost_nodes().is_empty() {
                     host.catalog_permission.lost_regions = lost_regions;
                 }
                 let own_position = host.replication.get_last_position(shard);

@@ -48,7 +48,8 @@ impl MockCluster {
                 has_data,
                 has_leader: has_data,
                 catalog_state: (has_data && node.name == "c0").then_some(CatalogState::Serving),
-                topology: build_topology(u64::from(has_data), &["a", "b"]),
+                topology_version: u64::from(has_data),
+                newer_topology: has_data.then(|| build_topology(1, &["a", "b"])),
                 known_stores: Vec::new(),
             };
             (node.name.clone(), status)
@@ -75,7 +76,7 @@ impl MockCluster {
         let mut initializer = Initializer::new(request, topology, timeout, self.now, handle_result);
         while initializer.get_status() != WorkerStatus::Stopped {
             self.now = initializer.flush(self);
-            for (node, BootstrapRequest { round, action }) in std::mem::take(&mut self.requests) {
+            for (node, BootstrapRequest { round, action, .. }) in std::mem::take(&mut self.requests) {
                 let entry = self.statuses.iter().find(|(name, _)| NodeId::from_name(name) == node);
                 let Some((name, status)) = entry else { continue };
                 if let Some(action) = action {
@@ -178,7 +179,8 @@ fn refuse_a_new_cluster_beside_a_region_that_the_configuration_omits() {
 fn refuse_nodes_whose_configurations_differ() {
     let cluster = MockCluster::new("").update_status("a1", |status| status.initial_members.truncate(2));
     cluster.check_refusal(InitRequest::Cluster, "different initial members");
-    let cluster = MockCluster::new("bc").update_status("c0", |status| status.topology = build_topology(2, &["b", "a"]));
+    let cluster = MockCluster::new("bc")
+        .update_status("c0", |status| status.newer_topology = Some(build_topology(2, &["b", "a"])));
     cluster.check_refusal(build_recreation("a", &[], &[]), "in their order");
 }
 
@@ -192,19 +194,19 @@ fn recreate_a_group_only_with_every_other_region_that_is_not_lost() {
     }
     MockCluster::new("b").check_refusal(build_recreation("c", &[], &[]), "region \"a\" does not answer");
     MockCluster::new("b").check_creation(build_recreation("ca", &[], &[]), "a0 a1 a2 c0 c1 c2");
-    let cluster =
-        MockCluster::new("ab").update_status("a0", |status| status.topology = build_topology(2, &["a", "b", "d"]));
+    let cluster = MockCluster::new("ab")
+        .update_status("a0", |status| status.newer_topology = Some(build_topology(2, &["a", "b", "d"])));
     cluster.check_refusal(build_recreation("c", &[], &[]), "region \"d\" does not answer");
 }
 
 #[test]
 fn recreate_a_region_only_with_every_known_store_that_is_not_lost() {
-    let relocate_store = |status: &mut BootstrapStatus| status.topology.regions[0].stores[1].peer_address.push('0');
-    let add_store = |status: &mut BootstrapStatus| status.topology.regions[0].stores.push(build_node("a3"));
-    for (update, name) in [(relocate_store as fn(&mut BootstrapStatus), "a1"), (add_store, "a3")] {
-        let create_cluster = || {
-            MockCluster::new("bc").update_status("c2", update).update_status("c2", |status| status.topology.version = 2)
-        };
+    let relocated_store = NodeDescriptor { peer_address: "elsewhere".to_owned(), ..build_node("a1") };
+    for store in [relocated_store, build_node("a3")] {
+        let (name, mut topology) = (&*store.name, build_topology(2, &["a", "b"]));
+        topology.regions[0].stores[1] = store.clone();
+        let create_cluster =
+            || MockCluster::new("bc").update_status("c2", |status| status.newer_topology = Some(topology.clone()));
         create_cluster().check_refusal(build_recreation("a", &[], &[]), &format!("do not answer: {name} at"));
         create_cluster().check_creation(build_recreation("a", &[name], &[]), "a0 a1 a2");
     }
