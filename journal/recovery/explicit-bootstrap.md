@@ -25,7 +25,11 @@ with its three tables, the 2 s of listening after each start of a catalog node, 
 | The order in `add-region` | Registering first. A repeated command could then not tell an interrupted run from a region whose volumes are unmounted. | Bootstrap first. A registered region is never bootstrapped by `add-region`. |
 | Where a region of fewer than three stores is rejected | At a node's start. A region that began with one store and has grown still lists one. | In `init` and `add-region`. |
 
-**Wrong guess.** The first version passed `--lost-regions` to the other survivors of an override only if the list was not empty.
+**Wrong guesses.** An empty store now asks the catalog nodes for the topology, to find the stores that have replaced it. Placement
+took its first stores from that topology, so a recreated region waited 60 s for a lost store that had joined later. Four fault cases
+showed it. Placement now uses the configuration, which also deleted its test for an outdated list.
+
+The first version passed `--lost-regions` to the other survivors of an override only if the list was not empty.
 A survivor that had not restarted would then have kept the names of an earlier command, and could have led with them.
 
 **Cost.** One more step at the first start and after a total loss. `add-region` needs the new stores running. The survivor of an

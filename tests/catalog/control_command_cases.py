@@ -256,6 +256,8 @@ def run_move_back(cluster: Cluster, has_old_disks: bool) -> Verdict:
     require_condition(is_decided, "the move is decided")
     replace_catalog_disks(cluster, has_old_disks)
     restart_nodes(cluster, list_catalog_names(cluster))
+    if not has_old_disks:
+        cluster.start_init("--catalog")
     require_condition(wait_until(lambda: capture_status(admin.command, "listMoves") == "ok", 30), "the catalog serves")
     status = capture_status(admin.command, "moveDatabase", "user_a", toRegion="us-east")
     time.sleep(15)

@@ -81,9 +81,18 @@ def test_empty_initial_members_join_the_stores_that_replaced_them(store_count: i
         check_entries(database, acknowledged)
 
 
-def test_region_is_created_again_without_waiting_for_stores_that_are_declared_lost() -> None:
+@pytest.mark.parametrize("are_initial_members_replaced", [False, True])
+def test_region_is_created_again_without_waiting_for_stores_that_are_declared_lost(
+    are_initial_members_replaced: bool,
+) -> None:
     with run_region("placement.dead_store_timeout_ms=3600000") as cluster:
-        initial_members, members = replace_initial_members(cluster, cluster.create_database())
+        if are_initial_members_replaced:
+            initial_members, members = replace_initial_members(cluster, cluster.create_database())
+        else:
+            initial_members, members = list_stores(cluster), [add_store(cluster)]
+            time.sleep(STORE_LIST_DELAY_S)
+            cluster.kill_nodes(*initial_members, *members)
+            erase_disks(cluster, initial_members)
         cluster.close_clients()
         cluster.restart_nodes(*initial_members)
         misspelled_names = ",".join([*members, "us-east-stroe-0"])

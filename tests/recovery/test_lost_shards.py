@@ -148,10 +148,10 @@ def test_region_creates_databases_after_its_directory_had_no_survivor(
         if should_add_stores:
             replace_other_stores(cluster, survivor)
         else:
-            declare_other_stores_lost(cluster, survivor)
+            lost_nodes = ",".join(declare_other_stores_lost(cluster, survivor))
             wait_until(lambda: "creating it again" in read_log(cluster, survivor), "the directory is created again")
             cluster.kill_nodes(survivor)
-            cluster.restart_node(survivor)
+            run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", lost_nodes)
 
         def try_creation() -> bool:
             with contextlib.suppress(OperationFailure):

@@ -41,9 +41,7 @@ impl Planner<'_> {
         let shard = ShardId::for_placement(self.region);
         let known = self.liveness.get_leader_report(shard)?;
         let voters = known.report.list_voters();
-        // A list without one of the founders is the catalog's list of a lost region that they create again.
-        let is_list_current = voters.iter().all(|node| configured_stores.contains(node));
-        if (is_list_current && !configured_stores.iter().all(is_accounted_for))
+        if !configured_stores.iter().all(is_accounted_for)
             || !voters.iter().all(|node| self.state.stores.contains_key(node))
         {
             return None;

@@ -117,8 +117,7 @@ impl PlacementService {
             self.dispatch_request(context, caller, request);
         }
         if self.state.config.is_none() {
-            let stores = context.get_topology().get_region(self.region).map_or(&[][..], |region| &region.stores);
-            let configured_stores: Vec<_> = stores.iter().map(NodeDescriptor::get_id).collect();
+            let configured_stores = context.list_configured_stores();
             let founding_id = self.reported_founding_id.unwrap_or_else(|| context.generate_random());
             for record in self.get_planner().plan_founding(&configured_stores, founding_id).unwrap_or_default() {
                 self.propose_record(context, record);

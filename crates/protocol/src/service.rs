@@ -97,6 +97,12 @@ pub trait LeaderContext: Environment {
         self.get_topology().regions.iter().map(|region| region.name.clone()).collect()
     }
 
+    /// Returns the stores that this node's configuration lists in its region. `get_topology` may have those of a lost
+    /// predecessor of the region.
+    fn list_configured_stores(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
+
     /// Returns `None` where work takes no real time.
     fn get_work_clock(&self) -> Option<WorkClock> {
         None

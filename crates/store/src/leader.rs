@@ -167,6 +167,11 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.settings.topology.regions.iter().map(|region| region.name.clone()).collect()
     }
 
+    fn list_configured_stores(&self) -> Vec<NodeId> {
+        let region = self.host.settings.topology.get_region(self.host.region);
+        region.iter().flat_map(|region| &region.stores).map(|store| store.get_id()).collect()
+    }
+
     fn is_confirmed_by_placement(&self) -> bool {
         let ServiceId { shard, term } = self.state.id;
         self.state.has_placement_response
