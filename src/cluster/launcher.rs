@@ -6,7 +6,7 @@ use super::StartArgs;
 use super::control::{self, ControlRequest};
 use super::files::ClusterFiles;
 use super::layout::{Layout, LocalNode};
-use super::process::NodeProcess;
+use super::process::{NodeProcess, POLL_INTERVAL};
 use crate::admin::build_add_region_command;
 use crate::config::ConfigSource;
 use crate::init::{accept_existing_groups, bootstrap_groups};
@@ -21,10 +21,11 @@ use hearthdb_runtime::listen_for_shutdown_signal;
 use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::net::UnixListener;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// When all nodes stop no replica can take over leadership, and killing them loses nothing.
 const CLUSTER_STOP_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ const CLUSTER_STOP_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const ROLLING_RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// A restarted dead node may be unable to become ready, for example while it is isolated.
 const RESTART_READINESS_TIMEOUT: Duration = Duration::from_secs(3);
+const PREVIOUS_NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Launcher {
     files: ClusterFiles,
@@ -72,6 +74,7 @@ pub async fn run_cluster(args: StartArgs) -> anyhow::Result<()> {
 
 impl Launcher {
     async fn serve_cluster(self: &Rc<Self>, layout: Layout, listener: UnixListener) -> anyhow::Result<()> {
+        self.wait_for_previous_nodes(&layout).await;
         self.start_new_nodes(layout.clone()).await?;
         self.is_serving.set(true);
         println!("The cluster in {} is serving. Press Ctrl-C to stop it.", self.files.args.dir.display());
@@ -89,6 +92,18 @@ impl Launcher {
                     result.unwrap_or_else(|error| eprintln!("a control request failed: {error:#}"));
                 }
             }
+        }
+    }
+
+    /// The nodes of a killed launcher exit shortly after it. After the timeout, the start reports what is still in use.
+    async fn wait_for_previous_nodes(&self, layout: &Layout) {
+        let is_running = |node: &LocalNode| {
+            File::open(self.files.get_data_path(node)).is_ok_and(|directory| directory.try_lock().is_err())
+                || std::net::TcpListener::bind(self.files.get_metrics_address(node)).is_err()
+        };
+        let deadline = Instant::now() + PREVIOUS_NODE_EXIT_TIMEOUT;
+        while layout.nodes.iter().any(is_running) && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How often a node that is not ready is reported.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const REPORTED_LOG_LINE_COUNT: usize = 3;

@@ -72,7 +72,7 @@ def test_run_examples_twice(cluster: Cluster, tmp_path: Path, monkeypatch: pytes
 def test_follow_deployment_steps(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Runs the commands of "First start" for every node, with a directory and a loopback port in place of a machine."""
     section = PAGES["docs/operations/deployment.md"].partition("## First start")[2].partition("\n## ")[0]
-    generation, start, check = (code.splitlines() for _, code in CODE_BLOCK_PATTERN.findall(section))
+    generation, start, [init], check = (code.splitlines() for _, code in CODE_BLOCK_PATTERN.findall(section))
     (tmp_path / "hearthdb").symlink_to(BINARY_PATH)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     monkeypatch.chdir(tmp_path)
@@ -106,6 +106,7 @@ def test_follow_deployment_steps(tmp_path: Path, monkeypatch: pytest.MonkeyPatch
             command = re.sub("/(etc|var/lib)/hearthdb", name, select_command(start, name))
             process = cleanup.enter_context(subprocess.Popen([*command.split(), "--threads", "1"]))
             cleanup.callback(process.kill)
+        subprocess.run(init.replace("/etc/hearthdb", "eu-west-store-1").split(), check=True)
         check_command = ["bash", "-ec", localize_text("\n".join(check))]
         wait_until(lambda: subprocess.run(check_command).returncode == 0, "`status --check` succeeds", interval_s=0.5)
 
