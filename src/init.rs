@@ -65,11 +65,11 @@ pub async fn run_init(args: InitArgs) -> anyhow::Result<()> {
         Vec::from_iter(catalog.then_some(Group::Catalog).into_iter().chain(region.into_iter().map(Group::Region)));
     let names = Vec::from_iter(groups.iter().map(Group::to_string));
     let (request, subject) = match groups.is_empty() {
-        true => (InitRequest::Cluster, "the cluster".to_owned()),
+        true => (InitRequest::Cluster { awaits_announcements: true }, "the cluster".to_owned()),
         false => (InitRequest::LostGroups { groups, lost_nodes, lost_regions }, names.join(" and ")),
     };
     bootstrap.run_request(request).await?;
-    println!("initialized {subject}");
+    println!("ready: {subject}");
     Ok(())
 }
 
@@ -109,7 +109,7 @@ pub async fn bootstrap_groups(
 
 fn check_store_counts(config: &NodeConfig, topology: &Topology, request: &InitRequest) -> Result<(), KeyError> {
     let is_created = |name: &String| match request {
-        InitRequest::Cluster => true,
+        InitRequest::Cluster { .. } => true,
         InitRequest::NewRegion(new_name) => name == new_name,
         InitRequest::LostGroups { groups, .. } => groups.contains(&Group::Region(name.clone())),
     };

@@ -37,7 +37,8 @@ pub struct OverrideArgs {
 
 pub fn run_override(OverrideArgs { data_dir, loss, config }: OverrideArgs) -> anyhow::Result<()> {
     let node_name = declare_loss(&data_dir, loss, config)?;
-    println!("the next start of {node_name}, and no later one, overrides the quorum");
+    let minutes = LossDeclaration::LIFETIME_MINUTES;
+    println!("the next start of {node_name}, and no later one, overrides the quorum if it is within {minutes} minutes");
     Ok(())
 }
 
@@ -54,8 +55,10 @@ pub fn declare_loss(data_path: &Path, loss: LossArgs, config_path: Option<PathBu
     ensure!(owner_id == rustix::process::geteuid().as_raw(), "run this command as user {owner_id}, who owns {path}");
     let directory = DataDirectory::open(data_path).context("the node must be stopped")?;
     let declaration = LossDeclaration { lost_nodes: loss.lost_nodes, lost_regions: loss.lost_regions };
-    declaration.store_for_next_start(Arc::new(directory), &topology).map_err(|error| match error.kind() {
-        ErrorKind::InvalidInput => UsageError(format!("{path}: {error}")).into(),
-        _ => anyhow::Error::new(error).context(format!("cannot write to {path}")),
-    })
+    declaration.store_for_next_start(Arc::new(directory), &topology, bson::DateTime::now().timestamp_millis()).map_err(
+        |error| match error.kind() {
+            ErrorKind::InvalidInput => UsageError(format!("{path}: {error}")).into(),
+            _ => anyhow::Error::new(error).context(format!("cannot write to {path}")),
+        },
+    )
 }

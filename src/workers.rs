@@ -76,8 +76,10 @@ pub fn create_store_factory(
     let declaration = OnceLock::new();
     Ok(Arc::new(move |context| {
         enable_thread_cache();
-        let loss_declaration = (declaration.get_or_init(|| LossDeclaration::take_stored(file_system.clone())).as_ref())
-            .map_err(|error| anyhow!("cannot apply the quorum override: {error}"))?;
+        let loss_declaration = (declaration
+            .get_or_init(|| LossDeclaration::take_stored(file_system.clone(), context.get_unix_time_ms()))
+            .as_ref())
+        .map_err(|error| anyhow!("cannot apply the quorum override: {error}"))?;
         let settings = StoreSettings { loss_declaration: loss_declaration.clone(), ..settings.clone() };
         Ok(Box::new(StoreWorker::open(settings, file_system.clone(), context)?))
     }))

@@ -32,6 +32,11 @@ showed it. Placement now uses the configuration, which also deleted its test for
 The first version passed `--lost-regions` to the other survivors of an override only if the list was not empty.
 A survivor that had not restarted would then have kept the names of an earlier command, and could have led with them.
 
+A model-run review found two more. A disk snapshot from between `override-quorum` and the start held the declaration, and its restore
+overrode the quorum again and lost a commit: a declaration now expires after 15 minutes. And `init` decided in its first complete round,
+before a running region that the configuration omitted had announced itself, which revived the initial root password. The 2 s of listening
+are therefore back, but only in an `init` that creates a catalog, and not in `cluster start`.
+
 **Cost.** One more step at the first start and after a total loss. `add-region` needs the new stores running. The survivor of an
 override needs the command again at each restart, until other stores vote. An empty or overridden catalog no longer serves
 beside a silent region unless the operator names it.

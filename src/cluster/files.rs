@@ -75,7 +75,7 @@ impl ClusterFiles {
 
     pub fn read_pending_init(&self, layout: &Layout) -> anyhow::Result<Option<InitRequest>> {
         match fs::read_to_string(self.args.dir.join(PENDING_INIT_FILE)) {
-            Ok(region) if region.is_empty() => Ok(Some(InitRequest::Cluster)),
+            Ok(region) if region.is_empty() => Ok(Some(InitRequest::Cluster { awaits_announcements: false })),
             Ok(region) => Ok(layout.has_region(&region).then_some(InitRequest::NewRegion(region))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error).context(format!("cannot read {PENDING_INIT_FILE}")),

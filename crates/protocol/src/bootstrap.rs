@@ -40,7 +40,11 @@ pub struct BootstrapStatus {
     pub incarnation: u64,
     /// The first voters of the node's group, according to its own configuration.
     pub initial_members: NodeList,
-    /// The node holds a log entry, a checkpoint or a map. A replica that awaits its first election is no data.
+    /// The names in `regions` of the node's configuration.
+    pub configured_regions: Vec<String>,
+    /// The node holds a log entry or a checkpoint. A replica that awaits its first election has neither.
+    pub has_replica_data: bool,
+    /// The node has replica data, or a map, which shows that its region exists.
     pub has_data: bool,
     /// The node has a replica of the catalog, or of its region's directory, that knows a leader and a commit.
     pub has_leader: bool,

@@ -129,7 +129,7 @@ async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
         simulation.shift_clock(node, simulation.draw_number(0..2 * max_skew_ms + 1) as i64 - max_skew_ms as i64);
     }
     REGION_NAMES.iter().for_each(|region| simulation.get_world().start_region(region));
-    run_init(simulation, InitRequest::Cluster).await;
+    run_init(simulation, InitRequest::Cluster { awaits_announcements: false }).await;
     let replica_count = simulation.get_world().layout.replica_count;
     simulation.count_event(format!("RunsWith{replica_count}Replicas"));
     let mut driver = create_root_driver(simulation);

@@ -12,10 +12,12 @@
 
 use super::survey::{Group, Survey, describe_node};
 use hearthdb_base::{Address, Instant};
-use hearthdb_protocol::bootstrap::{BootstrapAction, BootstrapRequest, CatalogPermission, CatalogState};
+use hearthdb_protocol::bootstrap::{
+    BootstrapAction, BootstrapRequest, BootstrapStatus, CatalogPermission, CatalogState,
+};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::store::StoreMessage;
-use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::topology::{NodeDescriptor, Topology};
 use hearthdb_protocol::worker::{Context, Event, Worker, WorkerStatus};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -24,12 +26,15 @@ use std::time::Duration;
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// An answer counts for this many rounds, which exceeds a round trip between regions.
 const STATUS_LIFETIME_ROUNDS: u64 = 40;
+/// Exceeds the longest delay between two connection attempts of a store, plus the interval of its announcements.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub enum InitRequest {
-    /// Creates the catalog, every configured region and the user `root`.
-    Cluster,
+    /// Creates the catalog, every configured region and the user `root`. `awaits_announcements` may be false only if
+    /// no store can exist that the configuration omits.
+    Cluster { awaits_announcements: bool },
     /// Creates a region that has never held data.
     NewRegion(String),
     /// Creates `groups` again. `lost_nodes` are their stores, and `lost_regions` the other regions, that need not answer.
@@ -81,6 +86,8 @@ pub struct Initializer {
     /// Set once the answers have justified the request. Data that appears later is that of the new groups.
     is_accepted: bool,
     round: u64,
+    /// Since when every catalog node has answered.
+    catalog_answer_time: Option<Instant>,
     timeout: Option<Duration>,
     start_time: Instant,
     next_round_time: Instant,
@@ -103,6 +110,7 @@ impl Initializer {
             survey: Survey::new(topology),
             is_accepted: false,
             round: 0,
+            catalog_answer_time: None,
             timeout,
             start_time: now,
             next_round_time: now,
@@ -114,8 +122,10 @@ impl Initializer {
     fn run_round(&mut self, context: &mut dyn Context, now: Instant) -> Option<Result<(), InitError>> {
         self.round += 1;
         self.survey.discard_statuses_before(self.round.saturating_sub(STATUS_LIFETIME_ROUNDS));
+        let has_catalog_answered = self.survey.list_silent_nodes(&Group::Catalog, &[]).is_empty();
+        self.catalog_answer_time = self.catalog_answer_time.or(Some(now)).filter(|_| has_catalog_answered);
         let mut created_groups = BTreeSet::new();
-        let reason = match self.advance_request(&mut created_groups) {
+        let reason = match self.advance_request(&mut created_groups, now) {
             Ok(()) => return Some(Ok(())),
             Err(Obstacle::Refusal(error)) => return Some(Err(error)),
             Err(Obstacle::Wait(reason)) => reason,
@@ -157,20 +167,20 @@ impl Initializer {
     }
 
     fn is_new_cluster(&self) -> bool {
-        matches!(self.request, InitRequest::Cluster)
+        matches!(self.request, InitRequest::Cluster { .. })
     }
 
     /// Returns the lost nodes and the lost regions.
     fn get_lost_names(&self) -> (&[String], &[String]) {
         match &self.request {
             InitRequest::LostGroups { lost_nodes, lost_regions, .. } => (lost_nodes, lost_regions),
-            InitRequest::Cluster | InitRequest::NewRegion(_) => (&[], &[]),
+            InitRequest::Cluster { .. } | InitRequest::NewRegion(_) => (&[], &[]),
         }
     }
 
     fn list_groups(&self) -> Vec<Group> {
         match &self.request {
-            InitRequest::Cluster => {
+            InitRequest::Cluster { .. } => {
                 let regions = self.survey.list_region_names().into_iter().map(|name| Group::Region(name.to_owned()));
                 [Group::Catalog].into_iter().chain(regions).collect()
             }
@@ -180,16 +190,17 @@ impl Initializer {
     }
 
     /// Adds to `created_groups` those whose initial members are to create their replicas in this round.
-    fn advance_request(&mut self, created_groups: &mut BTreeSet<Group>) -> Result<(), Obstacle> {
+    fn advance_request(&mut self, created_groups: &mut BTreeSet<Group>, now: Instant) -> Result<(), Obstacle> {
         let groups = self.list_groups();
         if !self.is_accepted {
             self.check_configuration(&groups)?;
             match self.request {
-                InitRequest::Cluster => self.check_new_cluster()?,
+                InitRequest::Cluster { .. } => self.check_new_cluster()?,
                 InitRequest::NewRegion(_) => self.check_existing_groups(&groups)?,
                 InitRequest::LostGroups { .. } => self.check_lost_groups(&groups)?,
             }
             groups.iter().try_for_each(|group| self.check_members(group))?;
+            self.check_announcement_delay(&groups, now)?;
             self.is_accepted = true;
         }
         let mut result = Ok(());
@@ -216,6 +227,15 @@ impl Initializer {
             created_groups.insert(group.clone());
         }
         require_condition(self.survey.has_leader(group), || format!("{group} has not elected its leaders"))
+    }
+
+    /// Empty catalog nodes learn only from announcements of the running stores that no configuration lists.
+    fn check_announcement_delay(&self, groups: &[Group], now: Instant) -> Result<(), Obstacle> {
+        let is_delay_needed = !matches!(self.request, InitRequest::Cluster { awaits_announcements: false })
+            && groups.contains(&Group::Catalog)
+            && self.survey.find_node_with_data(&Group::Catalog).is_none();
+        let has_elapsed = self.catalog_answer_time.is_some_and(|time| now - time >= ANNOUNCEMENT_DELAY);
+        require_condition(has_elapsed || !is_delay_needed, || "the catalog nodes listen for running stores".to_owned())
     }
 
     fn check_configuration(&self, groups: &[Group]) -> Result<(), Obstacle> {
@@ -250,7 +270,11 @@ impl Initializer {
         let configured_ids = Vec::from_iter(self.survey.iterate_configured_nodes(group).map(|node| node.get_id()));
         let answers = self.survey.iterate_answers(group).filter(|(node, _)| configured_ids.contains(&node.get_id()));
         let answers = Vec::from_iter(answers);
-        let (first_node, first_status) = answers[0];
+        let Some(&(first_node, first_status)) = answers.first() else {
+            return refuse_request(format!(
+                "the configuration does not list {group}, which a node knows from a cluster"
+            ));
+        };
         let is_listed = first_status.initial_members.iter().all(|member| configured_ids.contains(member));
         match answers.iter().find(|(_, status)| status.initial_members != first_status.initial_members) {
             None if is_listed => Ok(()),
@@ -279,6 +303,16 @@ impl Initializer {
         require_condition(silent_nodes.is_empty(), || {
             format!("every node must run, and these do not answer: {}", silent_nodes.join(", "))
         })?;
+        // The catalog registers the regions of its own configuration.
+        let names = Vec::from_iter(self.survey.configured_topology.regions.iter().map(|region| region.name.clone()));
+        if let Some((node, status)) =
+            self.survey.iterate_answers(&Group::Catalog).find(|(_, status)| status.configured_regions != names)
+        {
+            let (name, other_names) = (&node.name, &status.configured_regions);
+            return refuse_request(format!(
+                "`regions` lists {names:?}, but the configuration of {name} {other_names:?}"
+            ));
+        }
         // Otherwise an earlier run was interrupted.
         match self.survey.iterate_nodes().find(|(_, status)| status.is_some_and(|status| status.has_data)) {
             Some((node, _)) if self.survey.find_node_with_data(&Group::Catalog).is_none() => refuse_existing_group(
@@ -292,11 +326,19 @@ impl Initializer {
     fn check_existing_groups(&self, groups: &[Group]) -> Result<(), Obstacle> {
         let find_data = |group| Some((group, self.survey.find_node_with_data(group)?));
         let existing_groups = Vec::from_iter(groups.iter().filter_map(find_data));
-        let describe_data = |(group, node): &(&Group, &str)| {
-            format!(
-                "{group} exists: {node} holds its data, and empty nodes join it. If it has lost a majority of its disks, \
-                 run `hearthdb override-quorum` on a survivor"
-            )
+        let describe_data = |(group, (node, status)): &(&Group, (&NodeDescriptor, &BootstrapStatus))| match status
+            .has_replica_data
+        {
+            true => format!(
+                "{group} exists: {} holds its data, and empty nodes join it. If it has lost a majority of its disks, run \
+                 `hearthdb override-quorum` on a survivor",
+                node.name
+            ),
+            false => format!(
+                "{group} exists: {} has received its map from a store that does not answer. If all stores with data are \
+                 lost, start the others on empty data directories again",
+                node.name
+            ),
         };
         let is_catalog_serving = self.survey.find_catalog_state() == Some(&CatalogState::Serving);
         if existing_groups.len() == groups.len() && (is_catalog_serving || !groups.contains(&Group::Catalog)) {
@@ -345,6 +387,17 @@ impl Initializer {
         } else {
             return Err(Obstacle::Wait("not all nodes have answered yet".to_owned()));
         }
+        let has_survivor = survey.iterate_nodes().any(|(_, status)| status.is_some_and(|status| status.has_data));
+        let may_answer_later = |region: &Group| !survey.list_silent_nodes(region, &[]).is_empty();
+        if !has_survivor && !awaited_regions.iter().any(may_answer_later) {
+            // Stores that no configuration lists become known through their announcements.
+            require_condition(self.round >= STATUS_LIFETIME_ROUNDS, || "no node holds data".to_owned())?;
+            return refuse_request(
+                "no node that answers holds data, so there is nothing to recover from. `hearthdb init` without \
+                 --region and --catalog bootstraps a new cluster"
+                    .to_owned(),
+            );
+        }
         for region in &awaited_regions {
             require_condition(survey.has_leader(region), || {
                 format!(
@@ -352,16 +405,6 @@ impl Initializer {
                      create it again in the same command with --region, or name it in --lost-regions"
                 )
             })?;
-        }
-        let has_survivor = survey.iterate_nodes().any(|(_, status)| status.is_some_and(|status| status.has_data));
-        // Stores that no configuration lists become known through their announcements.
-        require_condition(has_survivor || self.round >= STATUS_LIFETIME_ROUNDS, || "no node holds data".to_owned())?;
-        if !has_survivor {
-            return refuse_request(
-                "no node that answers holds data, so there is nothing to recover from. `hearthdb init` without \
-                 --region and --catalog bootstraps a new cluster"
-                    .to_owned(),
-            );
         }
         Ok(())
     }

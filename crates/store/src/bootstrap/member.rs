@@ -14,8 +14,9 @@ use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Context;
 
 const EMPTY_NODE_REASON: &str = "the data directory is empty, and the node waits to join its group. If it should hold \
-                                 data, check --data-dir and its volume. `hearthdb init` bootstraps a new cluster, and \
-                                 with --region or --catalog a lost group";
+                                 data, check --data-dir and its volume. `hearthdb init` bootstraps a new cluster, \
+                                 `hearthdb add-region` a new region, and `hearthdb init` with --region or --catalog a \
+                                 lost group";
 
 pub(crate) struct BootstrapMember {
     incarnation: u64,
@@ -61,6 +62,7 @@ impl BootstrapMember {
         }
         let has_entries =
             |shard: &ShardId| host.replication.get_last_position(*shard).is_some_and(|last| last.index > 0);
+        let has_replica_data = host.replicas.keys().any(has_entries) || !host.orphaned_shards.is_empty();
         let serving_shard = match self.first_shard {
             ShardId::CATALOG => ShardId::CATALOG,
             _ => ShardId::for_directory(host.region),
@@ -71,9 +73,9 @@ impl BootstrapMember {
             round,
             incarnation: self.incarnation,
             initial_members: self.initial_members.clone(),
-            has_data: host.replicas.keys().any(has_entries)
-                || !host.orphaned_shards.is_empty()
-                || host.get_map().version > 0,
+            configured_regions: host.settings.topology.regions.iter().map(|region| region.name.clone()).collect(),
+            has_replica_data,
+            has_data: has_replica_data || host.get_map().version > 0,
             has_leader: probe_answer.is_some_and(|answer| answer.has_commits && answer.leader.is_some()),
             catalog_state: leaders.get_service(ShardId::CATALOG).map(|service| match service.explain_wait() {
                 Some(wait_reason) => CatalogState::Recovering { wait_reason },

@@ -92,8 +92,11 @@ impl Survey {
         self.nodes.values().any(|node| node.name == name && group.contains_node(node))
     }
 
-    pub fn find_node_with_data(&self, group: &Group) -> Option<&str> {
-        self.iterate_answers(group).find(|(_, status)| status.has_data).map(|(node, _)| &*node.name)
+    /// Prefers a node with replica data to one that has only received a map.
+    pub fn find_node_with_data(&self, group: &Group) -> Option<(&NodeDescriptor, &BootstrapStatus)> {
+        self.iterate_answers(group)
+            .filter(|(_, status)| status.has_data)
+            .min_by_key(|(_, status)| !status.has_replica_data)
     }
 
     pub fn has_leader(&self, group: &Group) -> bool {

@@ -4,6 +4,7 @@
 //! # Invariants
 //! - A start deletes the declaration durably before it acts on it. The named nodes may return and hold the only copies
 //!   of later commits, which a second override would discard.
+//! - A declaration expires, because a forgotten one, or one in a copy of the disk, would have the same effect.
 
 use crate::data_directory::WorkerDirectory;
 use hearthdb_base::file_system::FileSystem;
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+/// Holds the Unix time of the command in milliseconds, and the declaration.
 const FILE_NAME: &str = "quorum-override";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub struct LossDeclaration {
 }
 
 impl LossDeclaration {
+    pub const LIFETIME_MINUTES: u64 = 15;
+
     /// Stores the declaration for the next start on `file_system`, and returns the name of the directory's node. Blocks.
     ///
     /// Fails with `InvalidInput` for a name that neither the directory's cached view nor `configured_topology` has.
@@ -31,6 +35,7 @@ impl LossDeclaration {
         &self,
         file_system: Arc<dyn FileSystem>,
         configured_topology: &Topology,
+        unix_time_ms: i64,
     ) -> io::Result<String> {
         let directory = WorkerDirectory::locate(file_system, 0);
         let node_name = directory.read_node_name()?.ok_or_else(|| {
@@ -43,7 +48,7 @@ impl LossDeclaration {
         let regions = topology.regions.iter().chain(&configured_topology.regions);
         self.check_names(&node_name, &nodes, &regions.map(|region| &*region.name).collect())
             .map_err(|problem| io::Error::new(ErrorKind::InvalidInput, problem))?;
-        directory.write_value(FILE_NAME, self).map(|()| node_name)
+        directory.write_value(FILE_NAME, &(unix_time_ms, self)).map(|()| node_name)
     }
 
     fn check_names(&self, node_name: &str, nodes: &[&NodeDescriptor], regions: &BTreeSet<&str>) -> Result<(), String> {
@@ -67,18 +72,23 @@ impl LossDeclaration {
         }
     }
 
-    /// Deletes the stored declaration and returns it, or returns an empty one. Blocks.
-    pub fn take_stored(file_system: Arc<dyn FileSystem>) -> io::Result<Self> {
+    /// Deletes the stored declaration, and returns it unless it has expired. Otherwise returns an empty one. Blocks.
+    pub fn take_stored(file_system: Arc<dyn FileSystem>, unix_time_ms: i64) -> io::Result<Self> {
         let directory = WorkerDirectory::locate(file_system, 0);
-        let declaration = match directory.read_value(FILE_NAME) {
+        let stored: Option<(i64, Self)> = match directory.read_value(FILE_NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::error!("the quorum override is damaged and is not applied; repeat `hearthdb override-quorum`");
-                Self::default()
-            }
-            result => result?,
+            Err(error) if error.kind() == ErrorKind::InvalidData => None,
+            result => Some(result?),
         };
         directory.remove_file(FILE_NAME)?;
+        let is_recent = |time_ms: i64| time_ms.abs_diff(unix_time_ms) <= Self::LIFETIME_MINUTES * 60_000;
+        let Some((_, declaration)) = stored.filter(|(time_ms, _)| is_recent(*time_ms)) else {
+            tracing::error!(
+                "a quorum override has expired or is damaged, and is not applied; repeat `hearthdb override-quorum` if \
+                 its nodes are still lost"
+            );
+            return Ok(Self::default());
+        };
         let Self { lost_nodes, lost_regions } = &declaration;
         tracing::warn!(?lost_nodes, ?lost_regions, "this start, and no later one, applies `hearthdb override-quorum`");
         Ok(declaration)
@@ -89,17 +99,34 @@ impl LossDeclaration {
 mod tests {
     use super::*;
 
-    const GOLDEN_BYTES: &[u8] = b"\x02\x01a\x01b\x01\x01r";
+    const GOLDEN_BYTES: &[u8] = b"\x0e\x02\x01a\x01b\x01\x01r";
+
+    fn build_declaration() -> LossDeclaration {
+        LossDeclaration { lost_nodes: vec!["a".into(), "b".into()], lost_regions: vec!["r".into()] }
+    }
 
     #[test]
     fn match_the_golden_bytes() {
-        let declaration = LossDeclaration { lost_nodes: vec!["a".into(), "b".into()], lost_regions: vec!["r".into()] };
-        assert_eq!(postcard::to_stdvec(&declaration).unwrap(), GOLDEN_BYTES);
-        assert_eq!(postcard::from_bytes(GOLDEN_BYTES), Ok(declaration));
+        assert_eq!(postcard::to_stdvec(&(7i64, build_declaration())).unwrap(), GOLDEN_BYTES);
+    }
+
+    #[test]
+    fn take_a_declaration_once_and_only_while_it_is_recent() {
+        for (age_minutes, is_applied) in [(0, true), (14, true), (16, false), (-16, false)] {
+            let file_system = Arc::new(hearthdb_base::MemoryFileSystem::new(1));
+            let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
+            directory.write_value(FILE_NAME, &(0i64, build_declaration())).unwrap();
+            let declaration = LossDeclaration::take_stored(file_system.clone(), age_minutes * 60_000).unwrap();
+            assert_eq!(declaration, if is_applied { build_declaration() } else { LossDeclaration::default() });
+            file_system.crash();
+            assert_eq!(LossDeclaration::take_stored(file_system, 0).unwrap(), LossDeclaration::default());
+        }
     }
 
     #[test]
     fn fuzz_loss_declarations() {
-        hearthdb_fuzz::run_target([GOLDEN_BYTES], |value| postcard::from_bytes::<LossDeclaration>(value).is_ok());
+        hearthdb_fuzz::run_target([GOLDEN_BYTES], |value| {
+            postcard::from_bytes::<(i64, LossDeclaration)>(value).is_ok()
+        });
     }
 }

@@ -83,7 +83,7 @@ impl QuorumOverride {
         let (shard, position) = match message {
             StoreMessage::OverrideQuery { shard, lost_nodes, lost_regions, remaining_time, position } => {
                 // Any survivor of the catalog may become its leader, and must not use the names of an earlier command.
-                if host.list_lost_nodes().is_empty() {
+                if !self.pending_shards.contains_key(&shard) {
                     host.catalog_permission.lost_regions = lost_regions;
                 }
                 let own_position = host.replication.get_last_position(shard);

@@ -7,6 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+const NEW_CLUSTER: InitRequest = InitRequest::Cluster { awaits_announcements: true };
+
 /// A name is the node's region, or `c` for a catalog node, and an index.
 fn build_node(name: &str) -> NodeDescriptor {
     let role = if name.starts_with('c') { NodeRole::Catalog } else { NodeRole::Store };
@@ -33,6 +35,8 @@ struct MockCluster {
     /// The nodes that have been told to create their group.
     creating_nodes: BTreeSet<String>,
     has_root_permission: bool,
+    /// A store that the catalog nodes know from one second after the start.
+    late_store: Option<NodeDescriptor>,
 }
 
 impl MockCluster {
@@ -45,6 +49,8 @@ impl MockCluster {
                 round: 0,
                 incarnation: node.get_id().0,
                 initial_members: members.collect(),
+                configured_regions: vec!["a".to_owned(), "b".to_owned()],
+                has_replica_data: has_data,
                 has_data,
                 has_leader: has_data,
                 catalog_state: (has_data && node.name == "c0").then_some(CatalogState::Serving),
@@ -84,7 +90,9 @@ impl MockCluster {
                     self.creating_nodes.extend(action.creates_group.then(|| name.clone()));
                     self.has_root_permission |= action.permission.may_create_root;
                 }
-                let status = StoreMessage::BootstrapStatus(Box::new(BootstrapStatus { round, ..status.clone() }));
+                let mut status = BootstrapStatus { round, ..status.clone() };
+                status.known_stores.extend(self.late_store.clone().filter(|_| round > 20));
+                let status = StoreMessage::BootstrapStatus(Box::new(status));
                 let (from, message) = (Address { node, worker: 0 }, Message::Store(status));
                 initializer.handle_event(self, Event::Message { from, message });
             }
@@ -94,7 +102,7 @@ impl MockCluster {
 
     #[track_caller]
     fn check_creation(mut self, request: InitRequest, expected_nodes: &str) {
-        let is_new_cluster = matches!(request, InitRequest::Cluster);
+        let is_new_cluster = matches!(request, InitRequest::Cluster { .. });
         let error = self.run_request(request);
         assert_eq!(Vec::from_iter(self.creating_nodes).join(" "), expected_nodes, "{error}");
         assert_eq!(self.has_root_permission, is_new_cluster);
@@ -153,32 +161,39 @@ fn build_recreation(groups: &str, lost_nodes: &[&str], lost_regions: &[&str]) ->
 
 #[test]
 fn create_the_regions_of_a_new_cluster_after_its_catalog() {
-    MockCluster::new("").check_creation(InitRequest::Cluster, "c0 c1 c2");
+    MockCluster::new("").check_creation(NEW_CLUSTER, "c0 c1 c2");
     let form_group = |status: &mut BootstrapStatus| (status.has_data, status.has_leader) = (true, true);
     let interrupted_cluster = MockCluster::new("").update_status("c0", form_group).update_status("a0", form_group);
-    interrupted_cluster.check_creation(InitRequest::Cluster, "b0 b1 b2");
+    interrupted_cluster.check_creation(NEW_CLUSTER, "b0 b1 b2");
 }
 
 #[test]
 fn refuse_a_new_cluster_beside_a_silent_node_or_data() {
-    MockCluster::new("").stop_nodes("b2").check_refusal(InitRequest::Cluster, "do not answer: b2 at b2");
+    MockCluster::new("").stop_nodes("b2").check_refusal(NEW_CLUSTER, "do not answer: b2 at b2");
     for used_groups in ["a", "c", "abc"] {
-        MockCluster::new(used_groups).check_refusal(InitRequest::Cluster, "already initialized");
+        MockCluster::new(used_groups).check_refusal(NEW_CLUSTER, "already initialized");
     }
     let cluster = MockCluster::new("").update_status("b1", |status| status.has_data = true);
-    cluster.check_refusal(InitRequest::Cluster, "b1 holds data of a cluster");
+    cluster.check_refusal(NEW_CLUSTER, "b1 holds data of a cluster");
 }
 
 #[test]
 fn refuse_a_new_cluster_beside_a_region_that_the_configuration_omits() {
-    let cluster = MockCluster::new("").update_status("c1", |status| status.known_stores.push(build_node("d0")));
-    cluster.check_refusal(InitRequest::Cluster, "do not answer: d0 at d0");
+    let cluster = MockCluster { late_store: Some(build_node("d0")), ..MockCluster::new("") };
+    cluster.check_refusal(NEW_CLUSTER, "do not answer: d0 at d0");
+    let mut cluster = MockCluster::new("")
+        .update_status("a0", |status| status.newer_topology = Some(build_topology(2, &["a", "b", "d"])));
+    let empty_status = cluster.statuses["b0"].clone();
+    cluster.statuses.extend(["d0", "d1", "d2"].map(|name| (name.to_owned(), empty_status.clone())));
+    cluster.check_refusal(NEW_CLUSTER, "does not list region \"d\"");
 }
 
 #[test]
 fn refuse_nodes_whose_configurations_differ() {
+    let cluster = MockCluster::new("").update_status("c1", |status| status.configured_regions.truncate(1));
+    cluster.check_refusal(NEW_CLUSTER, "but the configuration of c1");
     let cluster = MockCluster::new("").update_status("a1", |status| status.initial_members.truncate(2));
-    cluster.check_refusal(InitRequest::Cluster, "different initial members");
+    cluster.check_refusal(NEW_CLUSTER, "different initial members");
     let cluster = MockCluster::new("bc")
         .update_status("c0", |status| status.newer_topology = Some(build_topology(2, &["b", "a"])));
     cluster.check_refusal(build_recreation("a", &[], &[]), "in their order");
@@ -228,7 +243,12 @@ fn refuse_unknown_names_and_groups_that_exist() {
     ] {
         MockCluster::new("bc").check_refusal(request, expected_message);
     }
-    let cluster = MockCluster::new("bc").update_status("a2", |status| status.has_data = true);
-    cluster.check_refusal(build_recreation("a", &[], &[]), "override-quorum");
-    MockCluster::new("").check_refusal(build_recreation("cab", &[], &[]), "nothing to recover from");
+    let create_cluster = || MockCluster::new("bc").update_status("a0", |status| status.has_data = true);
+    create_cluster().check_refusal(build_recreation("a", &[], &[]), "a0 has received its map");
+    let cluster =
+        create_cluster().update_status("a2", |status| (status.has_data, status.has_replica_data) = (true, true));
+    cluster.check_refusal(build_recreation("a", &[], &[]), "a2 holds its data");
+    for groups in ["cab", "c", "a"] {
+        MockCluster::new("").check_refusal(build_recreation(groups, &[], &[]), "nothing to recover from");
+    }
 }
