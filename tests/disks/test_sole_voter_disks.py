@@ -13,6 +13,8 @@ from harness import BINARY_PATH, Cluster, Database, Node, run_hearthdb, wait_unt
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
 
+pytestmark = pytest.mark.real_disk
+
 FIRST_SEGMENT_BYTES = 256 << 10
 BLOCKED_REASON = "cannot tell whether its disk is an old copy"
 
