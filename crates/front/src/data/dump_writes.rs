@@ -6,7 +6,7 @@
 //! # Invariants
 //! - The refusal covers every collection, so that the tool stops before it has dropped one.
 
-use super::forwarding::Operation;
+use super::operation::Operation;
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use hearthdb_catalog::RefreshReason;
