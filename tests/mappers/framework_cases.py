@@ -25,7 +25,8 @@ def run_payment(cluster: Cluster, scenario: str, has_conflict: bool) -> Verdict:
     )
     require_condition(result.returncode == 0, f"{script.name} succeeds, but it printed {result.stderr[-300:]!r}")
     outcome = json.loads(result.stdout)
-    return outcome["error"] is None and outcome["status"] == "paid", str(outcome)
+    is_paid_once = outcome["status"] == "paid" and outcome.get("paymentCount", 1) == 1
+    return outcome["error"] is None and is_paid_once, str(outcome)
 
 
 @define_case()
@@ -52,6 +53,34 @@ def check_mikro_orm_conflict_label(cluster: Cluster) -> Verdict:
 def check_mikro_orm_conflict_label_control(cluster: Cluster) -> Verdict:
     """The same without a conflict."""
     return run_payment(cluster, "mikroOrmTransientError", has_conflict=False)
+
+
+@pytest.mark.known_issue("MikroORM's repetition loses its writes after the transaction has lost its priority")
+@define_case()
+def check_mikro_orm_retry_after_stall(cluster: Cluster) -> Verdict:
+    """A repeated `transactional` stores its change if the conflict arises in a pause between a flush and the commit."""
+    return run_payment(cluster, "mikroOrmStall", has_conflict=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_mikro_orm_retry_after_stall_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_payment(cluster, "mikroOrmStall", has_conflict=False)
+
+
+@pytest.mark.known_issue("A Mongoose rerun repeats an unsaved change of a document from outside its callback")
+@define_case()
+def check_mongoose_increment_before_conflict(cluster: Cluster) -> Verdict:
+    """An increment of a document from outside is stored once if another document's earlier save has a conflict."""
+    return run_payment(cluster, "mongooseIncrement", has_conflict=True)
+
+
+@pytest.mark.slow
+@define_case()
+def check_mongoose_increment_before_conflict_control(cluster: Cluster) -> Verdict:
+    """The same without a conflict."""
+    return run_payment(cluster, "mongooseIncrement", has_conflict=False)
 
 
 @pytest.mark.known_issue("An abort after a failed commit hides the conflict in Node.js")
