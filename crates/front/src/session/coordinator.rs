@@ -7,7 +7,8 @@
 //! Each check returns a `Decision`. After `Wait`, the caller suspends the request and repeats the check when it resumes.
 //!
 //! # Invariants
-//! - A transaction does not commit on a request that was sent after another front had answered one of its statements.
+//! - A transaction does not commit on a request that was sent after another front had answered one of its statements,
+//!   unless that front could not reach its region's stores, which its error then says.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
@@ -202,12 +203,14 @@ impl<T> SessionCoordinator<T> {
                         SessionNumber { session, number: id.number },
                     );
                     let database_hash = hash_database_name(&operation.database_name);
-                    let (numbering, previous_attempt) =
+                    let (numbering, previous_write) =
                         environment.table.record_write(operation.user.id, number, (attempt, database_hash));
                     (identity.attempt, identity.numbering) = (Some(attempt), numbering);
-                    if previous_attempt.is_some_and(|previous| !self.attempts.is_answered(environment, &previous)) {
+                    if let Some(previous) =
+                        previous_write.filter(|write| !self.attempts.is_answered(environment, &write.attempt))
+                    {
                         let number_use = NumberUse { number: id.number, numbering, database_hash };
-                        self.attempts.report_database_switch(id.session, number_use);
+                        self.attempts.report_database_switch(id.session, number_use, !previous.is_finished);
                     }
                     if let Some(connection) = environment.find_connection(&request) {
                         connection.last_write_time_us = Some(attempt.time_us);
@@ -281,6 +284,9 @@ impl<T> SessionCoordinator<T> {
         let (Some((id, attempt)), Some(home)) = (operation.find_write_attempt(), home) else {
             return Decision::Proceed(());
         };
+        if let Some(session) = operation.session {
+            environment.table.finish_write(operation.user.id, SessionNumber { session, number: id.number });
+        }
         let age = now - request.arrival_time;
         if age > DISCONNECT_CHECK_AGE
             && environment.context.has_pending_disconnect(request.connection)
@@ -327,6 +333,11 @@ impl<T> SessionCoordinator<T> {
             self.registry.update_registration(environment.context, environment.router, id, now, |claim| {
                 claim.rounds.iter_mut().for_each(|round| round.is_required = false);
             });
+            let claim = self.registry.find_registration(id);
+            if claim.is_some_and(|claim| claim.has_skipped_region(self.region)) {
+                self.registry.remove_registration(id);
+                return Decision::Fail(SessionFailure::Unavailable);
+            }
             if let Decision::Wait(wait) = self.poll_claim(environment, id, (user.id, number), false) {
                 return Decision::Wait(wait);
             }
@@ -342,7 +353,8 @@ impl<T> SessionCoordinator<T> {
         }
         let own_region = self.region;
         self.poll_registration(*state, now, |abort| match abort.split_count {
-            ..MAX_SPLIT_COUNT => Decision::Proceed(abort.has_other_owner || abort.has_skipped_region(own_region)),
+            _ if abort.has_skipped_region(own_region) => Decision::Fail(SessionFailure::Unavailable),
+            ..MAX_SPLIT_COUNT => Decision::Proceed(abort.has_other_owner),
             split_count => Decision::Fail(SessionFailure::Rejected(build_split_failure(split_count))),
         })
     }

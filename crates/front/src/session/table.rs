@@ -110,11 +110,13 @@ pub struct Attempt {
 }
 
 #[derive(Clone, Copy)]
-struct LastWrite {
+pub struct LastWrite {
     number: u64,
     /// As in `NumberUse`.
     database_hash: u64,
-    attempt: WriteAttempt,
+    pub attempt: WriteAttempt,
+    /// Its database has answered it.
+    pub is_finished: bool,
 }
 
 pub struct Session {
@@ -380,16 +382,22 @@ impl SessionTable {
         user: UserId,
         request: SessionNumber,
         (attempt, database_hash): (WriteAttempt, u64),
-    ) -> (Numbering, Option<WriteAttempt>) {
+    ) -> (Numbering, Option<LastWrite>) {
         let result = self.update_session(user, request, |session, _| {
             let other_write = session.last_write.filter(|write| write.database_hash != database_hash);
             let is_shared = other_write.is_some_and(|write| write.number == request.number);
             let database_hash = if is_shared { 0 } else { database_hash };
-            session.last_write = Some(LastWrite { number: request.number, database_hash, attempt });
+            session.last_write = Some(LastWrite { number: request.number, database_hash, attempt, is_finished: false });
             let previous_write = other_write.filter(|write| request.number - write.number == 1);
-            Some((session.numbering, previous_write.map(|write| write.attempt)))
+            Some((session.numbering, previous_write))
         });
         result.ok().flatten().unwrap_or_default()
+    }
+
+    pub fn finish_write(&mut self, user: UserId, request: SessionNumber) {
+        let _ = self.update_session(user, request, |session, _| {
+            session.last_write.as_mut().map(|write| write.is_finished = true)
+        });
     }
 
     pub fn find_number_use(&mut self, user: UserId, session_id: SessionId) -> Option<NumberUse> {

@@ -95,9 +95,13 @@ impl WriteAttempts {
         }
     }
 
-    pub fn report_database_switch(&mut self, session: SessionKey, number_use: NumberUse) {
-        if self.database_switches.len() < MAX_SWITCH_COUNT {
+    /// With `is_concurrent`, the previous write is still running. No sequential session causes that, so no limit applies.
+    pub fn report_database_switch(&mut self, session: SessionKey, number_use: NumberUse, is_concurrent: bool) {
+        if is_concurrent || self.database_switches.len() < MAX_SWITCH_COUNT {
             self.database_switches.push((session, number_use));
+        }
+        if is_concurrent {
+            self.next_heartbeat_time = Instant::default();
         }
     }
 

@@ -13,6 +13,9 @@ use hearthdb_protocol::catalog::User;
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::sync::Arc;
 
+const UNREGISTERED_ABORT_NOTE: &str =
+    "; the stores have not registered the abort, so another front may still commit the transaction's other statements";
+
 pub enum SessionWaiter {
     Operation(Box<Operation>),
     Continuation(Continuation<()>),
@@ -89,7 +92,7 @@ impl FrontWorker {
         context: &mut dyn Context,
         request: ClientRequest,
         (user, number): (Arc<User>, SessionNumber),
-        failure: Failure,
+        mut failure: Failure,
     ) {
         let active = self.find_connection(&request).and_then(|connection| connection.request.as_ref());
         let state = active.map(|active| active.checks).unwrap_or_default();
@@ -104,6 +107,10 @@ impl FrontWorker {
                         if failure.error.code == ErrorCode::NoSuchTransaction =>
                     {
                         split_failure
+                    }
+                    Err(SessionFailure::Unavailable) => {
+                        failure.error.message += UNREGISTERED_ABORT_NOTE;
+                        adjust_split_failure(request.driver.mapper, failure)
                     }
                     Ok(true) | Err(_) => adjust_split_failure(request.driver.mapper, failure),
                 };

@@ -13,6 +13,9 @@ impl Client {
     pub(super) async fn divert_statement(&mut self, key: Key) -> bool {
         let (simulation, mut driver) = (self.driver.simulation.clone(), self.driver.clone_settings());
         driver.fronts.retain(|front| Some(*front) != self.driver.get_front());
+        if driver.fronts.is_empty() {
+            return false;
+        }
         driver.socket_timeout = 5 * SECOND;
         let mut command = doc! {"find": COLLECTION, "filter": {"_id": key}};
         command.extend(self.fields.clone());
@@ -22,6 +25,11 @@ impl Client {
         }
         let result = driver.run_command("diverted", &command).await;
         driver.close_connection();
-        matches!(result, Ok(_) | Err(Failure::Reply(_)))
+        match result {
+            Ok(_) => true,
+            // A front that is cut off can tell nobody.
+            Err(Failure::Reply(reply)) => !reply.get_str("errmsg").unwrap().contains("have not registered the abort"),
+            Err(Failure::NotSent | Failure::NoReply) => false,
+        }
     }
 }
