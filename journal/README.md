@@ -50,6 +50,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Schemas
 
 - [Expiry, timestamps and outcome records](schemas/expiry.md): why expiry is a commit, not a filter on reads.
+- [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
 ## Replication
@@ -58,6 +59,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
+- [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
 
 ## Storage
@@ -65,6 +67,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
+- [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.
 - [Bugs](storage/bugs.md)
 
 ## Catalog
@@ -88,6 +91,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Quorum overrides on stores](recovery/store-overrides.md): one home for each database after `--lost-nodes`.
 - [Second instances of a node](recovery/second-instances.md): a paused process resumes after its replacement.
 - [Empty founders created their region again](recovery/second-founding.md): telling a first start from a loss.
+- [Explicit bootstrap](recovery/explicit-bootstrap.md): `init` and `override-quorum` replace the inference from empty disks.
 - [An empty directory counted toward the catalog's majority](recovery/empty-directory-in-catalog-majority.md): which directories the catalog may recover from.
 - [Limits for which no fix is known](recovery/limits-without-a-fix.md): the arguments behind the fault model.
 - [Bugs](recovery/bugs.md)
@@ -96,6 +100,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [Atomic restores, and a backup that survives corruption](backup/atomic-restore.md): a failed restore leaves the live database unchanged.
 - [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
+- [No `mongorestore` under a schema, and no silent choices in a restore](backup/explicit-restores.md): refusing instead of reconciling.
+- [Checking the indexes of older databases](backup/index-check.md): why it reports and does not repair.
 - [Bugs](backup/bugs.md)
 
 ## Operations

@@ -5,7 +5,6 @@ Needs `mongodump`, `mongorestore` and `unshare` on PATH.
 
 import shutil
 import signal
-import subprocess
 import time
 from typing import Any
 
@@ -14,6 +13,7 @@ from pymongo.collection import Collection
 
 from cli.administration_cases import create_databases, create_deployment, insert_document, require_success
 from cli.procedure_cases import fill_databases, limit_region_bandwidth, move_to_small_disks
+from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
 from faults.harness import (
     REGIONS,
@@ -111,13 +111,13 @@ def create_unique_entries(cluster: Cluster, collection_options: dict[str, Any], 
 
 
 def judge_dump_restore(cluster: Cluster, source: Collection, target: Collection, *options: str) -> Verdict:
-    path, uri = cluster.temporary_directory / "dump", cluster.get_uri()
-    subprocess.run(["mongodump", "--quiet", "--uri", uri, "--db", source.database.name, "--out", path], check=True)
-    command = ["mongorestore", "--uri", uri, "--db", target.database.name, *options, path / source.database.name]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    errors = [line.split("\t")[-1] for line in result.stderr.splitlines() if "Failed" in line]
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory, source.database.name)
+    result = restore_dump(cluster.get_uri(), path, target.database.name, *options)
     count = target.count_documents({})
-    return count == DOCUMENT_COUNT, f"exit {result.returncode} with {count} of {DOCUMENT_COUNT} documents: {errors}"
+    return (
+        count == DOCUMENT_COUNT,
+        f"exit {result.returncode} with {count} of {DOCUMENT_COUNT} documents: {result.stderr}",
+    )
 
 
 @pytest.mark.slow
@@ -179,7 +179,7 @@ def restore_two_regions(cluster: Cluster, disk_mib: int) -> Verdict:
     create_databases(client, 4, region=REGIONS[1])
     names = create_databases(client, 1000, bytes(300_000))
     require_success(deployment, "backup", "--all", "--output", path)
-    move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]][-1:], disk_mib)
+    move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[1]][-1:], disk_mib)
     for name in names:
         client[name].entries.insert_one({"_id": "new"})
     process = deployment.start_cli("restore", "--drop", "--input", path, "--concurrency", 16)
@@ -230,7 +230,7 @@ def check_restore_into_local_and_slow_region_control(cluster: Cluster) -> Verdic
 def move_back_and_forth(cluster: Cluster, disk_mib: int) -> Verdict:
     deployment = create_deployment(cluster, region_count=2)
     names = fill_databases(deployment, database_count=8, document_count=2000)
-    [disk] = move_to_small_disks(cluster, deployment, deployment.founding_stores[REGIONS[1]][-1:], disk_mib)
+    [disk] = move_to_small_disks(cluster, deployment, deployment.initial_members[REGIONS[1]][-1:], disk_mib)
     for index in range(1, 17):
         result = deployment.run_cli("move-database", *names, "--to-region", REGIONS[index % 2])
         if result.returncode != 0:

@@ -4,7 +4,6 @@ Needs `mongodump` and `mongorestore` on PATH.
 """
 
 import signal
-import subprocess
 import time
 from typing import Any
 
@@ -12,6 +11,7 @@ import pytest
 
 from cli.admin_tool_cases import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
 from cli.administration_cases import insert_document
+from dumps import restore_dump, write_dump
 from faults.harness import REGIONS, Cluster, Verdict, define_case, require_condition, wait_until
 from schemas.recreation_cases import CASE_INSENSITIVE
 
@@ -22,14 +22,13 @@ def restore_dump_over_collection(cluster: Cluster, options: dict[str, Any]) -> V
     cluster.client.admin.command("applySchema", "app", collections=schema)
     database = cluster.create_database(schema="app")
     database.tags.insert_many([{"name": "work"}, {"name": "Work"}])
-    arguments = ["--uri", cluster.get_uri(), f"--archive={cluster.temporary_directory / 'dump'}"]
-    subprocess.run(["mongodump", *arguments, "--quiet", "--db", database.name], check=True, timeout=60)
+    path = write_dump(cluster.get_uri(), cluster.temporary_directory)
     cluster.client.admin.command("applySchema", "app", collections={})
     database.tags.drop()
     database.command("create", "tags", **options)
     cluster.client.admin.command("applySchema", "app", collections=schema)
     require_condition("name" in database.tags.index_information(), "the database adopts the index")
-    exit_code = subprocess.run(["mongorestore", *arguments, "--quiet", "--drop"], timeout=60, check=False).returncode
+    exit_code = restore_dump(cluster.get_uri(), path, database.name, "--drop").returncode
     document_count = database.tags.count_documents({})
     return document_count == 2, f"{exit_code=}, {document_count=}, options={database.tags.options()}"
 
@@ -61,7 +60,7 @@ def restart_stores_beside_refused_store(cluster: Cluster, restarts_refused_store
         process.send_signal(signal.SIGCONT)
     require_condition(wait_until(deployment.processes[SECOND_STORE].poll, 40), "the second store exits")
     time.sleep(8)
-    deployment.stop_nodes(deployment.founding_stores[REGIONS[1]][:2])
+    deployment.stop_nodes(deployment.initial_members[REGIONS[1]][:2])
     if restarts_refused_store:
         deployment.start_node(SECOND_STORE)
     time.sleep(3)
@@ -69,7 +68,7 @@ def restart_stores_beside_refused_store(cluster: Cluster, restarts_refused_store
     time.sleep(3)
     deployment.start_node(FIRST_STORE)
     is_ready = deployment.wait_until_ready(FIRST_STORE, 20)
-    deployment.stop_nodes(deployment.founding_stores[REGIONS[0]][:1])
+    deployment.stop_nodes(deployment.initial_members[REGIONS[0]][:1])
     time.sleep(5)
     client = deployment.create_client()
     failures = [name for name in names if name.startswith(REGIONS[0]) and insert_document(client, name) != "ok"]

@@ -45,10 +45,6 @@ pub struct Statement {
     /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
-    /// The user has `dbOwner` on the database.
-    pub is_from_owner: bool,
-    /// The connection's handshake names `mongorestore` as its application.
-    pub is_from_mongorestore: bool,
     /// The connection's handshake names a library that mishandles a failed commit. If a transaction's first statement
     /// has this, the leader reports its conflicts at its statements, and gives it priority from its first write.
     pub needs_early_conflicts: bool,
@@ -83,8 +79,6 @@ impl Statement {
             command,
             cursor_id,
             user,
-            is_from_owner: false,
-            is_from_mongorestore: false,
             needs_early_conflicts: false,
             origin,
             uses_staged_name: false,
@@ -126,7 +120,7 @@ pub enum SchemaConfirmation {
     Declined,
 }
 
-/// A reading of the wall clock of the shard's leader in `term`.
+/// A `ShardTime::expiry_time_ms` of the shard's leader in `term`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderTime {
     pub term: u64,

@@ -48,11 +48,17 @@ pub enum WritePressure {
     DiskFull,
 }
 
+/// Its `get_unix_time_ms` returns `ShardTime::unix_time_ms`, so a service never reads one node's wall clock.
 pub trait LeaderContext: Environment {
     fn get_shard(&self) -> ShardId;
     fn get_term(&self) -> u64;
     fn get_applied_index(&self) -> u64;
     fn get_write_pressure(&self) -> WritePressure;
+
+    /// Returns `ShardTime::expiry_time_ms`, the only time by which data may be deleted.
+    fn get_expiry_time_ms(&self) -> i64 {
+        self.get_unix_time_ms()
+    }
 
     /// Returns whether the disk is so far from full that incoming moves leave room for the clients' writes.
     fn has_room_for_moves(&self) -> bool {
@@ -88,14 +94,19 @@ pub trait LeaderContext: Environment {
         true
     }
 
-    /// Returns whether this node was started with `--lost-nodes`.
-    fn has_declared_lost_nodes(&self) -> bool {
-        false
+    fn get_catalog_permission(&self) -> crate::bootstrap::CatalogPermission {
+        Default::default()
     }
 
     /// Returns the names of the regions in this node's configuration, which may be newer than `get_topology`.
     fn list_configured_regions(&self) -> Vec<String> {
         self.get_topology().regions.iter().map(|region| region.name.clone()).collect()
+    }
+
+    /// Returns the stores that this node's configuration lists in its region. `get_topology` may have those of a lost
+    /// predecessor of the region.
+    fn list_configured_stores(&self) -> Vec<NodeId> {
+        Vec::new()
     }
 
     /// Returns `None` where work takes no real time.
@@ -149,6 +160,11 @@ pub trait ShardService {
     /// Returns whether a transaction or cursor is open, however old.
     fn has_snapshots(&self) -> bool {
         false
+    }
+
+    /// Returns why the service holds back all requests.
+    fn explain_wait(&self) -> Option<String> {
+        None
     }
 
     /// Returns whether a leader transfer would abort nothing that is about to finish.

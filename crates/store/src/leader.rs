@@ -2,6 +2,7 @@
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
+use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
@@ -97,7 +98,7 @@ impl Environment for ServiceContext<'_> {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        self.context.get_unix_time_ms()
+        self.host.replication.compute_shard_time(self.context, self.state.id.shard).unix_time_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -116,6 +117,10 @@ impl LeaderContext for ServiceContext<'_> {
 
     fn get_applied_index(&self) -> u64 {
         self.host.replicas[&self.state.id.shard].applied_index
+    }
+
+    fn get_expiry_time_ms(&self) -> i64 {
+        self.host.replication.compute_shard_time(self.context, self.state.id.shard).expiry_time_ms
     }
 
     fn is_log_exhausted(&self) -> bool {
@@ -158,12 +163,17 @@ impl LeaderContext for ServiceContext<'_> {
         &self.state.overrides
     }
 
-    fn has_declared_lost_nodes(&self) -> bool {
-        !self.host.settings.lost_nodes.is_empty()
+    fn get_catalog_permission(&self) -> CatalogPermission {
+        self.host.catalog_permission.clone()
     }
 
     fn list_configured_regions(&self) -> Vec<String> {
         self.host.settings.topology.regions.iter().map(|region| region.name.clone()).collect()
+    }
+
+    fn list_configured_stores(&self) -> Vec<NodeId> {
+        let region = self.host.settings.topology.get_region(self.host.region);
+        region.iter().flat_map(|region| &region.stores).map(|store| store.get_id()).collect()
     }
 
     fn is_confirmed_by_placement(&self) -> bool {

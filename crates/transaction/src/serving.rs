@@ -222,10 +222,10 @@ impl ServingCopy {
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));
             }
-            if self.is_schema_required(shard, hint)? || self.lacks_schema_definition(shard, operation) {
+            if self.is_schema_required(shard, hint)? {
                 return Ok(HandlerResult::Respond(DataResponse::SchemaRequired, Validity::Permanent));
             }
-            if let Some(response) = self.wait_for_expiry(shard, hint, progress)? {
+            if let Some(response) = self.wait_for_expiry(shard, operation, hint, progress)? {
                 return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
         }
@@ -237,8 +237,8 @@ impl ServingCopy {
             DataOperation::Write { term, .. } if term != shard.context.get_term() => {
                 Ok(HandlerResult::Respond(DataResponse::StaleTerm, Validity::CurrentTerm))
             }
-            DataOperation::Write { id, has_driver_id, ref statement, ref schema, .. } => {
-                self.run_write(shard, id, has_driver_id, statement, schema, progress)
+            DataOperation::Write { id, has_driver_id, ref statement, .. } => {
+                self.run_write(shard, id, has_driver_id, statement, progress)
             }
             DataOperation::Begin { id, ref statement, .. } => self.begin_transaction(shard, id, statement, progress),
             DataOperation::Continue { id, handle, statement_index, ref statement } => {
@@ -266,6 +266,7 @@ impl ServingCopy {
         self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
         self.should_resume |= std::mem::take(&mut self.is_apply_awaited);
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
+        self.should_resume |= self.expiry.handle_applied(shard.state.applied_proposal);
         if self.unapplied_step.take_if(|step| *step <= shard.state.applied_proposal).is_some() {
             self.expiry.handle_step_applied();
             self.should_resume = true;

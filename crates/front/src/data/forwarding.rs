@@ -101,7 +101,7 @@ impl FrontWorker {
             .await_ticket(ticket, |worker, context, result| worker.handle_route(context, operation, result));
     }
 
-    fn handle_route(
+    pub(super) fn handle_route(
         &mut self,
         context: &mut dyn Context,
         operation: Box<Operation>,
@@ -176,6 +176,9 @@ impl FrontWorker {
 
     /// Gives new work its schema version and passes it through overload control.
     pub(super) fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
+        if operation.is_dump_write && route.schema.is_some() {
+            return super::dump_writes::refuse_dump_write(self, operation, route);
+        }
         let needs_definition = operation.delivery.needs_schema_definition;
         let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
         *hint = SchemaHint::default();
