@@ -32,8 +32,11 @@ later get a time that identifies it.
 
 The first design removed the mark only at a commit. That breaks a session that is reused after the application's own abort, and
 Mongoose's tests, which throw a transient error themselves. The abort now removes it, unless the transaction had a transient
-failure, or the abort may follow a network error. A closed connection of the last statement counts as one, which also covers
-socket timeouts.
+failure, or the abort may follow a network error. A closed connection of the last statement counts as one.
+
+That covers a socket timeout only if the front sees the close before the abort. A stalled request stalls the close too, and
+the rerun then omits the save, as it did with the comparison. Accepting only an abort within 250 ms of the last reply would
+close that, but would refuse a session after every slow abort of its application.
 
 ## Wrong guesses
 
