@@ -2,6 +2,7 @@
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
+use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
@@ -158,12 +159,17 @@ impl LeaderContext for ServiceContext<'_> {
         &self.state.overrides
     }
 
-    fn has_declared_lost_nodes(&self) -> bool {
-        !self.host.settings.lost_nodes.is_empty()
+    fn get_catalog_permission(&self) -> CatalogPermission {
+        self.host.catalog_permission.clone()
     }
 
     fn list_configured_regions(&self) -> Vec<String> {
         self.host.settings.topology.regions.iter().map(|region| region.name.clone()).collect()
+    }
+
+    fn list_configured_stores(&self) -> Vec<NodeId> {
+        let region = self.host.settings.topology.get_region(self.host.region);
+        region.iter().flat_map(|region| &region.stores).map(|store| store.get_id()).collect()
     }
 
     fn is_confirmed_by_placement(&self) -> bool {
