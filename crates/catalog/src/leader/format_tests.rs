@@ -165,14 +165,14 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         &format!("01 0102 00 0304 0506 01070809016b 0a0b {users}"),
         &format!(
             "Replica PerFeed FeedState FeedLog 1 2 0 None 3 4 FeedState FeedLog 5 6 0 {load} 10 11 {user_values} \
-             HistoryClaim 0 0 0 false false {unstored} None"
+             HistoryClaim 0 0 0 false {unstored} None"
         ),
     );
     for version in ["02", "03"] {
         add_row(
             decode_row::<Replica>,
             &format!("{version} {feeds} {users} 0e0f 10"),
-            &format!("Replica {feed_values} {user_values} HistoryClaim 14 15 16 false false {unstored} None"),
+            &format!("Replica {feed_values} {user_values} HistoryClaim 14 15 16 false {unstored} None"),
         );
     }
     rows
