@@ -7,6 +7,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Transactions
 
 - [Abort storms](transactions/abort-storms.md): repair and retry scheduling for 150 writers on one document, each measured alone.
+- [Conflicts at the statement](transactions/early-conflicts.md): an expiring priority for libraries that mishandle a failed commit.
 - [Conflict detection, old versions and outcome records](transactions/conflict-detection.md): serializable commits without locks.
 - [Read versions: the leader's applied index, confirmed by the caller's probes](transactions/read-versions.md): no stale read, without clocks or another hop.
 - [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.
@@ -18,11 +19,14 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [A transaction that reached two fronts committed in part](sessions/transaction-on-two-fronts.md): why there is a session registry.
 - [One of two concurrent writes of a session was dropped](sessions/concurrent-writes-of-one-session.md): telling a retry from another write with its `txnNumber`.
+- [One claim per transaction](sessions/one-claim-per-transaction.md): a lease in place of the read before the commit, and partitions in place of one thread.
+- [Retryable writes register nothing](sessions/writes-without-registration.md): fronts ask each other only when an outcome record names another attempt.
 - [Bugs](sessions/bugs.md)
 
 ## Drivers
 
 - [An object mapper's rerun committed without its saves](drivers/rerun-without-saved-changes.md): the check of reruns.
+- [No rerun of an object mapper's transaction after a write](drivers/no-rerun-after-a-write.md): one rule in place of that check.
 - [Libraries mishandle a conflict at the commit](drivers/libraries-after-a-failed-commit.md): Django, MikroORM, and what was tried.
 - [Defects of drivers](drivers/driver-defects.md): why no server can fix each.
 - [Bugs](drivers/bugs.md)
@@ -30,6 +34,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Front
 
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
+- [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
@@ -45,6 +50,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Schemas
 
 - [Expiry, timestamps and outcome records](schemas/expiry.md): why expiry is a commit, not a filter on reads.
+- [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
 ## Replication
@@ -53,6 +59,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
+- [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
 
 ## Storage
@@ -60,6 +67,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
+- [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.
 - [Bugs](storage/bugs.md)
 
 ## Catalog
@@ -92,6 +100,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [Atomic restores, and a backup that survives corruption](backup/atomic-restore.md): a failed restore leaves the live database unchanged.
 - [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
+- [No `mongorestore` under a schema, and no silent choices in a restore](backup/explicit-restores.md): refusing instead of reconciling.
+- [Checking the indexes of older databases](backup/index-check.md): why it reports and does not repair.
 - [Bugs](backup/bugs.md)
 
 ## Operations

@@ -40,8 +40,14 @@ define_planted_bugs! {
     NoCatalogCheckAfterOverride,
     /// Each statement decides by its own clock which documents have expired, outside the serial order.
     ExpiryOutsideSerialOrder,
+    /// A leader expires documents by its own wall clock, whatever those of the other voters read.
+    ExpiryByLeaderClock,
     /// A request whose outcome record has expired is treated as new.
     OutcomeExpiryWithoutTrace,
+    /// The session registry grants the claim of a transaction to every front.
+    NoClaimConflict,
+    /// A front reports the abort of a transaction while another front's lease still lets that commit it.
+    NoLeaseWait,
 }
 
 impl std::str::FromStr for PlantedBug {

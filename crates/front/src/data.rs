@@ -2,8 +2,10 @@
 
 pub mod concerns;
 pub mod cursors;
+mod dump_writes;
 pub mod empty_database;
 pub mod forwarding;
+pub mod operation;
 pub mod outcome;
 pub mod quarantine;
 pub mod recovery_token;

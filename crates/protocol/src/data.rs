@@ -2,6 +2,7 @@
 
 use crate::catalog::UserId;
 use crate::message::CallId;
+use crate::write_inquiry::{Numbering, WriteAttempt};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -44,10 +45,9 @@ pub struct Statement {
     /// It also identifies the first statement of a transaction.
     pub cursor_id: i64,
     pub user: UserId,
-    /// The user has `dbOwner` on the database.
-    pub is_from_owner: bool,
-    /// The connection's handshake names `mongorestore` as its application.
-    pub is_from_mongorestore: bool,
+    /// The connection's handshake names a library that mishandles a failed commit. If a transaction's first statement
+    /// has this, the leader reports its conflicts at its statements, and gives it priority from its first write.
+    pub needs_early_conflicts: bool,
     /// Describes the client for `OperationReport`. Only fronts decode it.
     pub origin: Bytes,
     /// The client named the database by its staged name.
@@ -65,6 +65,12 @@ pub struct RetryIdentity {
     pub command_hash: u64,
     /// The session's key in outcome records of version 1.
     pub version_1_session: SessionKey,
+    /// Set if the driver can give one `txnNumber` to concurrent writes. Outcome records store it.
+    pub attempt: Option<WriteAttempt>,
+    /// What the front knows. Outcome records store it too.
+    pub numbering: Numbering,
+    /// The front has handled a `DataResponse::RepeatedWrite`.
+    pub allows_repetition: bool,
 }
 
 impl Statement {
@@ -73,8 +79,7 @@ impl Statement {
             command,
             cursor_id,
             user,
-            is_from_owner: false,
-            is_from_mongorestore: false,
+            needs_early_conflicts: false,
             origin,
             uses_staged_name: false,
             copy_token: 0,
@@ -115,7 +120,7 @@ pub enum SchemaConfirmation {
     Declined,
 }
 
-/// A reading of the wall clock of the shard's leader in `term`.
+/// A `ShardTime::expiry_time_ms` of the shard's leader in `term`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderTime {
     pub term: u64,
@@ -220,6 +225,18 @@ pub enum DataResponse {
     /// This delivery of a `Read`, `Write` or `Begin` was not executed, because documents are due and the directory has not
     /// confirmed the schema's version. Resend the request with `SchemaHint::confirmation`.
     SchemaUnconfirmed(LeaderTime),
+    /// `reply` is that of the equal `Write` with the same id that `first_attempt` has run.
+    Replayed {
+        reply: Bytes,
+        first_attempt: WriteAttempt,
+        numbering: Numbering,
+    },
+    /// This delivery of a `Write` was not executed, because it may be a retry of `previous_attempt`, which has an equal
+    /// command and a lower `txnNumber`. Resend the request with `RetryIdentity::allows_repetition`.
+    RepeatedWrite {
+        previous_attempt: WriteAttempt,
+        numbering: Numbering,
+    },
 }
 
 /// The state of the transaction after a statement.

@@ -78,8 +78,11 @@ pub struct Driver {
     pub fronts: Vec<NodeIndex>,
     /// Tells the front that the client resends a command after `REAUTHENTICATION_REQUIRED`.
     pub resends_commands: bool,
+    /// Names a library that gets its conflicts at the statement.
+    pub needs_early_conflicts: bool,
     credentials: Credentials,
     connection: Option<ConnectionId>,
+    last_front: Option<NodeIndex>,
 }
 
 impl Driver {
@@ -92,8 +95,10 @@ impl Driver {
             socket_timeout: 20 * SECOND,
             fronts,
             resends_commands: false,
+            needs_early_conflicts: false,
             credentials: Credentials { user: user.into(), password: PASSWORD.into() },
             connection: None,
+            last_front: None,
         }
     }
 
@@ -102,6 +107,11 @@ impl Driver {
         let (simulation, fronts, credentials) =
             (self.simulation.clone(), self.fronts.clone(), self.credentials.clone());
         Self { simulation, fronts, credentials, connection: None, ..*self }
+    }
+
+    /// Returns the front of the latest connection.
+    pub fn get_front(&self) -> Option<NodeIndex> {
+        self.last_front
     }
 
     /// Makes the next command choose a front again.
@@ -180,9 +190,11 @@ impl Driver {
 
     async fn connect_to_front(&mut self) -> Option<()> {
         let front = self.simulation.choose_value(&self.fronts);
+        self.last_front = Some(front);
         self.connection = self.simulation.get_world().open_connection(front, self.simulation.get_current_task());
-        if self.resends_commands {
-            let hello = rawdoc! {"hello": 1, "client": {"driver": {"name": "hearthdb-client", "version": "0.1"}}};
+        if self.resends_commands || self.needs_early_conflicts {
+            let name = if self.resends_commands { "hearthdb-client" } else { "PyMongo|Motor" };
+            let hello = rawdoc! {"hello": 1, "client": {"driver": {"name": name, "version": "0.1"}}};
             self.exchange_message("admin", &hello).await?;
         }
         let mut scram = ScramClient::new(&self.credentials, self.simulation.draw_number(0..u64::MAX).to_string());

@@ -17,7 +17,6 @@ use crate::placement_client::PlacementClient;
 use crate::recovery::quorum_override::QuorumOverride;
 use crate::recovery::rebuild::{Grant, RebuildArbiter};
 use crate::recovery::sole_voters::SoleVoterGuard;
-use crate::registry_recovery::RegistryRecovery;
 use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
 use crate::snapshot::sender::SnapshotSender;
@@ -38,12 +37,12 @@ use hearthdb_storage::EngineEvent;
 use maintenance::Shutdown;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
     session_registry: SessionRegistry,
-    registry_recovery: RegistryRecovery,
     applier: Applier,
     bootstrap_member: BootstrapMember,
     founding_guard: FoundingGuard,
@@ -79,10 +78,10 @@ impl StoreWorker {
         let mut host = Host::open(context, settings, file_system, &directory)?;
         let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
         let now = context.get_time();
+        let max_transaction_duration = Duration::from_millis(host.settings.limits.max_transaction_duration_ms);
         Ok(Self {
             leaders: Leaders::new(&host.settings),
-            session_registry: SessionRegistry::new(now),
-            registry_recovery: RegistryRecovery::default(),
+            session_registry: SessionRegistry::new(host.region, max_transaction_duration, now),
             applier: Applier::new(),
             bootstrap_member: BootstrapMember::new(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory)?,
@@ -140,15 +139,10 @@ impl StoreWorker {
                 delta.changes.founding_id = host.founding_id.or(delta.changes.founding_id);
                 context.send_message(from, &Message::MapReply { region, delta });
             }
-            Message::RegisterSession { call, record } => {
-                let (record, coverage) = self.session_registry.add_record(record, context.get_time());
-                context.send_message(from, &Message::SessionRegistered { call, record, coverage });
-            }
-            Message::CopyRegistry(request) => {
-                self.registry_recovery.handle_request(context, &mut self.session_registry, from, request);
-            }
-            Message::RegistryCopied(page) => {
-                self.registry_recovery.handle_page(context, host, &mut self.session_registry, from.node, *page);
+            Message::Session(message) => {
+                if self.session_registry.handle_message(context, host.get_map(), from, message) {
+                    self.placement_client.request_heartbeat();
+                }
             }
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),

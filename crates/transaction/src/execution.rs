@@ -60,10 +60,6 @@ pub(crate) struct Program {
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
     pub schema: SchemaContext,
-    pub is_from_owner: bool,
-    pub is_from_mongorestore: bool,
-    pub pending_schema_version: Option<u64>,
-    pub schema_definition: Option<Bytes>,
 }
 
 /// A statement and the reply that its client has seen.
@@ -90,7 +86,7 @@ pub(crate) struct ReadWriteSet {
 }
 
 impl ReadWriteSet {
-    fn roll_back_statement(&mut self) {
+    pub fn roll_back_statement(&mut self) {
         let undo_log = std::mem::take(&mut self.undo_log);
         self.roll_back_writes(&undo_log);
         self.undo_log = UndoLog::new(&self.writes);

@@ -6,13 +6,11 @@
 //! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
 //! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
 
-pub use super::document_writes::{is_repeated_statement, list_requirements};
-pub use super::statement_queue::{Ticket, Wait, compute_poll_interval};
+pub use super::statement_queue::{Ticket, Wait};
 
-use super::document_writes::DocumentWrites;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
-use crate::compatibility::driver::ObjectMapper;
+use crate::compatibility::rerun_guard::RerunGuard;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
 use crate::sharded_map::ShardedMap;
@@ -21,16 +19,21 @@ use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle, TransactionId};
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
+use hearthdb_protocol::session_registry::ClaimOwner;
+use hearthdb_protocol::write_inquiry::{NumberUse, Numbering, WriteAttempt};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
 /// A statement that overtakes its transaction's first one, on another connection, waits this long for it.
 const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
 const SESSION_OVERDRAFT_DIVISOR: usize = 8;
 
+/// Partitioned by `SessionId`, so that a session can be found without the id of its user.
 pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
 
 /// A transaction's state on the leader of its database's shard.
@@ -41,6 +44,18 @@ pub struct StoreTransaction {
     pub handle: TransactionHandle,
     pub statement_count: u32,
     pub has_writes: bool,
+}
+
+/// The session registry's grant of a transaction to this front.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldClaim {
+    pub id: TransactionId,
+    pub owner: ClaimOwner,
+    pub home: Option<ShardId>,
+    /// When the latest granted request was sent.
+    pub start_time: Instant,
+    /// A commit that arrives later must verify the claim.
+    pub lease_end_time: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +74,8 @@ pub struct Transaction {
     pub database_name: Arc<str>,
     /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
     pub store: Option<StoreTransaction>,
+    /// Set before the first statement is answered, unless the driver is sequential.
+    pub claim: Option<HeldClaim>,
     /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
     timeout_start_time: Instant,
     revocation_count: u64,
@@ -86,31 +103,30 @@ impl Transaction {
     }
 }
 
-/// What links a transaction to other fronts, and to the attempts before and after it.
+/// What links a transaction to the attempts before and after it.
 #[derive(Default)]
 pub struct Attempt {
-    /// Set once the registry has shown that only this front has started the transaction.
-    pub owner: Option<u64>,
-    /// Precedes every registration of the transaction by this front.
-    pub start_time: Instant,
-    /// Another front can have started the transaction too, or other stores have stood in for a directory's voters.
-    pub needs_start_record: bool,
-    pub split_count: u8,
-    pub writes: DocumentWrites,
-    /// Set if the connection of a successful statement names one.
-    pub mapper: Option<ObjectMapper>,
-    /// `Connection::answered_request_time` of an object mapper's latest successful statement.
-    pub answered_request_time: Weak<Mutex<Instant>>,
+    pub rerun_guard: Option<RerunGuard>,
+}
+
+#[derive(Clone, Copy)]
+struct LastWrite {
+    number: u64,
+    /// As in `NumberUse`.
+    database_hash: u64,
+    attempt: WriteAttempt,
 }
 
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
-    /// This front has also received the `txnNumber` before `id.number`.
-    has_previous_number: bool,
+    /// From the numbers that this front has received.
+    numbering: Numbering,
+    /// Set only if the driver can reuse numbers.
+    last_write: Option<LastWrite>,
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
-    attempt: Option<Box<Attempt>>,
+    attempt: Attempt,
     queue: StatementQueue,
 }
 
@@ -128,15 +144,6 @@ impl Session {
         if let Some(transaction) = &mut self.transaction {
             transaction.close(Phase::Aborted, releases);
         }
-        self.free_ended_writes();
-    }
-
-    fn free_ended_writes(&mut self) {
-        if let Some(attempt) =
-            self.attempt.as_mut().filter(|_| !self.transaction.as_ref().is_some_and(Transaction::is_open))
-        {
-            attempt.writes = DocumentWrites::default();
-        }
     }
 }
 
@@ -148,13 +155,16 @@ pub enum StatementStart {
 /// How to answer `commitTransaction` or `abortTransaction`.
 #[derive(Debug)]
 pub enum EndAction {
-    ReplyOk,
+    /// Has the id of a transaction that is committed without writes.
+    ReplyOk(Option<TransactionId>),
     SendCommit {
         database_name: Arc<str>,
         store: StoreTransaction,
         /// An earlier request may have committed the transaction.
         is_repeated: bool,
     },
+    /// The claim must be verified first.
+    Verify(HeldClaim),
     /// Only the store knows the outcome.
     Recover,
     Wait(Wait),
@@ -185,7 +195,7 @@ impl SessionTable {
         database_name: Option<Arc<str>>,
     ) -> Result<Option<TransactionId>, Failure> {
         let key = (user.id, request.session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
                 && !entries.contains_key(&key)
             {
@@ -203,9 +213,10 @@ impl SessionTable {
             let session = entries.entry(key).or_insert_with(|| Session {
                 id: derive_transaction_id(&user.name, request),
                 last_use_time: now,
-                has_previous_number: false,
+                numbering: Numbering::Unknown,
+                last_write: None,
                 transaction: None,
-                attempt: None,
+                attempt: Attempt::default(),
                 queue: StatementQueue::default(),
             });
             check_number(session, request)?;
@@ -219,17 +230,15 @@ impl SessionTable {
             }
             session.abort_transaction(&mut self.releases);
             session.queue.clear_tickets();
-            if request.number > session.id.number {
-                session.has_previous_number = request.number - session.id.number == 1;
-            }
+            session.numbering = session.numbering.derive_numbering(session.id.number, request.number);
             session.id.number = request.number;
             session.last_use_time = now;
-            session.attempt =
-                database_name.is_some().then(|| Box::new(Attempt { start_time: now, ..Attempt::default() }));
+            session.attempt = Attempt::default();
             session.transaction = database_name.map(|database_name| Transaction {
                 phase: Phase::Executing,
                 database_name,
                 store: None,
+                claim: None,
                 timeout_start_time: now,
                 revocation_count: user.revocation_count,
             });
@@ -295,7 +304,7 @@ impl SessionTable {
 
     pub fn end_transaction(
         &mut self,
-        now: Instant,
+        (now, arrival_time): (Instant, Instant),
         user: &User,
         request: SessionNumber,
         token_handle: Option<TransactionHandle>,
@@ -316,18 +325,15 @@ impl SessionTable {
                 // After a revocation the user may learn the outcome, given a role, but no longer cause it.
                 (Phase::Committed, true) if user.get_role(&transaction.database_name).is_none() => return None,
                 (Phase::Committing, true) if transaction.revocation_count != user.revocation_count => return None,
-                (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk)),
+                (Phase::Committed, true) => return Some(Ok(EndAction::ReplyOk(Some(session.id)))),
                 (Phase::Committing, false) => return None,
                 (Phase::Committing, true) | (Phase::Executing | Phase::Idle, false) => {}
                 _ => {
                     if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
                         return Some(Err(failure));
                     }
-                    if session.attempt.as_ref().is_some_and(|attempt| !attempt.writes.has_required_writes()) {
-                        transaction.close(Phase::Aborted, releases);
-                        let message = "the transaction omits a write that its aborted attempt had made or doubles it, or the \
-                                       writes of the session's previous transaction are unknown";
-                        return Some(Err(Failure::new(ErrorCode::WriteConflict, message).forbid_rerun()));
+                    if let Some(claim) = transaction.claim.filter(|claim| claim.lease_end_time < arrival_time) {
+                        return Some(Ok(EndAction::Verify(claim)));
                     }
                 }
             }
@@ -337,7 +343,7 @@ impl SessionTable {
                 return Some(Ok(EndAction::SendCommit { database_name, store: store.clone(), is_repeated }));
             }
             transaction.close(if is_commit { Phase::Committed } else { Phase::Aborted }, releases);
-            Some(Ok(EndAction::ReplyOk))
+            Some(Ok(EndAction::ReplyOk(is_commit.then_some(session.id))))
         });
         result?.unwrap_or(Ok(EndAction::Recover))
     }
@@ -349,32 +355,61 @@ impl SessionTable {
         request: SessionNumber,
         update: impl FnOnce(&mut Attempt) -> R,
     ) -> Option<R> {
-        self.update_session(user, request, |session, _| session.attempt.as_deref_mut().map(update)).ok()?
+        self.update_session(user, request, |session, _| {
+            session.transaction.is_some().then(|| update(&mut session.attempt))
+        })
+        .ok()?
     }
 
-    /// Returns `Attempt::owner`, `Attempt::start_time` and the database's shard, while the transaction is open.
-    pub fn get_open_owner(&mut self, user: UserId, request: SessionNumber) -> Option<(u64, Instant, Option<ShardId>)> {
-        let result = self.update_session(user, request, |session, _| {
-            let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_open())?;
-            let attempt = session.attempt.as_ref()?;
-            Some((attempt.owner?, attempt.start_time, transaction.store.as_ref().map(|store| store.route.home.shard)))
+    pub fn record_claim(&mut self, user: UserId, request: SessionNumber, claim: HeldClaim) {
+        let _ = self.update_session(user, request, |session, _| {
+            let known_claim = &mut session.transaction.as_mut()?.claim;
+            // Two commits can verify the claim at once.
+            known_claim.is_none_or(|known| known.start_time <= claim.start_time).then(|| *known_claim = Some(claim))
         });
-        result.ok()?
     }
 
-    /// Returns when the transaction's latest statement started, or when its connection, if still open, was last used.
-    /// Returns `None` if this front has run no statement.
-    pub fn get_last_use_time(&mut self, user: UserId, request: SessionNumber) -> Option<Instant> {
+    pub fn find_claim(&mut self, user: UserId, request: SessionNumber) -> Option<HeldClaim> {
+        self.update_session(user, request, |session, _| session.transaction.as_ref()?.claim).ok()?
+    }
+
+    /// Returns which lower numbers this front has received, and the write with the previous one if that has named another
+    /// database.
+    pub fn record_write(
+        &mut self,
+        user: UserId,
+        request: SessionNumber,
+        (attempt, database_hash): (WriteAttempt, u64),
+    ) -> (Numbering, Option<WriteAttempt>) {
         let result = self.update_session(user, request, |session, _| {
-            let request_time = session.attempt.as_ref().and_then(|attempt| attempt.answered_request_time.upgrade());
-            request_time.and_then(|time| time.lock().ok().map(|time| *time)).max(Some(session.last_use_time))
+            let other_write = session.last_write.filter(|write| write.database_hash != database_hash);
+            let is_shared = other_write.is_some_and(|write| write.number == request.number);
+            let database_hash = if is_shared { 0 } else { database_hash };
+            session.last_write = Some(LastWrite { number: request.number, database_hash, attempt });
+            let previous_write = other_write.filter(|write| request.number - write.number == 1);
+            Some((session.numbering, previous_write.map(|write| write.attempt)))
         });
-        result.ok()?
+        result.ok().flatten().unwrap_or_default()
     }
 
-    /// Returns whether this front has received the `txnNumber` before that of `request`.
-    pub fn has_previous_number(&mut self, user: UserId, request: SessionNumber) -> bool {
-        matches!(self.update_session(user, request, |session, _| Some(session.has_previous_number)), Ok(Some(true)))
+    pub fn find_number_use(&mut self, user: UserId, session_id: SessionId) -> Option<NumberUse> {
+        self.entries.update_partition(&session_id, |entries| {
+            let session = entries.get(&(user, session_id))?;
+            let transaction_hash =
+                session.transaction.as_ref().map(|transaction| hash_database_name(&transaction.database_name));
+            let write = session.last_write.filter(|write| write.number == session.id.number);
+            let database_hash = transaction_hash.or(write.map(|write| write.database_hash)).unwrap_or(0);
+            Some(NumberUse { number: session.id.number, numbering: session.numbering, database_hash })
+        })
+    }
+
+    /// Aborts the transaction `request` of any user with `user_name`. A user that is created again gets another id.
+    pub fn abort_transaction_by_name(&mut self, user_name: &str, request: SessionNumber) {
+        let id = derive_transaction_id(user_name, request);
+        self.entries.update_partition(&request.session, |entries| {
+            let sessions = entries.values_mut().filter(|session| session.id == id);
+            sessions.for_each(|session| session.abort_transaction(&mut self.releases));
+        });
     }
 
     /// Returns whether this front has started the transaction, which may have ended since.
@@ -411,7 +446,7 @@ impl SessionTable {
     /// Aborts the open transaction of a session, if it has one.
     pub fn abort_session(&mut self, user: UserId, session: SessionId) {
         let key = (user, session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             entries.entry(key).and_modify(|session| session.abort_transaction(&mut self.releases));
         });
     }
@@ -457,7 +492,7 @@ impl SessionTable {
             if age > abandoned_age {
                 session.abort_transaction(&mut self.releases);
                 session.transaction.take_if(|transaction| transaction.is_in_progress());
-                session.attempt = None;
+                session.attempt = Attempt::default();
             }
             age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
         });
@@ -471,12 +506,10 @@ impl SessionTable {
         update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
     ) -> Result<Option<R>, Failure> {
         let key = (user, request.session);
-        self.entries.update_partition(&key, |entries| {
+        self.entries.update_partition(&key.1, |entries| {
             let Some(session) = entries.get_mut(&key) else { return Ok(None) };
             check_number(session, request)?;
-            let result = if session.id.number == request.number { update(session, &mut self.releases) } else { None };
-            session.free_ended_writes();
-            Ok(result)
+            Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
         })
     }
 }
@@ -498,14 +531,8 @@ pub fn derive_version_1_key(user: UserId, session: SessionId) -> SessionKey {
     hash_session_key(&[&user.0.to_le_bytes(), &session.to_le_bytes()])
 }
 
-/// Returns the id under which the registry knows the retryable write `id` to `database_name`.
-pub fn derive_write_id(id: TransactionId, database_name: &str) -> TransactionId {
-    TransactionId { session: hash_session_key(&[b"write", &id.session.0, database_name.as_bytes()]), ..id }
-}
-
-/// Returns the id under which the registry knows which numbers the session of `id` has used.
-pub fn derive_numbering_id(id: TransactionId) -> TransactionId {
-    TransactionId { session: hash_session_key(&[b"numbering", &id.session.0]), ..id }
+pub fn hash_database_name(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
 }
 
 pub fn build_unknown_transaction_failure(request: SessionNumber) -> Failure {

@@ -1,33 +1,113 @@
-//! One session whose requests reach two fronts.
+//! One transaction whose statements reach two fronts.
 
 use crate::fixture::*;
-use bson::doc;
+use bson::{Document, doc};
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::message::Response;
-use hearthdb_protocol::worker::Event;
-use std::time::Duration;
+use hearthdb_protocol::worker::{ConnectionId, Event, Worker};
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
+/// Longer than a lease.
+const LEASE_EXPIRY_MS: u64 = 300;
+const STORE_NAMES: [&str; 3] = ["local", "second", "third"];
+
+/// Returns a front of a region with three stores, and a connection of `driver_name`.
+fn start_replicated_front(driver_name: &str) -> (Fixture, ConnectionId) {
+    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..]);
+    let connection = front.connect_driver(driver_name);
+    (front, connection)
+}
+
+fn open_transaction(front: &mut Fixture, connection: ConnectionId, number: i64) {
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
+}
+
+fn commit_transaction(front: &mut Fixture, connection: ConnectionId, number: i64) {
+    assert_success(&front.forward_command(connection, build_commit(number), DataResponse::Committed));
+}
+
+/// Runs `statement` on the second front, while time passes for both. Its database's leader accepts it.
+fn divert_statement(
+    first: &mut Fixture,
+    (second, connection): (&mut Fixture, ConnectionId),
+    statement: Document,
+) -> Document {
+    second.deliver_event(Event::ClientData { connection, data: &encode_command(&statement) });
+    await_reply(&mut [second, first], connection, build_open(true))
+}
+
+#[track_caller]
+fn assert_refused_commit(front: &mut Fixture, connection: ConnectionId, number: i64) {
+    front.store_calls.clear();
+    front.send_command(connection, build_commit(number));
+    assert_failure(&await_reply(&mut [front], connection, DataResponse::Committed), 251, TRANSIENT);
+}
+
+#[test]
+fn send_one_batch_of_claims_beside_the_first_statements_and_nothing_at_the_commit() {
+    let (mut front, _) = start_replicated_front("nodejs");
+    let connections = [(); 8].map(|()| front.connect_driver("nodejs"));
+    let add_session = |command, ConnectionId(id)| {
+        add_fields(command, doc! { "lsid": { "id": bson::Uuid::from_bytes(u128::from(id).to_le_bytes()) } })
+    };
+    // A session's first transaction notifies the other region.
+    for connection in connections {
+        front.forward_command(
+            connection,
+            add_session(begin_transaction(build_find(), 1), connection),
+            build_open(false),
+        );
+    }
+    (front.registration_count, front.batch_count) = (0, 0);
+    front.store_calls.clear();
+    front.unreachable_nodes.push("third");
+    for connection in connections {
+        let data = &encode_command(&add_session(begin_transaction(build_insert(), 2), connection));
+        front.worker.handle_event(&mut front.context, Event::ClientData { connection, data });
+    }
+    front.advance_time(1);
+    front.store_calls.retain(|call| matches!(call.operation, DataOperation::Begin { .. }));
+    assert_eq!((front.store_calls.len(), front.registration_count, front.batch_count), (8, 16, 2));
+    while !front.store_calls.is_empty() {
+        front.send_response(Response::Data(build_open(true)));
+        front.store_calls.pop_back();
+    }
+    assert_success(&front.poll_reply(connections[0]).unwrap());
+    let commit = add_session(build_commit(2), connections[0]);
+    assert_success(&front.forward_command(connections[0], commit, DataResponse::Committed));
+    front.advance_time(3000);
+    assert_eq!(front.registration_count, 16);
+}
 
 #[test]
 fn never_commit_after_another_front_has_answered_a_statement() {
+    let build_insert_in = |database_name: &str| add_fields(build_insert(), doc! { "$db": database_name });
     let (mut front, connection) = start_front();
     let mut other_front = front.start_other_front();
     let other_connection = other_front.connect_user("alice");
-    let build_insert_in = |database_name: &str| add_fields(build_insert(), doc! { "$db": database_name });
     for (number, statement, expected_code, expected_labels) in [
         (1, begin_transaction(build_insert_in("alice_2"), 1), 251, TRANSIENT),
         (2, continue_transaction(build_insert(), 2), 251, TRANSIENT),
         (3, begin_transaction(build_insert_in("bob_1"), 3), 13, &[]),
+        (4, begin_transaction(build_insert_in("alice_2"), 4), 251, TRANSIENT),
     ] {
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
-        other_front.send_command(other_connection, statement);
-        other_front.advance_time(300);
-        assert_failure(&other_front.poll_reply(other_connection).unwrap(), expected_code, expected_labels);
-        assert_failure(&front.run_command(connection, build_commit(number)), 251, TRANSIENT);
+        open_transaction(&mut front, connection, number);
+        let reply = divert_statement(&mut front, (&mut other_front, other_connection), statement);
+        assert_failure(&reply, expected_code, expected_labels);
+        assert_refused_commit(&mut front, connection, number);
     }
-    assert!(other_front.store_calls.is_empty());
-    assert!(front.store_calls.iter().all(|call| matches!(call.operation, DataOperation::Release { .. })));
+}
+
+#[test]
+fn refuse_a_first_statement_that_a_failed_statement_or_an_abort_has_overtaken() {
+    let abort = doc! { "abortTransaction": 1, "$db": "admin" };
+    for (number, command) in [(1, build_insert()), (2, abort)] {
+        let (mut front, connection) = start_front();
+        for command in [continue_transaction(command, number), begin_transaction(build_insert(), number)] {
+            front.send_command(connection, command);
+            assert_failure(&await_reply(&mut [&mut front], connection, build_open(true)), 251, TRANSIENT);
+        }
+    }
 }
 
 #[test]
@@ -36,8 +116,9 @@ fn end_the_retries_of_a_transaction_that_always_starts_on_two_fronts() {
     let mut other_front = front.start_other_front();
     let other_connection = other_front.connect_user("alice");
     for number in 1..=5 {
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), number), build_open(true)));
-        let reply = other_front.run_command(other_connection, begin_transaction(build_insert(), number));
+        open_transaction(&mut front, connection, number);
+        let statement = begin_transaction(build_insert(), number);
+        let reply = divert_statement(&mut front, (&mut other_front, other_connection), statement);
         let (expected_code, expected_labels) = if number < 5 { (251, TRANSIENT) } else { (117, &[][..]) };
         assert_failure(&reply, expected_code, expected_labels);
     }
@@ -51,11 +132,12 @@ fn serve_another_region_while_the_local_stores_are_silent() {
     front.answer_call(build_closed());
     front.poll_reply(connection);
     front.unreachable_nodes.push("local");
-    front.send_command(connection, begin_transaction(build_insert(), 1));
-    front.advance_time(700);
-    front.answer_call(build_open(true));
-    assert_success(&front.poll_reply(connection).unwrap());
-    assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+    for (command, response) in
+        [(begin_transaction(build_insert(), 1), build_open(true)), (build_commit(1), DataResponse::Committed)]
+    {
+        front.send_command(connection, command);
+        assert_success(&await_reply(&mut [&mut front], connection, response));
+    }
 }
 
 #[test]
@@ -68,142 +150,128 @@ fn let_no_other_region_confirm_a_start_on_a_local_database() {
     front.advance_time(700);
     assert!(front.poll_reply(connection).is_none());
     front.unreachable_nodes.clear();
-    front.memory_age_ms = 0;
-    front.advance_time(300);
-    assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+    front.restart_stores(&["local"]);
+    assert_failure(&await_reply(&mut [&mut front], connection, build_open(true)), 251, TRANSIENT);
 }
 
 #[test]
 fn never_commit_a_transaction_that_the_registry_has_lost() {
-    // A recovered store that covers the transaction lacks its start if other stores have stood in for it.
-    for (is_recovered, memory_age_ms) in [(false, u64::MAX), (true, 10), (true, u64::MAX)] {
-        let (mut front, connection) = start_front();
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-        front.clear_registries();
-        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, memory_age_ms);
-        assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+    for driver_name in ["nodejs", "PyMongo"] {
+        let (mut front, connection) = start_replicated_front(driver_name);
+        open_transaction(&mut front, connection, 1);
+        front.restart_stores(&STORE_NAMES);
+        front.advance_time(LEASE_EXPIRY_MS);
+        assert_refused_commit(&mut front, connection, 1);
     }
 }
 
 #[test]
-fn commit_an_evicted_transaction_only_if_it_has_one_start_and_no_abort_was_lost() {
-    for (driver_name, is_recovered, abort_age_ms, should_commit) in [
-        ("PyMongo", true, 5000, true),
-        ("PyMongo", true, 10, false),
-        ("PyMongo", false, 5000, false),
-        ("nodejs", true, 5000, false),
-    ] {
-        let (mut front, connection) = start_front();
-        front.run_command(connection, build_handshake(driver_name));
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-        front.clear_registries();
-        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, 10);
-        front.coverage.abort_age = Duration::from_millis(abort_age_ms);
-        if should_commit {
-            assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
-        } else {
-            assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
-        }
-    }
+fn await_the_lease_that_restarted_stores_have_granted() {
+    let (mut front, connection) = start_replicated_front("PyMongo");
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    open_transaction(&mut front, connection, 1);
+    front.restart_stores(&STORE_NAMES);
+    let statement = begin_transaction(add_fields(build_insert(), doc! { "$db": "bob_1" }), 1);
+    other_front.advance_time(500);
+    front.restart_stores(&STORE_NAMES);
+    assert_failure(&divert_statement(&mut front, (&mut other_front, other_connection), statement), 13, &[]);
+    assert_refused_commit(&mut front, connection, 1);
 }
 
 #[test]
-fn never_count_a_restarted_store_that_learns_the_start_from_the_commit() {
-    for is_restarted in [false, true] {
-        let mut front = Fixture::start_with_stores(&["second", "third"]);
-        let connection = front.connect_user("alice");
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-        front.store_calls.clear();
+fn never_count_a_restarted_store_that_has_copied_the_claim_but_not_the_abort() {
+    for is_aborted in [false, true] {
+        let (mut front, connection) = start_replicated_front("PyMongo");
+        let mut other_front = front.start_other_front();
+        let other_connection = other_front.connect_user("alice");
+        open_transaction(&mut front, connection, 1);
         front.unreachable_nodes.push("third");
-        if is_restarted {
-            // The abort was registered at `second` and `third`.
-            front.register_abort("third");
-            front.clear_registry("second");
-        }
-        front.send_command(connection, build_commit(1));
-        front.advance_time(200);
-        assert_eq!(front.store_calls.is_empty(), is_restarted, "{:?}", front.store_calls);
-        if is_restarted {
-            front.advance_time(2000);
-            assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
-        }
-    }
-}
-
-#[test]
-fn bound_the_refreshes_of_abandoned_transactions() {
-    let (mut front, connection) = start_front();
-    for session in 0..3000_u128 {
-        let session_id = doc! { "lsid": { "id": bson::Uuid::from_bytes(session.to_le_bytes()) } };
-        let data = &encode_command(&add_fields(begin_transaction(build_insert(), 1), session_id));
-        front.deliver_event(Event::ClientData { connection, data });
-        while front.store_calls.is_empty() {
-            front.advance_time(1);
-        }
-        front.send_response(Response::Data(build_open(true)));
-        front.store_calls.clear();
-        while front.poll_reply(connection).is_none() {
-            front.advance_time(1);
-        }
-    }
-    front.advance_time(1000);
-    front.registration_count = 0;
-    front.advance_time(6000);
-    assert!((3000..=7000).contains(&front.registration_count), "registration_count={}", front.registration_count);
-}
-
-#[test]
-fn count_a_copied_start_only_if_the_copy_covers_its_transaction() {
-    for (is_recovered, memory_age_ms, should_commit) in [(false, 5000, false), (true, 10, false), (true, 5000, true)] {
-        let (mut front, connection) = start_front();
-        assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-        front.coverage.has_copied_facts = true;
-        (front.coverage.is_recovered, front.memory_age_ms) = (is_recovered, memory_age_ms);
-        if should_commit {
-            assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
+        if is_aborted {
+            other_front.unreachable_nodes.push("local");
+            let statement = continue_transaction(build_insert(), 1);
+            assert_failure(
+                &divert_statement(&mut front, (&mut other_front, other_connection), statement),
+                251,
+                TRANSIENT,
+            );
+            front.restart_stores(&["second"]);
+            front.advance_time(LEASE_EXPIRY_MS);
+            assert_refused_commit(&mut front, connection, 1);
         } else {
-            assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+            front.advance_time(LEASE_EXPIRY_MS);
+            commit_transaction(&mut front, connection, 1);
         }
     }
 }
 
 #[test]
-fn repeat_a_registration_that_a_copy_may_have_missed() {
-    for (snapshot_age_ms, expected_count) in [(5000, 1), (10, 2)] {
-        let (mut front, connection) = start_front();
-        front.run_command(connection, build_handshake("PyMongo"));
-        front.unreachable_nodes.push("local");
-        front.send_command(connection, begin_transaction(build_insert(), 1));
-        front.unreachable_nodes.clear();
-        front.coverage.snapshot_age = Some(Duration::from_millis(snapshot_age_ms));
-        front.advance_time(200);
-        assert_eq!(front.registration_count, expected_count, "snapshot_age_ms={snapshot_age_ms}");
+fn commit_after_a_rolling_restart() {
+    let (mut front, connection) = start_replicated_front("nodejs");
+    open_transaction(&mut front, connection, 1);
+    for name in STORE_NAMES {
+        front.restart_stores(&[name]);
+        front.advance_time(LEASE_EXPIRY_MS);
+        // The store starts its copy at its next message.
+        let other_connection = front.connect_driver("PyMongo");
+        let session = doc! { "lsid": { "id": bson::Uuid::from_bytes([name.as_bytes()[0]; 16]) } };
+        front.forward_command(
+            other_connection,
+            add_fields(begin_transaction(build_find(), 1), session),
+            build_open(false),
+        );
     }
+    front.store_calls.clear();
+    commit_transaction(&mut front, connection, 1);
 }
 
 #[test]
-fn refresh_the_record_of_a_transaction_only_while_it_is_open() {
+fn discard_the_vote_of_a_store_that_has_restarted_and_copied_another_before_the_claim() {
+    let (mut front, connection) = start_replicated_front("PyMongo");
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_driver("PyMongo");
+    front.unreachable_nodes.extend(["second", "third"]);
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.restart_stores(&["local"]);
+    // The store starts its copy at its next message.
+    let session = doc! { "lsid": { "id": bson::Uuid::from_bytes([1; 16]) } };
+    other_front.send_command(other_connection, add_fields(begin_transaction(build_find(), 1), session));
+    front.unreachable_nodes = vec!["local", "third"];
+    front.advance_time(100);
+    front.send_response(Response::Data(build_open(true)));
+    assert_eq!(front.poll_reply(connection), None);
+    front.unreachable_nodes.clear();
+    front.advance_time(200);
+    assert_success(&front.poll_reply(connection).unwrap());
+}
+
+#[test]
+fn keep_the_claim_of_a_long_transaction() {
     let (mut front, connection) = start_front();
-    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-    front.registration_count = 0;
-    front.advance_time(2000);
-    assert_eq!(front.registration_count, 4);
-    assert_success(&front.forward_command(connection, build_commit(1), DataResponse::Committed));
-    front.registration_count = 0;
-    front.advance_time(2000);
-    assert_eq!(front.registration_count, 0);
+    assert_success(&front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false)));
+    for _ in 0..6 {
+        front.pause_process(50_000);
+        front.advance_time(500);
+        assert_success(&front.forward_command(connection, continue_transaction(build_find(), 1), build_open(false)));
+    }
+    assert_success(&front.run_command(connection, build_commit(1)));
 }
 
 #[test]
-fn never_commit_after_a_front_of_another_region_has_refused_a_statement() {
+fn never_commit_after_a_front_of_another_region_has_answered_a_statement() {
     let (mut front, connection) = start_front();
     let mut remote_front = front.start_remote_front();
     let remote_connection = remote_front.connect_user("alice");
-    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
-    remote_front.send_command(remote_connection, continue_transaction(build_insert(), 1));
-    remote_front.advance_time(300);
-    assert_failure(&remote_front.poll_reply(remote_connection).unwrap(), 251, TRANSIENT);
-    assert_failure(&front.run_command(connection, build_commit(1)), 251, TRANSIENT);
+    for (number, statement) in [(1, continue_transaction(build_insert(), 1)), (2, begin_transaction(build_insert(), 2))]
+    {
+        open_transaction(&mut front, connection, number);
+        assert_failure(
+            &divert_statement(&mut front, (&mut remote_front, remote_connection), statement),
+            251,
+            TRANSIENT,
+        );
+        assert_refused_commit(&mut front, connection, number);
+    }
 }
 
 #[test]
@@ -217,75 +285,44 @@ fn await_no_region_that_a_session_has_not_used() {
 }
 
 #[test]
-fn await_a_silent_region_only_once() {
+fn await_no_unreachable_region() {
     let (mut front, connection) = start_front();
     let mut remote_front = front.start_remote_front();
     let remote_connection = remote_front.connect_user("alice");
-    remote_front.send_command(remote_connection, begin_transaction(build_insert(), 1));
+    open_transaction(&mut remote_front, remote_connection, 1);
     front.unreachable_nodes.push("remote");
-    for (number, delay_ms) in [(2, 1100), (3, 0)] {
+    for (number, delay_ms) in [(2, 5000), (3, 0)] {
         front.send_command(connection, begin_transaction(build_insert(), number));
-        assert_eq!(front.store_calls.is_empty(), delay_ms > 0);
-        front.advance_time(delay_ms);
         front.answer_call(build_open(true));
-        assert_success(&front.poll_reply(connection).unwrap());
-        assert_success(&front.forward_command(connection, build_commit(number), DataResponse::Committed));
+        let reply = front.poll_reply(connection);
+        assert_eq!(reply.is_none(), delay_ms > 0);
+        front.advance_time(delay_ms);
+        assert_success(&reply.or_else(|| front.poll_reply(connection)).unwrap());
+        commit_transaction(&mut front, connection, number);
     }
-}
-
-#[test]
-fn acknowledge_the_retry_of_a_rejected_write_after_an_unused_number() {
-    let (mut front, connection) = start_front();
-    front.run_command(connection, build_handshake("nodejs"));
-    front.send_command(connection, add_transaction_number(build_insert(), 2));
-    front.answer_call(DataResponse::OutcomeUnknown);
-    assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
-    assert_success(&front.forward_command(connection, add_transaction_number(build_insert(), 2), build_closed()));
-}
-
-#[test]
-fn refuse_an_equal_write_whose_record_a_higher_number_has_replaced() {
-    let (mut front, connection) = start_front();
-    let mut other_front = front.start_other_front();
-    let other_connection = other_front.connect_user("alice");
-    front.run_command(connection, build_handshake("nodejs"));
-    other_front.run_command(other_connection, build_handshake("nodejs"));
-    let build_write = |number| add_transaction_number(build_insert(), number);
-    assert_success(&front.forward_command(connection, build_write(2), build_closed()));
-    front.send_command(connection, build_write(3));
-    assert_failure(&other_front.forward_command(other_connection, build_write(2), build_closed()), 6, &[]);
 }
 
 #[test]
 fn refuse_a_first_statement_that_may_be_older_than_the_registry() {
     let (mut front, connection) = start_front();
-    front.advance_time(3000);
-    front.memory_age_ms = 2000;
-    assert_failure(&front.run_command(connection, begin_transaction(build_insert(), 1)), 251, TRANSIENT);
-    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 2), build_open(true)));
-}
-
-#[test]
-fn delay_the_refusal_of_a_start_until_its_siblings_have_connected() {
-    let (mut front, connection) = start_front();
-    front.run_command(connection, build_handshake("nodejs"));
-    front.memory_age_ms = 0;
+    front.advance_time(1000);
+    front.restart_stores(&["local"]);
+    front.advance_time(2000);
     front.send_command(connection, begin_transaction(build_insert(), 1));
-    front.advance_time(900);
+    front.answer_call(build_open(true));
+    // An asynchronous driver would send a sibling that still waits for its connection outside the transaction.
+    front.advance_time(850);
     assert!(front.poll_reply(connection).is_none());
     front.advance_time(200);
     assert_failure(&front.poll_reply(connection).unwrap(), 251, TRANSIENT);
+    open_transaction(&mut front, connection, 2);
 }
 
 #[test]
-fn register_a_slow_first_statement_again_before_its_reply() {
+fn verify_the_claim_of_a_slow_first_statement_before_its_reply() {
     let (mut front, connection) = start_front();
-    let mut other_front = front.start_other_front();
-    let other_connection = other_front.connect_user("alice");
     front.send_command(connection, begin_transaction(build_insert(), 1));
-    front.clear_registries();
-    front.advance_time(300);
-    front.answer_call(build_open(true));
-    assert_success(&front.poll_reply(connection).unwrap());
-    assert_failure(&other_front.run_command(other_connection, begin_transaction(build_insert(), 1)), 251, TRANSIENT);
+    front.restart_stores(&["local"]);
+    front.advance_time(LEASE_EXPIRY_MS);
+    assert_failure(&await_reply(&mut [&mut front], connection, build_open(true)), 251, TRANSIENT);
 }

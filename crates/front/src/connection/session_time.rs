@@ -1,0 +1,78 @@
+//! Connects requests and replies to the `RerunGuard` of their transaction, and selects the `operationTime` of a reply.
+
+use super::ActiveRequest;
+use super::reply::{ClientRequest, is_success};
+use crate::commands::parser::Command;
+use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
+use crate::failure::Failure;
+use crate::worker::FrontWorker;
+use bson::Timestamp;
+use hearthdb_document::Document;
+use hearthdb_protocol::worker::Context;
+
+impl FrontWorker {
+    /// The session must have been advanced to the request's `txnNumber`.
+    pub(super) fn admit_session_request(
+        &mut self,
+        context: &dyn Context,
+        request: &ClientRequest,
+        command: &Command<'_>,
+        action: Action,
+    ) -> Result<(), Failure> {
+        let connection = self.connections.get_mut(&request.connection);
+        let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return Ok(()) };
+        let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
+        *session_request = SessionRequest::new(action, request.role, request.driver, command.generic.read_concern);
+        let Some(mapper) = session_request.find_mapper(request.driver) else { return Ok(()) };
+        if let Some((user, number)) = request.transaction {
+            let unix_time_ms = context.get_unix_time_ms();
+            let result = self.sessions.update_attempt(user, number, |attempt| {
+                let create_guard = || RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms);
+                let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
+                guard.record_connection(self.now, &mut connection.usage);
+                guard.check_statement(session_request, Document::new(command.body.as_bytes()))
+            });
+            result.transpose()?;
+        }
+        session_request.check_session(mapper)
+    }
+
+    /// Returns `None` if the request's transaction has no guard on this front. A pool's older connections may lack the
+    /// mapper's name, so the request's own connection does not decide that.
+    fn update_guard<R>(&mut self, request: &ClientRequest, update: impl FnOnce(&mut RerunGuard) -> R) -> Option<R> {
+        let number = request.role.get_transaction().filter(|_| !request.driver.is_sequential)?;
+        let user = self.find_connection(request)?.get_session_user()?.id;
+        self.sessions.update_attempt(user, number, |attempt| attempt.rerun_guard.as_mut().map(update))?
+    }
+
+    pub(super) fn adjust_mapper_failure(&mut self, request: &ClientRequest, failure: Failure) -> Failure {
+        let active = self.find_connection(request).and_then(|connection| connection.request.as_ref());
+        let Some(session_request) = active.map(|active| active.session_request) else { return failure };
+        match (
+            self.update_guard(request, |guard| guard.adjust_failure(session_request, failure.clone())),
+            request.driver.mapper,
+        ) {
+            (Some(failure), _) => failure,
+            (None, Some(mapper)) => session_request.adjust_unguarded_failure(request.role, mapper, failure),
+            (None, None) => failure,
+        }
+    }
+
+    /// Returns `None` if `request` has been answered.
+    pub(super) fn compute_operation_time(
+        &mut self,
+        context: &dyn Context,
+        request: &ClientRequest,
+        reply: &[u8],
+    ) -> Option<Timestamp> {
+        let connection = self.find_connection(request)?;
+        let (session_request, open_time) = (connection.request.as_ref()?.session_request, connection.open_time);
+        let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
+        let time =
+            self.update_guard(request, |guard| guard.record_reply(session_request, reply, open_time, unix_time_ms));
+        let is_mapper = request.driver.mapper.is_some();
+        time.or_else(|| {
+            Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), unix_time_ms))
+        })
+    }
+}
