@@ -1,4 +1,4 @@
-//! The `init` command, which bootstraps a cluster or creates a lost group again. See `docs/deployment.md`.
+//! The `init` command, which bootstraps a cluster or creates a lost group again. See `docs/operations/deployment.md`.
 
 use crate::config::{ConfigSource, KeyError, NodeConfig, Override};
 use crate::node::build_node_options;

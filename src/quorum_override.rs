@@ -1,4 +1,6 @@
-//! The `override-quorum` command, which lets a stopped survivor continue without lost nodes. See `docs/recovery.md`.
+//! The `override-quorum` command, which lets a stopped survivor continue without lost nodes.
+//!
+//! See `docs/operations/recovery.md`.
 
 use crate::config::ConfigSource;
 use crate::exit_code::UsageError;

@@ -150,6 +150,11 @@ impl Recovery {
                     `hearthdb init` without --region and --catalog bootstraps a new cluster"
                 .to_owned();
         }
+        if self.awaited_regions.is_empty() {
+            return "the catalog is catching up with the directories. It needs a majority of all regions, including those \
+                    in --lost-regions; if too few remain, create lost ones again with `hearthdb init --region NAME`"
+                .to_owned();
+        }
         format!(
             "the catalog is catching up with the directories, and has no report from {:?}. It needs a majority of the \
              regions, and after a loss of disks all of them. `hearthdb init --catalog --lost-regions NAMES` continues \

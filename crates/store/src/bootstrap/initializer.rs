@@ -26,7 +26,8 @@ use std::time::Duration;
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// An answer counts for this many rounds, which exceeds a round trip between regions.
 const STATUS_LIFETIME_ROUNDS: u64 = 40;
-/// Exceeds the longest delay between two connection attempts of a store, plus the interval of its announcements.
+/// Exceeds the longest delay between two connection attempts of a store, plus the interval of its announcements, and the
+/// time that a new leader of the catalog needs to load its topology.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -86,8 +87,9 @@ pub struct Initializer {
     /// Set once the answers have justified the request. Data that appears later is that of the new groups.
     is_accepted: bool,
     round: u64,
-    /// Since when every catalog node has answered.
-    catalog_answer_time: Option<Instant>,
+    /// The incarnation of each catalog node that answers, and whether it knows a leader.
+    catalog_processes: Vec<(u64, bool)>,
+    catalog_change_time: Instant,
     timeout: Option<Duration>,
     start_time: Instant,
     next_round_time: Instant,
@@ -110,7 +112,8 @@ impl Initializer {
             survey: Survey::new(topology),
             is_accepted: false,
             round: 0,
-            catalog_answer_time: None,
+            catalog_processes: Vec::new(),
+            catalog_change_time: now,
             timeout,
             start_time: now,
             next_round_time: now,
@@ -122,8 +125,12 @@ impl Initializer {
     fn run_round(&mut self, context: &mut dyn Context, now: Instant) -> Option<Result<(), InitError>> {
         self.round += 1;
         self.survey.discard_statuses_before(self.round.saturating_sub(STATUS_LIFETIME_ROUNDS));
-        let has_catalog_answered = self.survey.list_silent_nodes(&Group::Catalog, &[]).is_empty();
-        self.catalog_answer_time = self.catalog_answer_time.or(Some(now)).filter(|_| has_catalog_answered);
+        let catalog_answers = self.survey.iterate_answers(&Group::Catalog);
+        let processes = Vec::from_iter(catalog_answers.map(|(_, status)| (status.incarnation, status.has_leader)));
+        if processes.iter().any(|process| !self.catalog_processes.contains(process)) {
+            self.catalog_change_time = now;
+        }
+        self.catalog_processes = processes;
         let mut created_groups = BTreeSet::new();
         let reason = match self.advance_request(&mut created_groups, now) {
             Ok(()) => return Some(Ok(())),
@@ -200,7 +207,7 @@ impl Initializer {
                 InitRequest::LostGroups { .. } => self.check_lost_groups(&groups)?,
             }
             groups.iter().try_for_each(|group| self.check_members(group))?;
-            self.check_announcement_delay(&groups, now)?;
+            self.check_catalog_knowledge(now)?;
             self.is_accepted = true;
         }
         let mut result = Ok(());
@@ -229,13 +236,23 @@ impl Initializer {
         require_condition(self.survey.has_leader(group), || format!("{group} has not elected its leaders"))
     }
 
-    /// Empty catalog nodes learn only from announcements of the running stores that no configuration lists.
-    fn check_announcement_delay(&self, groups: &[Group], now: Instant) -> Result<(), Obstacle> {
-        let is_delay_needed = !matches!(self.request, InitRequest::Cluster { awaits_announcements: false })
-            && groups.contains(&Group::Catalog)
-            && self.survey.find_node_with_data(&Group::Catalog).is_none();
-        let has_elapsed = self.catalog_answer_time.is_some_and(|time| now - time >= ANNOUNCEMENT_DELAY);
-        require_condition(has_elapsed || !is_delay_needed, || "the catalog nodes listen for running stores".to_owned())
+    /// Waits until the catalog nodes have reported what they can know. On empty or old disks they learn of running stores
+    /// only from announcements. Without a cached topology, only their leader shows that they belong to an existing cluster.
+    fn check_catalog_knowledge(&self, now: Instant) -> Result<(), Obstacle> {
+        match self.request {
+            InitRequest::Cluster { awaits_announcements: false } | InitRequest::NewRegion(_) => return Ok(()),
+            InitRequest::Cluster { .. } => {
+                if let Some((node, _)) = self.survey.find_node_with_data(&Group::Catalog) {
+                    require_condition(self.survey.has_leader(&Group::Catalog), || {
+                        format!("{} holds data of a catalog, which has no leader; see its /ready", node.name)
+                    })?;
+                }
+            }
+            InitRequest::LostGroups { .. } => {}
+        }
+        require_condition(now - self.catalog_change_time >= ANNOUNCEMENT_DELAY, || {
+            "the catalog nodes listen for running stores".to_owned()
+        })
     }
 
     fn check_configuration(&self, groups: &[Group]) -> Result<(), Obstacle> {
@@ -342,6 +359,12 @@ impl Initializer {
         };
         let is_catalog_serving = self.survey.find_catalog_state() == Some(&CatalogState::Serving);
         if existing_groups.len() == groups.len() && (is_catalog_serving || !groups.contains(&Group::Catalog)) {
+            // A store that has only a map may answer before the one that has sent it.
+            let (group, (_, status)) = existing_groups[0];
+            let is_known = status.has_replica_data
+                || self.survey.list_silent_nodes(group, &[]).is_empty()
+                || self.round >= STATUS_LIFETIME_ROUNDS;
+            require_condition(is_known, || describe_data(&existing_groups[0]))?;
             return refuse_existing_group(describe_data(&existing_groups[0]));
         }
         existing_groups.iter().try_for_each(|existing| {

@@ -37,6 +37,8 @@ struct MockCluster {
     has_root_permission: bool,
     /// A store that the catalog nodes know from one second after the start.
     late_store: Option<NodeDescriptor>,
+    /// The name of a node that answers from one second after the start.
+    late_node: Option<&'static str>,
 }
 
 impl MockCluster {
@@ -84,7 +86,9 @@ impl MockCluster {
             self.now = initializer.flush(self);
             for (node, BootstrapRequest { round, action, .. }) in std::mem::take(&mut self.requests) {
                 let entry = self.statuses.iter().find(|(name, _)| NodeId::from_name(name) == node);
-                let Some((name, status)) = entry else { continue };
+                let Some((name, status)) = entry.filter(|(name, _)| round > 20 || self.late_node != Some(name)) else {
+                    continue;
+                };
                 if let Some(action) = action {
                     assert_eq!(action.incarnation, status.incarnation);
                     self.creating_nodes.extend(action.creates_group.then(|| name.clone()));
@@ -186,6 +190,26 @@ fn refuse_a_new_cluster_beside_a_region_that_the_configuration_omits() {
     let empty_status = cluster.statuses["b0"].clone();
     cluster.statuses.extend(["d0", "d1", "d2"].map(|name| (name.to_owned(), empty_status.clone())));
     cluster.check_refusal(NEW_CLUSTER, "does not list region \"d\"");
+}
+
+#[test]
+fn refuse_a_new_cluster_beside_a_catalog_without_a_leader_or_a_cached_topology() {
+    let cluster = MockCluster::new("").update_status("c0", |status| status.has_data = true);
+    cluster.check_refusal(NEW_CLUSTER, "c0 holds data of a catalog, which has no leader");
+}
+
+#[test]
+fn recreate_no_region_before_a_catalog_on_old_disks_has_heard_from_its_stores() {
+    let cluster = MockCluster { late_store: Some(build_node("a3")), ..MockCluster::new("bc") };
+    cluster.check_refusal(build_recreation("a", &[], &[]), "do not answer: a3 at a3");
+}
+
+#[test]
+fn name_the_survivor_although_a_store_with_only_a_map_answers_first() {
+    let cluster = MockCluster { late_node: Some("a2"), ..MockCluster::new("bc") }
+        .update_status("a0", |status| status.has_data = true)
+        .update_status("a2", |status| (status.has_data, status.has_replica_data) = (true, true));
+    cluster.check_refusal(build_recreation("a", &[], &[]), "a2 holds its data");
 }
 
 #[test]
