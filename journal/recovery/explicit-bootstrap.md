@@ -35,7 +35,9 @@ A survivor that had not restarted would then have kept the names of an earlier c
 A model-run review found two more. A disk snapshot from between `override-quorum` and the start held the declaration, and its restore
 overrode the quorum again and lost a commit: a declaration now expires after 15 minutes. And `init` decided in its first complete round,
 before a running region that the configuration omitted had announced itself, which revived the initial root password. The 2 s of listening
-are therefore back, but only in an `init` that creates a catalog, and not in `cluster start`.
+are therefore back in `init`, but not in `cluster start` or `add-region`. They first applied only to an empty catalog, which left two
+cases: a catalog on old disks does not know the stores that have joined since, and an intact one without `cluster-view` resembles
+an interrupted run until its leader has loaded. The 2 s now count from the last start or election that `init` sees among the catalog nodes.
 
 **Cost.** One more step at the first start and after a total loss. `add-region` needs the new stores running. The survivor of an
 override needs the command again at each restart, until other stores vote. An empty or overridden catalog no longer serves
