@@ -1,0 +1,61 @@
+# One claim per transaction
+
+## The problem
+
+The [session registry](transaction-on-two-fronts.md) had grown to 26 kinds of facts, and three things were measured against it.
+
+- Every record went to thread 0 of each directory voter, at 15 to 29 us per Node.js transaction. That limited a region to between
+  40,000 and 110,000 transactions a second, however many stores it had.
+- A transaction waited for the registry twice: before its first statement and before its commit.
+- Each new session was copied to all regions, into the table that held the open transactions. At 5,000 new sessions a second in one
+  region, an idle Node.js client of another got error 251, and took 1,175 ms with its retry.
+
+Only one thing needs state outside a database's leader: two first statements through two fronts to two databases.
+
+## The decision
+
+A front claims the transaction beside its first statement, at the voters of one shard that the session's key selects. Claims travel in
+batches and wait in a slab. A granted claim is a lease of 250 ms, within which a commit reads nothing. A front that fails a statement
+without the claim registers an abort, and waits until any lease has expired before it replies. So only a split pays.
+
+Messages between all nodes for each operation of one sequential Node.js client, in a region of three stores, less the idle rate.
+Each figure is one run of 2,000 operations. Concurrent clients share the 6 messages of a claim.
+
+| | Before | After | Sent by fronts, before | After |
+| --- | --- | --- | --- | --- |
+| Transaction with a read and a write | 35.7 | 24.1 | 16.0 | 10.2 |
+| Transaction with one read | 30.9 | 16.1 | 16.0 | 10.1 |
+| [Retryable write](writes-without-registration.md) | 23.9 | 6.0 | 10.0 | 1.1 |
+
+CPU time and throughput were not measured.
+
+## The options
+
+Only the chosen ones were built.
+
+| Question | Option | Why not |
+| --- | --- | --- |
+| How does the loser stop the winner? | Abort it at its leader | The claim would need the database's route, the leader a tombstone for a first statement that is still on its way, and a read-only commit a message. |
+| | Ask the winner's front | A paused front would block the error, so it needs a lease anyway. |
+| | Wait for a lease (chosen) | The error of a split takes 275 ms longer, and safety needs clocks whose rates differ by less than 10%. |
+| Who keeps a session? | Three stores by rendezvous hashing | It ignores zones and dead stores, which placement already handles for shards. |
+| | A shard by jump hashing | A new shard takes sessions from all others, and would have to copy from all. |
+| | A shard by linear hashing (chosen) | A shard can have twice the sessions of another. A new one copies only its parent. |
+| How are two regions detected? | The region in `$clusterTime` | A client keeps only its highest time, which can change between two statements, and two clients that share an `lsid` share no time. Splits that were refused would have committed. |
+| | Notices in their own table (chosen) | A new session still costs one request to each region. |
+
+## What failed
+
+- A region's placement shard forms before its directory. The directory then counted as a new shard without a parent, so it claimed no
+  history, and transactions in a cluster's first second got 251.
+- A stopping front sent a heartbeat at every iteration, which never ended in a scripted test.
+- The simulator's first check was that no transaction commits after any error of another front. One of the first 100 seeds had an
+  isolated front, which can tell nobody. The previous design had the same limit. The error's message now states it.
+
+## Not covered
+
+- A region that has not received or has lost a session's notice starts the transaction too. The other region notices only if its commit
+  verifies the claim after the new notice has arrived. A commit within a lease does not, where every commit used to read the registry.
+- Claims of idle transactions are no longer refreshed. Over 200,000 newer sessions on one store thread evict them, which gives 251,
+  also with synchronous PyMongo.
+- While a partition has no majority, each first statement and each commit of its sessions takes 400 ms longer.
