@@ -31,9 +31,10 @@ route of a name that was created again without a schema.
 `--schema` first matched a dump's indexes by name and by entries. A test with a descending TTL index in the schema and an ascending one in the dump failed, because
 the dump's stayed the database's own and did not protect its documents. An index with the same expiry rule now matches too.
 
-The procedure had two further ways to lose something with exit code 0. The temporary database gets the dump's TTL indexes, so after a version had lengthened a TTL,
+The procedure had three further ways to lose something with exit code 0. The temporary database gets the dump's TTL indexes, so after a version had lengthened a TTL,
 it deleted the documents that the operator meant to recover. `--schema` sees the shorter TTL, and fails. And a restore that omitted `--schema` replaced the live database
-with one that had no schema. That fails too.
+with one that had no schema. That fails too. Finally, a dump has the schema's validators as its own, and the tool skipped the documents that predated them. The procedure
+now bypasses validation, and stops at any refused document.
 
 ## The other choices
 

@@ -156,6 +156,17 @@ def test_shorter_ttl_of_a_dump_loses_no_document_that_the_schema_keeps(
     assert set(database.entries.index_information()) == {"_id_", new_index["name"]}
 
 
+def test_dump_keeps_the_documents_that_predate_its_validator(cluster: Cluster, tmp_path: Path) -> None:
+    client, schema = cluster.connect_client(), generate_name("schema")
+    apply_indexes(client, schema)
+    database = cluster.create_database(schema=schema)
+    database.entries.insert_many([{"day": 1}, {}])
+    apply_indexes(client, schema, validator={"day": {"$exists": True}})
+    assert database.entries.options()
+    result = restore_dump(cluster.get_uri(), write_dump(cluster.get_uri(), tmp_path, database.name), database.name)
+    assert (result.returncode, count_entries(database)) == (0, 2)
+
+
 def test_backup_without_a_schema_removes_no_schema_without_an_option(cluster: Cluster, tmp_path: Path) -> None:
     client, schema, path = cluster.connect_client(), generate_name("schema"), tmp_path / "backup"
     apply_indexes(client, schema, CODE_INDEX)

@@ -47,7 +47,7 @@ def restore_dump(
             return result
         assert (result.returncode, read_dumped_state(client[target_name])) == (1, initial_state)
         region = client.admin.command("describeDatabase", target_name)["region"]
-    text = refusal.group().replace(f"--nsFrom={target_name}", f"--nsFrom={path.name}")
+    text = refusal.group().replace("NAME_IN_DUMP", path.name)
     backup_path = path.with_name(generate_name("backup"))
     for placeholder, value in {"TEMPORARY": generate_name(), "REGION": region, "FILE": backup_path}.items():
         text = text.replace(placeholder, str(value))

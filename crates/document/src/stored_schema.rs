@@ -1,15 +1,16 @@
 //! The definition of a schema, as the catalog stores it and databases adopt it.
 //!
 //! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
-//! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index that names no collation.
+//! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index
+//! that names no collation.
 //!
 //! ```text
 //! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]}}
 //! ```
 //!
 //! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a rule
-//! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL.
-//! No collection's name contains `$`.
+//! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL. No
+//! collection's name contains `$`.
 
 use std::collections::BTreeMap;
 

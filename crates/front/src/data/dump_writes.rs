@@ -21,11 +21,13 @@ pub(super) fn is_dump_write(application_name: Option<&str>, class: CommandClass)
     class != CommandClass::Read && application_name == Some(APPLICATION_NAME)
 }
 
+/// A dump has the validators of its source, and can have documents that predate them.
 fn build_refusal(name: &str, schema: &str) -> Failure {
     let message = format!(
         "mongorestore cannot write to the database '{name}', because its schema '{schema}' could refuse or delete \
          documents of the dump. To replace the whole database, run `hearthdb create-database TEMPORARY --region REGION`, \
-         mongorestore with `--nsFrom={name}.* --nsTo=TEMPORARY.*`, `hearthdb backup TEMPORARY --output FILE`, \
+         mongorestore with `--nsFrom='NAME_IN_DUMP.*' --nsTo='TEMPORARY.*' --bypassDocumentValidation --stopOnError`, \
+         `hearthdb backup TEMPORARY --output FILE`, \
          `hearthdb restore --input FILE --as {name} --drop --schema {schema}` and `hearthdb drop-database TEMPORARY`"
     );
     Failure::new(ErrorCode::IllegalOperation, message)
