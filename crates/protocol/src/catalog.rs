@@ -232,6 +232,9 @@ pub enum Query {
     GetStatus,
     /// Replies `Done`, or is `Pending` while the catalog has yet to create `database` on its shard.
     ConfirmCreation { database: DatabaseId },
+    /// Replies `Resubmit`, without a reservation, if a command with `order` on one of `names` would have a conflict, and
+    /// else `Done`.
+    CheckOrder { order: CommandOrder, names: Vec<EntryKey> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -573,8 +576,7 @@ pub struct ClaimReport {
     pub highest_sequences: FeedSequences,
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
-    /// The directory may have lost changes in a quorum override, and no catalog has answered since. Also set if it is
-    /// empty and one of its leaders has run with `--lost-nodes`.
+    /// The directory may have lost changes in a quorum override, and no catalog has answered since.
     pub is_unverified: bool,
 }
 

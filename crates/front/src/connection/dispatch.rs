@@ -1,6 +1,5 @@
 //! Decodes a request, checks its credential and generic fields, and passes it to its handler.
 
-use super::arrival_order::RequestArrival;
 use super::input_buffer::BufferedMessage;
 use super::reply::{ClientRequest, build_revoked_failure};
 use super::wire::ReplyHeader;
@@ -11,9 +10,12 @@ use crate::commands::control::{ControlHandler, find_control_command_name, find_c
 use crate::commands::fail_point::InjectedFault;
 use crate::commands::operation_listing::find_current_op_stage;
 use crate::commands::parser::{Command, DetachedCommand, TransactionRole, find_transaction_role, is_hello};
+use crate::compatibility::rerun_guard::{Action, SessionRequest};
 use crate::data::concerns::{check_read_concern, check_write_concern};
+use crate::data::recovery_token::RecoveryToken;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
+use crate::session::coordinator::CheckState;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
 use bson::raw::RawDocumentBuf;
 use hearthdb_base::JobClass;
@@ -119,6 +121,18 @@ fn classify_request(handler: Handler, role: TransactionRole) -> RequestKind {
     }
 }
 
+fn classify_action(handler: AuthenticatedHandler, command: &Command<'_>) -> Action {
+    match handler {
+        AuthenticatedHandler::Statement(class) if class != CommandClass::Read => Action::Write,
+        AuthenticatedHandler::EndTransaction { is_commit: false } => Action::Abort,
+        AuthenticatedHandler::EndTransaction { is_commit: true } => {
+            let token = command.generic.recovery_token.and_then(|token| RecoveryToken::decode(token).ok());
+            Action::Commit { is_read_only: token.is_some_and(|token| token.read_only_region.is_some()) }
+        }
+        _ => Action::Read,
+    }
+}
+
 struct ParseFailure {
     error: CommandError,
     control_command_name: Option<String>,
@@ -166,29 +180,8 @@ fn check_transaction_role(command: &Command<'_>, handler: AuthenticatedHandler) 
 impl FrontWorker {
     pub(crate) fn start_request(&mut self, context: &mut dyn Context, id: ConnectionId, message: &[u8]) {
         if let Some(request) = self.register_request(context, id, message, None) {
-            self.dispatch_small_message(context, request, message);
+            self.dispatch_parsed_command(context, request, parse_command(message));
         }
-    }
-
-    fn dispatch_small_message(&mut self, context: &mut dyn Context, request: ClientRequest, message: &[u8]) {
-        let result = parse_command(message);
-        match result.as_ref().ok().and_then(|command| self.record_arrival(&request, command.role, false)) {
-            None => self.dispatch_parsed_command(context, request, result),
-            arrival => self.dispatch_detached_command(context, request, arrival, result.map(Command::detach)),
-        }
-    }
-
-    fn dispatch_detached_command(
-        &mut self,
-        context: &mut dyn Context,
-        request: ClientRequest,
-        arrival: Option<RequestArrival>,
-        result: Result<DetachedCommand, ParseFailure>,
-    ) {
-        self.dispatch_in_order(context, request, arrival, move |worker, context| match result {
-            Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
-            Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
-        });
     }
 
     pub(crate) fn start_buffered_request(
@@ -202,9 +195,8 @@ impl FrontWorker {
         if let [message] = &blocks[..]
             && message.len() <= MAX_INLINE_MESSAGE_BYTES
         {
-            return self.dispatch_small_message(context, request, message);
+            return self.dispatch_parsed_command(context, request, parse_command(message));
         }
-        let arrival = find_transaction_role(&blocks).and_then(|role| self.record_arrival(&request, role, true));
         let length = blocks.iter().map(|block| block.len()).sum();
         let class = if length <= MAX_SHORT_JOB_MESSAGE_BYTES { JobClass::Read } else { JobClass::Query };
         let parse_message = move || {
@@ -212,9 +204,15 @@ impl FrontWorker {
             blocks.into_iter().for_each(|block| message.extend_from_slice(&block));
             parse_command(&message).map(Command::detach)
         };
-        self.continuations.await_job_of_class(context, class, parse_message, move |worker, context, result| {
-            worker.dispatch_detached_command(context, request, arrival, result)
-        });
+        self.continuations.await_job_of_class(
+            context,
+            class,
+            parse_message,
+            move |worker, context, result| match result {
+                Ok(command) => command.attach(|command| worker.dispatch_parsed_command(context, request, Ok(command))),
+                Err(error) => worker.dispatch_parsed_command(context, request, Err(error)),
+            },
+        );
     }
 
     /// Makes the message that starts with `prefix` the connection's request in progress.
@@ -236,10 +234,12 @@ impl FrontWorker {
             max_time_timer: None,
             memory_charge,
             job: None,
-            session_time: None,
+            checks: CheckState::default(),
+            session_request: SessionRequest::default(),
         });
         connection.request_count += 1;
-        connection.last_write = None;
+        connection.usage.record_request(self.now);
+        connection.last_write_time_us = None;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
             connection: id,
@@ -366,6 +366,7 @@ impl FrontWorker {
             return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
         }
         check_transaction_role(&command, handler)?;
+        self.admit_session_request(context, request, &command, classify_action(handler, &command))?;
         self.apply_generic_fields(*request, &command)?;
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);
@@ -376,10 +377,7 @@ impl FrontWorker {
             }
             AuthenticatedHandler::EndTransaction { is_commit } => {
                 require_admin_database(command.database, command.name)?;
-                return match is_commit {
-                    true => self.start_commit(context, *request, user, command),
-                    false => self.start_abort(context, *request, user, command),
-                };
+                return self.end_transaction(context, *request, user, command, is_commit, None);
             }
             AuthenticatedHandler::Activity(start_command) => {
                 require_admin_database(command.database, command.name)?;
@@ -428,11 +426,10 @@ impl FrontWorker {
                 worker.send_failure(context, &request, Failure::for_expired_time_limit(max_time_ms));
             })
         });
-        let session_time = command.generic.read_concern.and_then(super::reply::get_session_time);
-        if (timer.is_some() || extra_fields.is_some() || session_time.is_some())
+        if (timer.is_some() || extra_fields.is_some())
             && let Some(active) = self.find_connection(&request).and_then(|connection| connection.request.as_mut())
         {
-            (active.max_time_timer, active.session_time) = (timer, session_time);
+            active.max_time_timer = timer;
             active.extra_fields = active.extra_fields.take().or(extra_fields);
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod early_refusals;
+mod equal_writes;
 mod fixture;
 mod fuzz;
 mod input;
@@ -11,5 +12,6 @@ mod other_fronts;
 mod outcomes;
 mod outdated_requests;
 mod quarantine;
+mod registries;
 mod scripted_catalog;
 mod sessions;
