@@ -9,7 +9,8 @@ import os
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import nullcontext, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, nullcontext, suppress
 
 import pytest
 from bson import Int64, Timestamp
@@ -162,6 +163,22 @@ def test_next_transaction_is_refused_only_after_a_network_error(
         statement = FIND | fields | FIRST | {"txnNumber": Int64(number), "readConcern": read_concern}
         reply = capture_reply(connect_library(cluster, database, front_index=front_index), statement)
         assert (reply.get("code"), reply.get("errorLabels")) == (None if is_reusable else WRITE_CONFLICT, None)
+
+
+def test_abort_beside_a_stalled_statement_keeps_the_mark(cluster: Cluster, database: Database) -> None:
+    """After `socketTimeoutMS`, the abort on an older connection can overtake the disconnect."""
+    older_client = connect_library(cluster, database).client
+    older_client.admin.command("ping")
+    target, fields = connect_library(cluster, database), generate_transaction_fields()
+    mark = send_command(target, INSERT | fields | FIRST)["operationTime"]
+    with ThreadPoolExecutor() as executor, ExitStack() as paused_stores:
+        for store in cluster.list_nodes("store"):
+            cluster.pause_node(store.name)
+            paused_stores.callback(cluster.resume_node, store.name)
+        executor.submit(capture_reply, target, FIND | fields)
+        time.sleep(0.7)
+        reply = capture_reply(older_client.admin, {"abortTransaction": 1, **fields})
+    assert reply["operationTime"] == mark
 
 
 @pytest.mark.parametrize("has_write", [False, True])

@@ -24,6 +24,10 @@ use hearthdb_base::Instant;
 use hearthdb_document::{Document, ErrorCode};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// An abort beside a statement that has run for this long may follow that statement's timeout in the client.
+const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Action {
@@ -71,6 +75,8 @@ pub struct RerunGuard {
     loaded_documents: Option<LoadedDocuments>,
     /// `ConnectionUse::last_request_time_us` of the latest statement's connection.
     last_request_time_us: Weak<AtomicU64>,
+    last_statement_time: Instant,
+    unanswered_statement_count: u32,
 }
 
 fn forbid_rerun(Failure { mut error, .. }: Failure) -> Failure {
@@ -186,10 +192,14 @@ impl RerunGuard {
             is_interrupted: request.follows_interruption,
             loaded_documents: (mapper == ObjectMapper::Mongoose).then(LoadedDocuments::default),
             last_request_time_us: Weak::new(),
+            last_statement_time: Instant::default(),
+            unanswered_statement_count: 0,
         }
     }
 
-    pub fn record_connection(&mut self, now: Instant, connection: &mut ConnectionUse) {
+    pub fn record_statement(&mut self, now: Instant, connection: &mut ConnectionUse) {
+        self.last_statement_time = now;
+        self.unanswered_statement_count += 1;
         self.last_request_time_us = Arc::downgrade(connection.last_request_time_us.get_or_insert_default());
         connection.record_request(now);
     }
@@ -229,11 +239,13 @@ impl RerunGuard {
         &mut self,
         request: SessionRequest,
         reply: Option<Document<'_>>,
-        open_time: Instant,
+        (open_time, now): (Instant, Instant),
         unix_time_ms: i64,
     ) -> Timestamp {
         self.has_changed_objects |= reply.is_some() && request.action == Action::Write;
-        let is_open = reply.is_some() && matches!(request.action, Action::Read | Action::Write);
+        let is_statement = matches!(request.action, Action::Read | Action::Write);
+        self.unanswered_statement_count = self.unanswered_statement_count.saturating_sub(is_statement.into());
+        let is_open = reply.is_some() && is_statement;
         let needs_documents = is_open && (!self.has_changed_objects || self.is_rerun());
         match (&mut self.loaded_documents, reply.filter(|_| needs_documents)) {
             (Some(loaded_documents), Some(reply)) => loaded_documents.record_reply(request.collection_hash, reply),
@@ -241,7 +253,9 @@ impl RerunGuard {
         }
         let removes_mark = match request.action {
             Action::Commit { .. } => reply.is_some(),
-            Action::Abort => !self.is_interrupted && !self.may_follow_network_error(open_time),
+            Action::Abort => {
+                !(self.is_interrupted || self.may_follow_network_error(open_time) || self.may_follow_timeout(now))
+            }
             Action::Read | Action::Write => false,
         };
         let mark = session_mark::build_write_mark(self.start_time, self.transaction);
@@ -262,5 +276,10 @@ impl RerunGuard {
     fn may_follow_network_error(&self, abort_open_time: Instant) -> bool {
         let last_request_time_us = self.last_request_time_us.upgrade();
         last_request_time_us.is_none_or(|time_us| time_us.load(Ordering::Relaxed) < abort_open_time.as_micros())
+    }
+
+    /// After a timeout a driver keeps its other connections, and its abort can overtake the disconnect.
+    fn may_follow_timeout(&self, now: Instant) -> bool {
+        self.unanswered_statement_count > 0 && now - self.last_statement_time >= MIN_CLIENT_TIMEOUT
     }
 }

@@ -29,7 +29,7 @@ impl FrontWorker {
             let result = self.sessions.update_attempt(user, number, |attempt| {
                 let create_guard = || RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms);
                 let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
-                guard.record_connection(self.now, &mut connection.usage);
+                guard.record_statement(self.now, &mut connection.usage);
                 guard.check_statement(session_request, Document::new(command.body.as_bytes()))
             });
             result.transpose()?;
@@ -68,8 +68,9 @@ impl FrontWorker {
         let connection = self.find_connection(request)?;
         let (session_request, open_time) = (connection.request.as_ref()?.session_request, connection.open_time);
         let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
-        let time =
-            self.update_guard(request, |guard| guard.record_reply(session_request, reply, open_time, unix_time_ms));
+        let now = self.now;
+        let time = self
+            .update_guard(request, |guard| guard.record_reply(session_request, reply, (open_time, now), unix_time_ms));
         let is_mapper = request.driver.mapper.is_some();
         time.or_else(|| {
             Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), unix_time_ms))
