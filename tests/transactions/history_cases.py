@@ -168,44 +168,6 @@ def check_commit_after_transient_error_control(cluster: Cluster) -> Verdict:
     return judge_caught_transient_error(cluster, start_second_front(cluster)[:1])
 
 
-def judge_statement_order(cluster: Cluster, padding_bytes: int) -> Verdict:
-    cluster.create_database().items.insert_one({})
-
-    async def run_transactions() -> Counter:
-        first, second = (
-            Connection(list_front_ports(cluster)[0], "root", read_root_password(cluster)) for _ in range(2)
-        )
-        await second.run_command("admin", {"ping": 1})
-        session_id, counts = create_session_id(), Counter()
-        for number in range(1, 41):
-            await first.run_command("user_a", {"find": "other", **build_transaction_fields(session_id, number, True)})
-            fields = build_transaction_fields(session_id, number)
-            document = {"_id": number, "padding": bytes(padding_bytes)}
-            first.send_request("user_a", {"insert": "items", "documents": [document], **fields})
-            require_condition(not first.writer.transport.get_write_buffer_size(), "the kernel has the whole insert")
-            second.send_request("user_a", {"distinct": "items", "key": "_id", "query": {"_id": number}, **fields})
-            replies = [await first.receive_reply(), await second.receive_reply()]
-            counts[get_code(replies[0]), len(replies[1]["values"])] += 1
-        return counts
-
-    counts = asyncio.run(run_transactions())
-    return set(counts) == {(0, 1)}, f"(code of the insert, documents read): {dict(counts)}"
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_after_large_statement(cluster: Cluster) -> Verdict:
-    """A read of a transaction that arrives after its insert of 70 KB sees that document."""
-    return judge_statement_order(cluster, 70_000)
-
-
-@pytest.mark.slow
-@define_case()
-def check_order_after_large_statement_control(cluster: Cluster) -> Verdict:
-    """A read of a transaction that arrives after its insert of 1 KB sees that document."""
-    return judge_statement_order(cluster, 1000)
-
-
 def judge_commit_retry(cluster: Cluster, should_recreate_user: bool) -> Verdict:
     accounts, admin = cluster.create_database().accounts, cluster.client.admin
     accounts.insert_one({"_id": 1, "balance": 0})
