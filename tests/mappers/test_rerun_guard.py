@@ -21,7 +21,7 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import DuplicateKeyError, OperationFailure
 
 from control import expect_error, generate_session_id, send_command
-from harness import REPOSITORY_DIRECTORY, Cluster, Database, Document, run_cluster
+from harness import REPOSITORY_DIRECTORY, BrokenPromiseError, Cluster, Database, Document, run_cluster
 
 WRITE_CONFLICT = 112
 TRANSIENT_LABEL = "TransientTransactionError"
@@ -314,3 +314,16 @@ def test_every_correct_mongoose_transaction_commits_under_contention(cluster: Cl
     environment = {**os.environ, "HEARTHDB_TEST_CLUSTER": str(cluster.directory), "REQUIRES_ALL_COMMITS": "1"}
     test_path = REPOSITORY_DIRECTORY / "tests/node/reruns.test.js"
     subprocess.run(["node", "--test", "--test-name-pattern=contending", test_path], env=environment, check=True)
+
+
+@pytest.mark.known_issue("The abort after a lost request and a socket timeout counts as the application's own")
+def test_abort_after_a_lost_request_keeps_the_mark(cluster: Cluster, database: Database) -> None:
+    """The network has lost a statement and its connection's close, and `socketTimeoutMS` has ended that statement."""
+    older_client = connect_library(cluster, database).client
+    older_client.admin.command("ping")
+    target, fields = connect_library(cluster, database), generate_transaction_fields()
+    mark = send_command(target, INSERT | fields | FIRST)["operationTime"]
+    time.sleep(1)
+    abort_time = send_command(older_client.admin, {"abortTransaction": 1, **fields})["operationTime"]
+    if abort_time > mark:
+        raise BrokenPromiseError(f"{abort_time=} exceeds {mark=}, so the driver's rerun is accepted")

@@ -1,10 +1,13 @@
 """What the claims of transactions cost, and that they outlast a region's growth."""
 
+from contextlib import suppress
+
 import pytest
 from bson import Int64
+from pymongo.errors import OperationFailure
 
-from control import send_command
-from harness import Cluster, Database, Document, wait_until
+from control import expect_error, send_command
+from harness import BrokenPromiseError, Cluster, Database, Document, run_cluster, wait_until
 from region_helpers import REGION, add_store, run_region
 from sessions.test_session_identity import (
     FIRST,
@@ -71,3 +74,19 @@ def test_claims_outlast_new_shards_and_voters() -> None:
             commit_transaction(active.client, fields)
         for target in idle_targets:
             send_command(target, {"find": "entries"} | generate_transaction_fields() | FIRST)
+
+
+@pytest.mark.known_issue("A transaction commits in part after the caught error of a front that is cut off")
+def test_transaction_does_not_commit_after_a_cut_off_front_has_failed_a_statement() -> None:
+    with run_cluster([REGION], ["--fronts", 2]) as cluster:
+        name, fields = cluster.create_database().name, generate_transaction_fields()
+        first, second = (connect_named_driver(cluster, "nodejs", front_index=index)[name] for index in range(2))
+        second.entries.find_one()
+        send_command(first, build_insert(1) | fields | FIRST)
+        cluster.isolate_target(cluster.list_nodes("front")[1].name)
+        with expect_error(251):
+            send_command(second, build_insert(2) | fields)
+        with suppress(OperationFailure):
+            commit_transaction(first.client, fields)
+        if document_ids := first.entries.distinct("_id"):
+            raise BrokenPromiseError(f"a transaction with a failed statement has stored {document_ids=}")
