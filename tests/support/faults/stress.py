@@ -212,7 +212,7 @@ def run_bystanders(cluster: Cluster, region: str = REGIONS[0], padding_bytes: in
         for name in (f"bystander_{region}_{index}" for index in range(40))
     }
     time.sleep(4)
-    command = [sys.executable, __file__, cluster.get_uri(region), str(padding_bytes), *names_by_shard.values()]
+    command = [sys.executable, "-m", __name__, cluster.get_uri(region), str(padding_bytes), *names_by_shard.values()]
     report: dict[str, Any] = {}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         try:
