@@ -19,6 +19,7 @@ use crate::fair_pool::FairPool;
 use crate::metrics::FrontMetrics;
 use crate::quota::Quota;
 use crate::session::coordinator::SessionCoordinator;
+use crate::session::lease_revocations::LeaseRevocations;
 use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
@@ -52,6 +53,7 @@ pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories o
 pub struct SharedState {
     pub(crate) settings: FrontSettings,
     pub(crate) sessions: Arc<SessionMap>,
+    lease_revocations: Arc<LeaseRevocations>,
     /// `ClaimOwner::front`, which the first worker draws.
     front_id: OnceLock<u32>,
     pub(crate) cursors: CursorTable,
@@ -73,6 +75,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            lease_revocations: Arc::default(),
             front_id: OnceLock::new(),
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
@@ -139,7 +142,7 @@ impl FrontWorker {
             start_time: now,
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
-            sessions: SessionTable::new(shared.sessions.clone(), settings),
+            sessions: SessionTable::new(shared.sessions.clone(), shared.lease_revocations.clone(), settings),
             coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),

@@ -18,6 +18,8 @@ pub enum SessionMessage {
     CopyRequest(CopyRequest),
     CopyPage(Box<CopyPage>),
     Inquiry(Box<InquiryMessage>),
+    /// Tells the front that holds this claim that a `Notify` has aborted it, so that its commit needs a `Verify`.
+    LeaseRevocation(ClaimOwner),
 }
 
 /// Identifies one start of a transaction.

@@ -92,7 +92,7 @@ impl SessionRegistry {
                 }
             }
             SessionMessage::Inquiry(message) => self.relay.handle_message(context, from, *message),
-            SessionMessage::Results(_) => {}
+            SessionMessage::Results(_) | SessionMessage::LeaseRevocation(_) => {}
         }
         false
     }
@@ -133,7 +133,10 @@ impl SessionRegistry {
                 Some(partition) => (&mut partition.table, index),
                 None => (&mut self.substitute_table, None),
             };
-            let result = table.handle_request(request, batch.origin, now);
+            let result = table.handle_request(request, (from, batch.origin), now);
+            if let Some((holder, owner)) = table.find_revoked_lease(request) {
+                context.send_message(holder, &Message::Session(SessionMessage::LeaseRevocation(owner)));
+            }
             table.expire_records(now, self.claim_retention, max_length);
             results.extend(request.token.map(|_| SessionResult { partition, ..result }));
         }

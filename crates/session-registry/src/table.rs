@@ -9,11 +9,11 @@
 
 use crate::generations::Generations;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_base::{Instant, RegionId};
+use hearthdb_base::{Address, Instant, RegionId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
 use hearthdb_protocol::session_registry::{
-    ClaimRecord, ClaimStatus, CopiedRecord, SessionAction, SessionRequest, SessionResult,
+    ClaimOwner, ClaimRecord, ClaimStatus, CopiedRecord, SessionAction, SessionRequest, SessionResult,
 };
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ struct Claim {
     horizon: Horizon,
     /// `record.number` comes from another store, so its presence does not show that no later `Abort` was lost.
     is_copied: bool,
+    /// The front's worker to which this store has last granted a lease.
+    holder: Option<Address>,
 }
 
 #[derive(Clone, Copy)]
@@ -129,10 +131,15 @@ impl SessionTable {
     }
 
     /// The caller sets `SessionResult::partition`.
-    pub fn handle_request(&mut self, request: &SessionRequest, origin: RegionId, now: Instant) -> SessionResult {
+    pub fn handle_request(
+        &mut self,
+        request: &SessionRequest,
+        (sender, origin): (Address, RegionId),
+        now: Instant,
+    ) -> SessionResult {
         let last_region = self.update_notice(request, origin, now);
         let (session, record, table_horizon) = (request.id.session, build_record(request), self.get_horizon());
-        let create_claim = || Claim { record, horizon: table_horizon, is_copied: false };
+        let create_claim = || Claim { record, horizon: table_horizon, is_copied: false, holder: None };
         let claim = match request.action {
             SessionAction::Verify => self.claims.use_entry(session),
             SessionAction::FindCommit => self.claims.peek_entry(session),
@@ -156,6 +163,11 @@ impl SessionTable {
             if (request.action, status) == (SessionAction::Verify, ClaimStatus::Granted) && !claim.is_copied {
                 horizon = Horizon::MIN;
             }
+            if status == ClaimStatus::Granted
+                && matches!(request.action, SessionAction::Claim { .. } | SessionAction::Verify)
+            {
+                claim.holder = Some(sender);
+            }
         }
         let coverage_ms = compute_age(now, horizon).as_millis().try_into().unwrap_or(u32::MAX);
         SessionResult {
@@ -166,6 +178,14 @@ impl SessionTable {
             coverage_ms,
             last_region,
         }
+    }
+
+    /// Returns the holder and the owner of the claim that `request` has aborted, if `request` is a `Notify`. Its sender has
+    /// answered the statement already, so unlike that of an `Abort` it does not wait for the lease to expire.
+    pub fn find_revoked_lease(&mut self, request: &SessionRequest) -> Option<(Address, ClaimOwner)> {
+        let SessionAction::Notify { .. } = request.action else { return None };
+        let Claim { record, holder, .. } = self.claims.peek_entry(request.id.session)?;
+        holder.zip((record.number == request.id.number && record.owner != request.owner).then_some(record.owner))
     }
 
     /// Returns `SessionResult::last_region`, which is that from before `request`.
@@ -201,7 +221,7 @@ impl SessionTable {
     pub fn import_record(&mut self, session: SessionKey, record: CopiedRecord, now: Instant) {
         match record {
             CopiedRecord::Claim(record) => {
-                let claim = Claim { record, horizon: self.get_horizon(), is_copied: true };
+                let claim = Claim { record, horizon: self.get_horizon(), is_copied: true, holder: None };
                 self.claims.peek_or_import_entry(session, claim).merge_record(record, true);
             }
             CopiedRecord::Notice { number, region, remaining_validity } => {

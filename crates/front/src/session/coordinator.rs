@@ -2,7 +2,8 @@
 //!
 //! A front claims a transaction while its first statement runs. A granted claim is a lease: a commit that arrives within
 //! `LEASE_DURATION` needs no message, and a later one verifies the claim. A front that fails a statement without
-//! holding the claim registers an abort, and lets the other front's lease expire before it replies.
+//! holding the claim registers an abort, and lets the other front's lease expire before it replies. A front of a
+//! region that does not know the session fails nothing: its notice makes this region's stores revoke the lease.
 //!
 //! Each check returns a `Decision`. After `Wait`, the caller suspends the request and repeats the check when it resumes.
 //!
@@ -429,6 +430,10 @@ impl<T> SessionCoordinator<T> {
         match message {
             SessionMessage::Results(batch) => {
                 self.registry.handle_results(environment.context, environment.router, from.node, batch, now);
+            }
+            SessionMessage::LeaseRevocation(owner) => {
+                // Another worker may have renewed the lease since this one has read `now`.
+                environment.table.lease_revocations.revoke_leases(owner, environment.context.get_time());
             }
             SessionMessage::Inquiry(message) => self.handle_inquiry_message(environment, from, *message),
             SessionMessage::Requests(_) | SessionMessage::CopyRequest(_) | SessionMessage::CopyPage(_) => {}

@@ -8,6 +8,7 @@
 
 pub use super::statement_queue::{Ticket, Wait};
 
+use super::lease_revocations::LeaseRevocations;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
 use crate::compatibility::rerun_guard::RerunGuard;
@@ -175,6 +176,7 @@ pub enum EndAction {
 /// One worker's access to the shared sessions.
 pub struct SessionTable {
     entries: Arc<SessionMap>,
+    pub lease_revocations: Arc<LeaseRevocations>,
     max_sessions: usize,
     max_transaction_duration: Duration,
     /// Transactions whose snapshots the worker must release.
@@ -182,9 +184,15 @@ pub struct SessionTable {
 }
 
 impl SessionTable {
-    pub fn new(entries: Arc<SessionMap>, settings: &FrontSettings) -> Self {
+    pub fn new(entries: Arc<SessionMap>, lease_revocations: Arc<LeaseRevocations>, settings: &FrontSettings) -> Self {
         let max_transaction_duration = Duration::from_millis(settings.limits.max_transaction_duration_ms);
-        Self { entries, max_sessions: settings.options.max_sessions, max_transaction_duration, releases: Vec::new() }
+        Self {
+            entries,
+            lease_revocations,
+            max_sessions: settings.options.max_sessions,
+            max_transaction_duration,
+            releases: Vec::new(),
+        }
     }
 
     /// Starts a transaction on `database_name`, or a retryable write if that is `None`. Returns `None` if another
@@ -313,8 +321,8 @@ impl SessionTable {
         is_commit: bool,
         ticket: Option<Ticket>,
     ) -> Result<EndAction, Failure> {
-        let max_duration = self.max_transaction_duration;
-        let result = self.update_session(user.id, request, |session, releases| {
+        let (max_duration, revocations) = (self.max_transaction_duration, &self.lease_revocations);
+        let result = update_entry(&self.entries, &mut self.releases, user.id, request, |session, releases| {
             if is_commit && let Some(wait) = session.poll_queue(now, ticket) {
                 return Some(Ok(EndAction::Wait(wait)));
             }
@@ -334,7 +342,9 @@ impl SessionTable {
                     if let Err(failure) = check_usable(transaction, now, user, max_duration, releases) {
                         return Some(Err(failure));
                     }
-                    if let Some(claim) = transaction.claim.filter(|claim| claim.lease_end_time < arrival_time) {
+                    if let Some(claim) = transaction.claim
+                        && (claim.lease_end_time < arrival_time || revocations.is_revoked(&claim))
+                    {
                         return Some(Ok(EndAction::Verify(claim)));
                     }
                 }
@@ -513,13 +523,24 @@ impl SessionTable {
         request: SessionNumber,
         update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
     ) -> Result<Option<R>, Failure> {
-        let key = (user, request.session);
-        self.entries.update_partition(&key.1, |entries| {
-            let Some(session) = entries.get_mut(&key) else { return Ok(None) };
-            check_number(session, request)?;
-            Ok(if session.id.number == request.number { update(session, &mut self.releases) } else { None })
-        })
+        update_entry(&self.entries, &mut self.releases, user, request, update)
     }
+}
+
+/// `SessionTable::update_session`, for an `update` that borrows other fields of the table.
+fn update_entry<R>(
+    entries: &SessionMap,
+    releases: &mut Vec<StoreTransaction>,
+    user: UserId,
+    request: SessionNumber,
+    update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
+) -> Result<Option<R>, Failure> {
+    let key = (user, request.session);
+    entries.update_partition(&key.1, |entries| {
+        let Some(session) = entries.get_mut(&key) else { return Ok(None) };
+        check_number(session, request)?;
+        Ok(if session.id.number == request.number { update(session, releases) } else { None })
+    })
 }
 
 fn hash_session_key(parts: &[&[u8]]) -> SessionKey {

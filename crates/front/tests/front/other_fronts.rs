@@ -274,6 +274,59 @@ fn never_commit_after_a_front_of_another_region_has_answered_a_statement() {
     }
 }
 
+/// Returns a local and a remote front, each with a connection and a database in its own region. The session has last
+/// used the local region, and the remote one has lost that notice.
+fn start_fronts_after_notice_loss() -> [(Fixture, ConnectionId); 2] {
+    let (mut front, connection) = start_replicated_front("nodejs");
+    open_transaction(&mut front, connection, 1);
+    commit_transaction(&mut front, connection, 1);
+    front.restart_stores(&["remote"]);
+    let mut remote_front = front.start_remote_front();
+    remote_front.advance_time(3000);
+    let remote_connection = remote_front.connect_driver("nodejs");
+    remote_front.send_command(remote_connection, build_find());
+    remote_front.answer_call(DataResponse::Moved(REMOTE_HOME));
+    remote_front.answer_call(build_closed());
+    assert_success(&remote_front.poll_reply(remote_connection).unwrap());
+    [(front, connection), (remote_front, remote_connection)]
+}
+
+#[test]
+fn never_commit_within_a_lease_after_the_notice_of_another_region() {
+    for (is_statement_running, uses_sibling) in [(false, false), (true, false), (false, true)] {
+        let [(mut front, mut connection), (mut remote_front, remote_connection)] = start_fronts_after_notice_loss();
+        front.send_command(connection, begin_transaction(build_insert(), 2));
+        if !is_statement_running {
+            front.answer_call(build_open(true));
+        }
+        open_transaction(&mut remote_front, remote_connection, 2);
+        front.advance_time(1);
+        assert_success(&await_reply(&mut [&mut front], connection, build_open(true)));
+        if uses_sibling {
+            let (mut sibling, commit_time) = (front.start_sibling(), front.context.now);
+            connection = sibling.connect_driver("nodejs");
+            assert!(sibling.context.now <= commit_time, "the sibling's clock must not pass the end of the lease");
+            sibling.context.now = commit_time;
+            front = sibling;
+        }
+        assert_refused_commit(&mut front, connection, 2);
+    }
+}
+
+#[test]
+fn keep_the_leases_of_other_transactions_after_a_revocation() {
+    let [(mut front, connection), (mut remote_front, remote_connection)] = start_fronts_after_notice_loss();
+    let other_connection = front.connect_driver("PyMongo");
+    let add_session = |command| add_fields(command, doc! { "lsid": { "id": bson::Uuid::from_bytes([1; 16]) } });
+    front.forward_command(other_connection, add_session(begin_transaction(build_insert(), 1)), build_open(true));
+    open_transaction(&mut front, connection, 2);
+    open_transaction(&mut remote_front, remote_connection, 2);
+    front.advance_time(1);
+    front.registration_count = 0;
+    assert_success(&front.forward_command(other_connection, add_session(build_commit(1)), DataResponse::Committed));
+    assert_eq!(front.registration_count, 0);
+}
+
 #[test]
 fn await_no_region_that_a_session_has_not_used() {
     let (mut front, connection) = start_front();
