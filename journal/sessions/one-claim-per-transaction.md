@@ -43,19 +43,27 @@ Only the chosen ones were built.
 | | A shard by linear hashing (chosen) | A shard can have twice the sessions of another. A new one copies only its parent. |
 | How are two regions detected? | The region in `$clusterTime` | A client keeps only its highest time, which can change between two statements, and two clients that share an `lsid` share no time. Splits that were refused would have committed. |
 | | Notices in their own table (chosen) | A new session still costs one request to each region. |
+| How does a notice stop a commit within a lease? | A lease shorter than the delay between regions | At about 25 ms, many ordinary commits would verify their claim. |
+| | A region that may have lost notices awaits all others | It cannot tell a lost session from a new one, so sessions that stay in one region would wait too. |
+| | The region in `$clusterTime` | As above: the commit carries the second region only if its reply had the highest time. |
+| | The store revokes the lease (chosen) | Each claim keeps its front's address, 24 bytes. The revocation is not acknowledged. |
 
 ## What failed
 
 - A region's placement shard forms before its directory. The directory then counted as a new shard without a parent, so it claimed no
   history, and transactions in a cluster's first second got 251.
 - A stopping front sent a heartbeat at every iteration, which never ended in a scripted test.
+- Leases at first ignored notices. After a region had lost a session's notice, the other one committed its part for the rest of the lease,
+  although its stores knew of the split. `never_commit_within_a_lease_after_the_notice_of_another_region` reproduced that.
 - The simulator's first check was that no transaction commits after any error of another front. One of the first 100 seeds had an
   isolated front, which can tell nobody. The previous design had the same limit. The error's message now states it.
 
 ## Not covered
 
-- A region that has not received or has lost a session's notice starts the transaction too. The other region notices only if its commit
-  verifies the claim after the new notice has arrived. A commit within a lease does not, where every commit used to read the registry.
+- A region that has not received or has lost a session's notice starts the transaction too. A commit in the other region is refused
+  only after the new notice has arrived there, as in the previous design. Within a lease the revocation must have arrived too. That takes
+  up to one local round trip longer than the read that every commit used to make, and fails if the front is cut off from its stores for
+  the rest of the lease. Only a read at every commit would close that.
 - Claims of idle transactions are no longer refreshed. Over 200,000 newer sessions on one store thread evict them, which gives 251,
   also with synchronous PyMongo.
 - While a partition has no majority, each first statement and each commit of its sessions takes 400 ms longer.

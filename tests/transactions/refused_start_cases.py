@@ -59,7 +59,9 @@ def check_concurrent_statements_after_rolling_restart_control(cluster: Cluster) 
     return run_transfers_after_restarts(cluster, store_count=1)
 
 
-def run_split_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
+def run_split_after_restarts(
+    cluster: Cluster, store_count: int, is_simultaneous: bool = False, commit_delay_s: float = 0
+) -> Verdict:
     databases = [cluster.create_database("user_a", REGIONS[0]), cluster.create_database("user_b", REGIONS[1])]
     cluster.create_user("alice", "readWrite", "user_*")
     time.sleep(STORE_WARMUP_S)
@@ -72,6 +74,7 @@ def run_split_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
         insert = {"insert": "entries", "documents": [{"_id": number}], "startTransaction": True, **fields}
         for connection, database in zip(connections, databases, strict=False):
             await connection.run_command(database.name, insert)
+        await asyncio.sleep(commit_delay_s)
         reply = await connections[0].run_command("admin", {"commitTransaction": 1, **fields})
         for connection in connections:
             connection.close()
@@ -79,8 +82,11 @@ def run_split_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
 
     require_condition(asyncio.run(commit_inserts(1, region_count=1)) == 0, "the first transaction commits")
     time.sleep(1)
-    for index in range(store_count):
-        cluster.run_cli("cluster", "restart", f"eu-west-store-{index}")
+    store_names = [f"eu-west-store-{index}" for index in range(store_count)]
+    if is_simultaneous:
+        cluster.kill_nodes(*store_names)
+    for name in store_names:
+        cluster.run_cli("cluster", "restart", name)
         time.sleep(STORE_WARMUP_S)
     commit_code = asyncio.run(commit_inserts(2, region_count=2))
     stored_counts = [database.entries.count_documents({"_id": 2}) for database in databases]
@@ -102,3 +108,10 @@ def check_split_transaction_after_remote_restart(cluster: Cluster) -> Verdict:
 def check_split_transaction_after_remote_restart_control(cluster: Cluster) -> Verdict:
     """The same if only one store has restarted."""
     return run_split_after_restarts(cluster, store_count=1)
+
+
+@pytest.mark.slow
+@define_case(region_count=2, cluster_arguments=["--rtt-ms", "60-60"])
+def check_split_transaction_within_lease_after_notice_loss(cluster: Cluster) -> Verdict:
+    """The same if all have restarted at once, and the commit follows the second region's notice within the lease."""
+    return run_split_after_restarts(cluster, store_count=3, is_simultaneous=True, commit_delay_s=0.15)
