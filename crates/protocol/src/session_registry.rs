@@ -87,6 +87,8 @@ pub struct SessionResult {
     pub split_count: u8,
     /// The store has lost no request about the session that it, or a voter that it replaces, has answered in this time.
     pub coverage_ms: u32,
+    /// The store is copying the partition's records, so `status` and `coverage_ms` may still improve.
+    pub is_recovering: bool,
     pub last_region: Option<RegionId>,
 }
 
@@ -114,6 +116,8 @@ pub struct CopyRequest {
     pub source: ShardId,
     /// The source answers only once its map has this version.
     pub map_version: u64,
+    /// A new voter answers before it has the records of the former voters.
+    pub accepts_partial_copy: bool,
     pub position: CopyPosition,
 }
 
@@ -149,4 +153,6 @@ pub struct CopyPage {
     pub next_position: Option<CopyPosition>,
     /// The snapshot lacks no claim from this long before the page was sent until it was made.
     pub coverage: Duration,
+    /// The source has lost no request since it became a voter, but has yet to copy those of the former voters.
+    pub is_partial: bool,
 }

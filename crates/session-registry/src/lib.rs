@@ -10,50 +10,75 @@ mod tests;
 
 pub use partition_map::{Partition, PartitionMap};
 
-use hearthdb_base::{Address, Instant, RegionId};
+use hearthdb_base::{Address, Instant, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::RegionMap;
 use hearthdb_protocol::session_registry::{RequestBatch, ResultBatch, SessionMessage, SessionResult};
 use hearthdb_protocol::worker::Context;
-use recovery::{Exports, Recovery};
+use recovery::{Exports, Recovery, RecoveryCause};
 use relay::Relay;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use table::SessionTable;
+use table::{Horizon, SessionTable, compute_horizon};
 
 /// A worker keeps at most this many claims, and as many notices. Its partitions get equal shares.
 const MAX_RECORD_COUNT: usize = 400_000;
 /// A driver repeats a commit for 120 s.
 const MIN_CLAIM_RETENTION: Duration = Duration::from_secs(125);
+/// A store that is no longer a voter keeps the records for this long, for the voters that replace it.
+const FORMER_PARTITION_RETENTION: Duration = Duration::from_secs(5);
 
 struct OwnPartition {
     table: SessionTable,
     recovery: Option<Recovery>,
 }
 
+struct FormerPartition {
+    table: SessionTable,
+    /// As `CopyPage::is_partial`.
+    is_partial: bool,
+    removal_time: Instant,
+}
+
 pub struct SessionRegistry {
     region: RegionId,
     claim_retention: Duration,
-    start_time: Instant,
+    /// The start of the process, or `Horizon::MIN` if the region had no session before that.
+    start_horizon: Horizon,
+    /// The store's first map is from its disk, and so may be from any time.
+    has_stored_map: bool,
     map: PartitionMap,
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
+    former_partitions: BTreeMap<u32, FormerPartition>,
     /// The sessions of other partitions, for which a front lets this store stand in.
     substitute_table: SessionTable,
     exports: Exports,
     relay: Relay,
 }
 
+/// Returns whether `map` is from before the region's first directory, without which no front can grant a claim.
+fn is_region_founding(map: &RegionMap, region: RegionId) -> bool {
+    match map.get_shard(ShardId::for_directory(region)) {
+        // A directory that replaces a lost one has a `membership_position`.
+        Some(record) => record.is_founding() && record.voters.is_empty() && record.membership_position.term == 0,
+        None => map.shards.keys().eq([&ShardId::for_placement(region)]),
+    }
+}
+
 impl SessionRegistry {
     /// An idle transaction's claim is kept for longer than `max_transaction_duration`.
-    pub fn new(region: RegionId, max_transaction_duration: Duration, now: Instant) -> Self {
+    pub fn new(region: RegionId, max_transaction_duration: Duration, has_stored_map: bool, now: Instant) -> Self {
+        let start_horizon = compute_horizon(now, Duration::ZERO);
         Self {
             region,
             claim_retention: max_transaction_duration.saturating_mul(2).max(MIN_CLAIM_RETENTION),
-            start_time: now,
+            start_horizon,
+            has_stored_map,
             map: PartitionMap::default(),
             partitions: BTreeMap::new(),
-            substitute_table: SessionTable::new(region, now, now),
+            former_partitions: BTreeMap::new(),
+            substitute_table: SessionTable::new(region, start_horizon, now),
             exports: Exports::default(),
             relay: Relay::new(region, now),
         }
@@ -76,10 +101,13 @@ impl SessionRegistry {
             }
             SessionMessage::CopyRequest(request) if request.map_version > map.version => return true,
             SessionMessage::CopyRequest(request) => {
-                if let Some(OwnPartition { table, recovery }) = self.partitions.get(&request.source.index)
-                    && !recovery.as_ref().is_some_and(|recovery| recovery.defers_exports(now))
-                {
-                    self.exports.handle_request(context, from, request, table);
+                if let Some(OwnPartition { table, recovery }) = self.partitions.get(&request.source.index) {
+                    if !recovery.as_ref().is_some_and(|recovery| recovery.defers_export(&request, now)) {
+                        let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+                        self.exports.handle_request(context, from, request, table, is_partial);
+                    }
+                } else if let Some(partition) = self.former_partitions.get(&request.source.index) {
+                    self.exports.handle_request(context, from, request, &partition.table, partition.is_partial);
                 }
             }
             SessionMessage::CopyPage(page) => {
@@ -105,6 +133,7 @@ impl SessionRegistry {
         for table in tables.chain([&mut self.substitute_table]) {
             table.expire_records(now, self.claim_retention, max_length);
         }
+        self.former_partitions.retain(|_, partition| now - partition.removal_time < FORMER_PARTITION_RETENTION);
         self.exports.expire_snapshots(now);
         self.relay.expire_entries(now);
     }
@@ -129,13 +158,14 @@ impl SessionRegistry {
         let mut results = Vec::with_capacity(batch.requests.iter().filter(|request| request.token.is_some()).count());
         for request in &batch.requests {
             let index = self.map.find_partition(request.id.session).map(|partition| partition.shard.index);
-            let (table, partition) = match index.and_then(|index| self.partitions.get_mut(&index)) {
-                Some(partition) => (&mut partition.table, index),
-                None => (&mut self.substitute_table, None),
+            let (table, partition, recovery) = match index.and_then(|index| self.partitions.get_mut(&index)) {
+                Some(partition) => (&mut partition.table, index, partition.recovery.as_ref()),
+                None => (&mut self.substitute_table, None, None),
             };
+            let is_recovering = recovery.is_some_and(|recovery| recovery.is_progressing(now));
             let result = table.handle_request(request, batch.origin, now);
             table.expire_records(now, self.claim_retention, max_length);
-            results.extend(request.token.map(|_| SessionResult { partition, ..result }));
+            results.extend(request.token.map(|_| SessionResult { partition, is_recovering, ..result }));
         }
         if !results.is_empty() {
             let map_delta = (map.version > batch.map_version).then(|| Box::new(map.compute_delta(batch.map_version)));
@@ -145,28 +175,62 @@ impl SessionRegistry {
         }
     }
 
-    fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
+    /// Called at each change of the store's map.
+    pub fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
         if map.version == self.map.get_version() {
             return;
         }
         let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
-        // The placement shard forms before the directory, which is the root of all partitions.
-        let is_first_map = previous_map.get_partition(0).is_none();
+        if !self.has_stored_map && is_region_founding(map, self.region) {
+            self.start_horizon = Horizon::MIN;
+            let tables = self.partitions.values_mut().map(|partition| &mut partition.table);
+            tables.chain([&mut self.substitute_table]).for_each(|table| table.extend_coverage(Horizon::MIN));
+        }
         let (address, now) = (context.get_address(), context.get_time());
         let mut previous_partitions = std::mem::take(&mut self.partitions);
-        for Partition { shard, voters } in self.map.iterate_partitions() {
-            if shard.worker == address.worker && voters.contains(&address.node) {
-                let partition = previous_partitions.remove(&shard.index).unwrap_or_else(|| {
-                    let is_split = !is_first_map && previous_map.get_partition(shard.index).is_none();
-                    OwnPartition {
-                        table: SessionTable::new(self.region, if is_first_map { self.start_time } else { now }, now),
-                        recovery: Some(Recovery::new(context, is_split, map.shards[shard].version)),
-                    }
-                });
-                self.partitions.insert(shard.index, partition);
-            }
+        let is_own = |partition: &&Partition| {
+            partition.shard.worker == address.worker && partition.voters.contains(&address.node)
+        };
+        for partition in Vec::from_iter(self.map.iterate_partitions().filter(is_own).cloned()) {
+            let own_partition = previous_partitions.remove(&partition.shard.index).unwrap_or_else(|| {
+                self.create_partition(context, &partition, &previous_map, map.shards[&partition.shard].version)
+            });
+            self.partitions.insert(partition.shard.index, own_partition);
+        }
+        for (index, OwnPartition { table, recovery }) in previous_partitions {
+            let is_partial = recovery.as_ref().is_some_and(Recovery::is_promotion);
+            self.former_partitions.insert(index, FormerPartition { table, is_partial, removal_time: now });
         }
         self.advance_recoveries(context);
+    }
+
+    fn create_partition(
+        &mut self,
+        context: &mut dyn Context,
+        Partition { shard, voters }: &Partition,
+        previous_map: &PartitionMap,
+        map_version: u64,
+    ) -> OwnPartition {
+        let (own_node, now) = (context.get_address().node, context.get_time());
+        let current_horizon = compute_horizon(now, Duration::ZERO);
+        let (cause, horizon) = match previous_map.get_partition(shard.index) {
+            // The placement shard forms before the directory, which is the root of all partitions.
+            _ if previous_map.get_partition(0).is_none() => (RecoveryCause::Restart, self.start_horizon),
+            None => (RecoveryCause::Split, current_horizon),
+            Some(Partition { voters: former_voters, .. }) => {
+                let mut new_voters = voters.clone();
+                new_voters.retain(|node| *node != own_node && !former_voters.contains(node));
+                (RecoveryCause::Promotion { former_voters: former_voters.clone(), new_voters }, current_horizon)
+            }
+        };
+        // A front with a newer map may already have sent requests of the partition.
+        let mut records = self.substitute_table.export_records(now);
+        records.retain(|(session, _)| self.map.find_partition(*session).is_some_and(|found| found.shard == *shard));
+        let former_partition = self.former_partitions.remove(&shard.index);
+        records.extend(former_partition.into_iter().flat_map(|partition| partition.table.export_records(now)));
+        let mut table = SessionTable::new(self.region, horizon, now);
+        records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
+        OwnPartition { table, recovery: Some(Recovery::new(context, cause, map_version)) }
     }
 
     fn advance_recoveries(&mut self, context: &mut dyn Context) {

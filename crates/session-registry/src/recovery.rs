@@ -2,6 +2,7 @@
 //!
 //! # Invariants
 //! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
+//!   They are a majority of the other voters, or a majority of the former voters and all stores that have joined them.
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
@@ -10,6 +11,7 @@ use crate::table::{Horizon, SessionTable, compute_age, compute_horizon};
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::message::Message;
+use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{CopiedRecord, CopyPage, CopyPosition, CopyRequest, SessionMessage};
 use hearthdb_protocol::worker::Context;
 use std::collections::BTreeMap;
@@ -25,22 +27,37 @@ const PAGE_RECORD_COUNT: usize = 2048;
 /// The state of the copy from one voter.
 enum Import {
     Running { position: CopyPosition, request_time: Instant },
-    Complete(Horizon),
+    Complete { horizon: Horizon, is_partial: bool },
+}
+
+pub enum RecoveryCause {
+    /// The process has started as a voter.
+    Restart,
+    /// This process has seen the shard form, so the partition's parent has all of its earlier records.
+    Split,
+    /// The store's previous map had `former_voters`. `new_voters` are the other stores that have joined since then.
+    Promotion { former_voters: NodeList, new_voters: NodeList },
 }
 
 pub struct Recovery {
     id: u64,
-    /// This process has seen the shard form, so the partition's parent has all of its earlier records.
-    is_split: bool,
+    cause: RecoveryCause,
     map_version: u64,
     imports: BTreeMap<(ShardId, NodeId), Import>,
     progress_time: Instant,
 }
 
+/// Returns the time from which a majority of `node_count` copies, among them those of `horizons`, lacks no claim.
+fn find_majority_horizon(horizons: impl Iterator<Item = Horizon>, node_count: usize) -> Option<Horizon> {
+    let mut horizons = Vec::from_iter(horizons);
+    horizons.sort_unstable();
+    horizons.get(node_count / 2).copied()
+}
+
 impl Recovery {
-    pub fn new(context: &mut dyn Context, is_split: bool, map_version: u64) -> Self {
+    pub fn new(context: &mut dyn Context, cause: RecoveryCause, map_version: u64) -> Self {
         let (id, progress_time) = (context.generate_random(), context.get_time());
-        Self { id, is_split, map_version, imports: BTreeMap::new(), progress_time }
+        Self { id, cause, map_version, imports: BTreeMap::new(), progress_time }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -51,9 +68,18 @@ impl Recovery {
         now - self.progress_time < PROGRESS_TIMEOUT
     }
 
-    /// A copy of a new partition is worthless until that has the records of its parent.
-    pub fn defers_exports(&self, now: Instant) -> bool {
-        self.is_split && self.is_progressing(now)
+    pub fn is_promotion(&self) -> bool {
+        matches!(self.cause, RecoveryCause::Promotion { .. })
+    }
+
+    /// A copy of a new voter lacks the partition's history until that voter has the records of its predecessors.
+    pub fn defers_export(&self, request: &CopyRequest, now: Instant) -> bool {
+        self.is_progressing(now)
+            && match self.cause {
+                RecoveryCause::Restart => false,
+                RecoveryCause::Split => true,
+                RecoveryCause::Promotion { .. } => !request.accepts_partial_copy,
+            }
     }
 
     /// Requests the missing pages. Returns whether the recovery has ended.
@@ -64,30 +90,55 @@ impl Recovery {
         partition: &Partition,
         table: &mut SessionTable,
     ) -> bool {
-        let source = map.find_parent(partition.shard.index).filter(|_| self.is_split).unwrap_or(partition);
-        let mut nodes = source.voters.clone();
-        nodes.retain(|node| source.shard != partition.shard || *node != context.get_address().node);
-        let mut horizons = Vec::new();
+        let (is_split, now) = (matches!(self.cause, RecoveryCause::Split), context.get_time());
+        let source = map.find_parent(partition.shard.index).filter(|_| is_split).unwrap_or(partition);
+        let mut voters = source.voters.clone();
+        voters.retain(|node| source.shard != partition.shard || *node != context.get_address().node);
+        let mut nodes = voters.clone();
+        if let RecoveryCause::Promotion { former_voters, new_voters } = &self.cause {
+            nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
+        }
         for &node in &nodes {
             let position = match self.imports.get(&(source.shard, node)) {
-                Some(&Import::Complete(horizon)) => {
-                    horizons.push(horizon);
-                    continue;
-                }
-                Some(&Import::Running { request_time, .. }) if context.get_time() - request_time < RESEND_INTERVAL => {
-                    continue;
-                }
+                Some(Import::Complete { .. }) => continue,
+                Some(&Import::Running { request_time, .. }) if now - request_time < RESEND_INTERVAL => continue,
                 Some(&Import::Running { position, .. }) => position,
                 None => CopyPosition::default(),
             };
             self.request_page(context, source.shard, node, position);
         }
-        horizons.sort_unstable();
-        horizons.get(nodes.len() / 2).map(|horizon| table.extend_coverage(*horizon)).is_some() || nodes.is_empty()
+        // A partial copy would limit the coverage, so it counts only once the former voters have timed out.
+        let copies = voters.iter().filter_map(|node| self.find_copy(source.shard, *node));
+        let horizons = copies.filter(|(_, is_partial)| !is_partial || !self.is_progressing(now)).map(|copy| copy.0);
+        let horizons = [find_majority_horizon(horizons, voters.len()), self.find_promotion_horizon(source.shard)];
+        let horizon = horizons.into_iter().flatten().min();
+        horizon.inspect(|horizon| table.extend_coverage(*horizon)).is_some() || nodes.is_empty()
+    }
+
+    /// Returns the horizon of the completed copy from `node`, and its `CopyPage::is_partial`.
+    fn find_copy(&self, source: ShardId, node: NodeId) -> Option<(Horizon, bool)> {
+        match self.imports.get(&(source, node))? {
+            &Import::Complete { horizon, is_partial } => Some((horizon, is_partial)),
+            Import::Running { .. } => None,
+        }
+    }
+
+    /// A majority of any membership since the previous map has a new voter, or is a majority of the former voters.
+    fn find_promotion_horizon(&self, source: ShardId) -> Option<Horizon> {
+        let RecoveryCause::Promotion { former_voters, new_voters } = &self.cause else { return None };
+        let horizons = former_voters.iter().filter_map(|node| Some(self.find_copy(source, *node)?.0));
+        new_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {
+            let (voter_horizon, is_partial) = self.find_copy(source, *node)?;
+            Some(if is_partial { horizon } else { horizon.max(voter_horizon) })
+        })
     }
 
     fn request_page(&mut self, context: &mut dyn Context, source: ShardId, node: NodeId, position: CopyPosition) {
-        let request = CopyRequest { recovery_id: self.id, source, map_version: self.map_version, position };
+        // Stores that have become voters together would otherwise wait for each other.
+        let accepts_partial_copy =
+            matches!(&self.cause, RecoveryCause::Promotion { new_voters, .. } if new_voters.contains(&node));
+        let request =
+            CopyRequest { recovery_id: self.id, source, map_version: self.map_version, accepts_partial_copy, position };
         let message = Message::Session(SessionMessage::CopyRequest(request));
         context.send_message(Address { node, worker: source.worker }, &message);
         self.imports.insert((source, node), Import::Running { position, request_time: context.get_time() });
@@ -103,7 +154,10 @@ impl Recovery {
         page.records.into_iter().for_each(|(session, record)| table.import_record(session, record, now));
         match page.next_position {
             Some(position) => self.request_page(context, page.request.source, node, position),
-            None => drop(self.imports.insert(key, Import::Complete(compute_horizon(now, page.coverage)))),
+            None => {
+                let horizon = compute_horizon(now, page.coverage);
+                self.imports.insert(key, Import::Complete { horizon, is_partial: page.is_partial });
+            }
         }
     }
 }
@@ -112,6 +166,7 @@ struct Snapshot {
     id: u64,
     records: Vec<(SessionKey, CopiedRecord)>,
     horizon: Horizon,
+    is_partial: bool,
     request_time: Instant,
     is_complete: bool,
 }
@@ -130,19 +185,21 @@ impl Exports {
         from: Address,
         request: CopyRequest,
         table: &SessionTable,
+        is_partial: bool,
     ) {
         let now = context.get_time();
         let snapshot = self.snapshots.entry((request.recovery_id, request.source)).or_insert_with(|| {
             self.last_snapshot_time = Some(now);
             let (id, records, horizon) = (context.generate_random(), table.export_records(now), table.get_horizon());
-            Snapshot { id, records, horizon, request_time: now, is_complete: false }
+            Snapshot { id, records, horizon, is_partial, request_time: now, is_complete: false }
         });
         let start_index = if request.position.snapshot_id == snapshot.id { request.position.index } else { 0 };
         let records = Vec::from_iter(snapshot.records.iter().skip(start_index).take(PAGE_RECORD_COUNT).copied());
         let index = start_index + records.len();
         (snapshot.request_time, snapshot.is_complete) = (now, index >= snapshot.records.len());
         let next_position = (!snapshot.is_complete).then_some(CopyPosition { snapshot_id: snapshot.id, index });
-        let page = CopyPage { request, records, next_position, coverage: compute_age(now, snapshot.horizon) };
+        let (coverage, is_partial) = (compute_age(now, snapshot.horizon), snapshot.is_partial);
+        let page = CopyPage { request, records, next_position, coverage, is_partial };
         context.send_message(from, &Message::Session(SessionMessage::CopyPage(Box::new(page))));
     }
 

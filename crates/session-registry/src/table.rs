@@ -106,8 +106,7 @@ impl Claim {
 }
 
 impl SessionTable {
-    pub fn new(region: RegionId, start_time: Instant, now: Instant) -> Self {
-        let start_horizon = compute_horizon(start_time, Duration::ZERO);
+    pub fn new(region: RegionId, start_horizon: Horizon, now: Instant) -> Self {
         Self { region, claims: Generations::new(now), notices: Generations::new(now), start_horizon }
     }
 
@@ -128,7 +127,7 @@ impl SessionTable {
         self.notices.expire_entries(now, NOTICE_RETENTION, max_length);
     }
 
-    /// The caller sets `SessionResult::partition`.
+    /// The caller sets `SessionResult::partition` and `SessionResult::is_recovering`.
     pub fn handle_request(&mut self, request: &SessionRequest, origin: RegionId, now: Instant) -> SessionResult {
         let last_region = self.update_notice(request, origin, now);
         let (session, record, table_horizon) = (request.id.session, build_record(request), self.get_horizon());
@@ -164,6 +163,7 @@ impl SessionTable {
             status,
             split_count,
             coverage_ms,
+            is_recovering: false,
             last_region,
         }
     }

@@ -87,7 +87,7 @@ impl Region {
     }
 
     fn restart_store(&mut self, store: u64) {
-        self.registries.insert(NodeId(store), SessionRegistry::new(REGION, Duration::ZERO, self.network.now));
+        self.registries.insert(NodeId(store), SessionRegistry::new(REGION, Duration::ZERO, false, self.network.now));
     }
 
     fn set_voters(&mut self, index: u32, stores: &[u64]) {
@@ -244,8 +244,7 @@ fn copy_the_claims_after_a_restart_a_replacement_and_a_split() {
             let claims = Vec::from_iter((0..5000).map(|serial| build_request(build_key(1, serial), 1, 1, CLAIM)));
             [0, 1].into_iter().for_each(|store| drop(region.send_batch(store, REGION, 1, claims.clone())));
             if is_source_down {
-                region.registries.remove(&NodeId(0));
-                region.registries.retain(|node, _| partition == 0 || *node != NodeId(1));
+                region.registries.retain(|node, _| ![NodeId(0), NodeId(1)].contains(node));
             }
             apply_change(&mut region);
             region.advance_time(1);

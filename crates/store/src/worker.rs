@@ -81,7 +81,12 @@ impl StoreWorker {
         let max_transaction_duration = Duration::from_millis(host.settings.limits.max_transaction_duration_ms);
         Ok(Self {
             leaders: Leaders::new(&host.settings),
-            session_registry: SessionRegistry::new(host.region, max_transaction_duration, now),
+            session_registry: SessionRegistry::new(
+                host.region,
+                max_transaction_duration,
+                host.get_map().version > 0,
+                now,
+            ),
             applier: Applier::new(),
             bootstrap_member: BootstrapMember::new(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory)?,
@@ -340,6 +345,7 @@ impl StoreWorker {
                     for shard in self.placement_client.handle_response(context, host, result) {
                         self.delete_replica_data(context, shard);
                     }
+                    self.session_registry.adopt_map(context, self.host.get_map());
                     self.handle_replication_events(context);
                 }
             }

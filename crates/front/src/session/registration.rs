@@ -18,9 +18,11 @@ pub const LEASE_DURATION: Duration = Duration::from_millis(250);
 const LEASE_EXPIRY_DELAY: Duration = Duration::from_millis(275);
 /// Other stores stand in for a partition that has no answering majority after this time.
 pub const SUBSTITUTION_DELAY: Duration = Duration::from_millis(400);
-/// Ends the wait for an optional region, and for stores that are still copying records. An asynchronous driver sends a
+/// Ends the wait for an optional region, and for a majority of stores that have lost no record. An asynchronous driver sends a
 /// statement outside its transaction if that fails while the statement waits for a connection, so this is not shorter.
 pub const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces `ROUND_TIMEOUT` while a voter is copying the partition's records, or lacks the map that makes it a voter.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RegistryError {
@@ -53,6 +55,8 @@ pub struct Round {
     /// The stores that count, each with its `SessionResult::partition`.
     responders: SmallVec<[(NodeId, Option<u32>); 3]>,
     incomplete_responders: Vec<NodeId>,
+    /// The voters whose last answer may still change, as `RECOVERY_TIMEOUT` describes.
+    recovering_voters: Vec<NodeId>,
 }
 
 impl Round {
@@ -65,6 +69,7 @@ impl Round {
             resend_time: now,
             responders: SmallVec::new(),
             incomplete_responders: Vec::new(),
+            recovering_voters: Vec::new(),
         }
     }
 
@@ -74,6 +79,11 @@ impl Round {
 
     pub fn has_incomplete_responder(&self) -> bool {
         !self.incomplete_responders.is_empty()
+    }
+
+    /// Returns the age at which a round with an incomplete responder fails.
+    pub fn get_incomplete_timeout(&self) -> Duration {
+        if self.recovering_voters.is_empty() { ROUND_TIMEOUT } else { RECOVERY_TIMEOUT }
     }
 
     /// A voter that may have lost a record is not silent, so nothing stands in for it.
@@ -191,6 +201,13 @@ impl Registration {
         }
         round.responders.retain(|(responder, _)| *responder != node);
         round.incomplete_responders.retain(|responder| *responder != node);
+        round.recovering_voters.retain(|voter| *voter != node);
+        if partition.is_some_and(|partition| {
+            partition.voters.contains(&node)
+                && (result.is_recovering || result.partition != Some(partition.shard.index))
+        }) {
+            round.recovering_voters.push(node);
+        }
         let coverage = Duration::from_millis(result.coverage_ms.into());
         let required_coverage = self.required_history.filter(|_| round.is_required);
         if required_coverage.is_some_and(|history| coverage < history + (now - self.start_time))

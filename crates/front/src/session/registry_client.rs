@@ -132,7 +132,7 @@ impl Outbox {
                 // A front whose own stores are down still serves the databases of other regions.
                 _ if is_local && has_remote_home && uses_substitutes && !is_incomplete => RoundState::Skipped,
                 _ if !round.is_required && (is_unreachable || age >= ROUND_TIMEOUT) => RoundState::Skipped,
-                _ if is_incomplete && (age >= ROUND_TIMEOUT || now >= deadline) => {
+                _ if is_incomplete && (age >= round.get_incomplete_timeout() || now >= deadline) => {
                     RoundState::Failed(RegistryError::Incomplete)
                 }
                 _ if is_unreachable || now >= deadline => RoundState::Failed(RegistryError::Silent),

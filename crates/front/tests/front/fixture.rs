@@ -153,7 +153,7 @@ pub struct Fixture {
     pub batch_count: usize,
     /// The inquiries about retryable writes that this worker has sent.
     pub inquiry_count: usize,
-    registries: Rc<RefCell<Registries>>,
+    pub registries: Rc<RefCell<Registries>>,
     term: u64,
     connection_count: u64,
     key_cache: KeyCache,

@@ -12,6 +12,7 @@ mod other_fronts;
 mod outcomes;
 mod outdated_requests;
 mod quarantine;
+mod region_changes;
 mod registries;
 mod scripted_catalog;
 mod sessions;

@@ -3,7 +3,7 @@
 use crate::fixture::MockContext;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
-use hearthdb_protocol::region_map::{RegionMap, ShardRecord, Versioned};
+use hearthdb_protocol::region_map::{DiskId, NodeList, RegionMap, ShardRecord, Versioned};
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::topology::Topology;
 use hearthdb_session_registry::SessionRegistry;
@@ -29,7 +29,10 @@ impl Registries {
             let voters = region.stores.iter().map(|store| store.get_id()).collect();
             let record = ShardRecord { target: Clone::clone(&voters), voters, ..ShardRecord::default() };
             for node in &record.voters {
-                stores.insert(*node, (region.id, SessionRegistry::new(region.id, Duration::ZERO, Instant::default())));
+                stores.insert(
+                    *node,
+                    (region.id, SessionRegistry::new(region.id, Duration::ZERO, false, Instant::default())),
+                );
             }
             let shards = [(ShardId::for_directory(region.id), Versioned { version: 1, record })].into();
             maps.insert(region.id, RegionMap { version: 1, shards, ..RegionMap::default() });
@@ -39,7 +42,30 @@ impl Registries {
 
     pub fn restart_store(&mut self, name: &str) {
         let (region, registry) = self.stores.get_mut(&NodeId::from_name(name)).unwrap();
-        *registry = SessionRegistry::new(*region, Duration::ZERO, self.context.now);
+        *registry = SessionRegistry::new(*region, Duration::ZERO, false, self.context.now);
+    }
+
+    /// Publishes a map in which the local shard `index` has `voter_names`. Without voters, it is founding.
+    pub fn set_voters(&mut self, index: u32, voter_names: &[&str]) {
+        let (region, voters) = (RegionId(1), NodeList::from_iter(voter_names.iter().copied().map(NodeId::from_name)));
+        let founding_disks = Vec::from_iter(voters.is_empty().then_some(DiskId(1)));
+        let target = NodeList::from_iter([NodeId::from_name("local")]);
+        let map = self.maps.get_mut(&region).unwrap();
+        map.version += 1;
+        let record = ShardRecord { target, voters, founding_disks, ..ShardRecord::default() };
+        map.shards.insert(ShardId { region, index, worker: 0 }, Versioned { version: map.version, record });
+    }
+
+    /// Runs a tick of every store, and delivers the resulting messages except to `unreachable_nodes`.
+    pub fn tick_stores(&mut self, unreachable_nodes: &[&str]) {
+        let mut queue = VecDeque::new();
+        for (node, (region, registry)) in &mut self.stores {
+            let from = Address { node: *node, worker: 0 };
+            self.context.address = from;
+            registry.handle_tick(&mut self.context, &self.maps[region]);
+            queue.extend(self.context.messages.drain(..).map(|(to, message)| (from, to, message)));
+        }
+        self.deliver_queue(queue, unreachable_nodes);
     }
 
     /// The stores' clock is that of the front which is furthest ahead.
@@ -49,7 +75,10 @@ impl Registries {
 
     /// Also delivers the messages between stores that follow from `message`.
     pub fn deliver_message(&mut self, from: Address, to: Address, message: SessionMessage, unreachable_nodes: &[&str]) {
-        let mut queue = VecDeque::from([(from, to, Message::Session(message))]);
+        self.deliver_queue([(from, to, Message::Session(message))].into(), unreachable_nodes);
+    }
+
+    fn deliver_queue(&mut self, mut queue: VecDeque<(Address, Address, Message)>, unreachable_nodes: &[&str]) {
         while let Some((from, to, message)) = queue.pop_front() {
             match (self.stores.get_mut(&to.node), message) {
                 _ if unreachable_nodes.iter().any(|name| NodeId::from_name(name) == to.node) => {}

@@ -1,0 +1,98 @@
+//! Transactions while a region forms, gains shards or replaces voters.
+
+use crate::fixture::*;
+use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::worker::ConnectionId;
+
+const STORE_NAMES: [&str; 6] = ["local", "second", "third", "fourth", "fifth", "sixth"];
+/// Longer than a lease.
+const LEASE_EXPIRY_MS: u64 = 300;
+
+/// Every store adopts the map at once, but copies nothing from `unreachable_nodes`.
+fn set_voters(front: &Fixture, index: u32, voter_names: &[&str], unreachable_nodes: &[&str]) {
+    let mut registries = front.registries.borrow_mut();
+    registries.set_voters(index, voter_names);
+    registries.tick_stores(unreachable_nodes);
+}
+
+/// Lets the stores resend their copy requests.
+fn advance_stores(front: &mut Fixture, duration_ms: u64, unreachable_nodes: &[&str]) {
+    for _ in 0..duration_ms / 100 {
+        front.advance_time(100);
+        front.registries.borrow_mut().tick_stores(unreachable_nodes);
+    }
+}
+
+/// Returns a front whose transaction 1 is claimed at the first three stores, and has no lease left.
+fn start_open_transaction() -> (Fixture, ConnectionId) {
+    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..]);
+    set_voters(&front, 0, &STORE_NAMES[..3], &[]);
+    let connection = front.connect_driver("nodejs");
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    front.advance_time(LEASE_EXPIRY_MS);
+    (front, connection)
+}
+
+#[track_caller]
+fn assert_commit(front: &mut Fixture, connection: ConnectionId) {
+    front.send_command(connection, build_commit(1));
+    assert_success(&await_reply(&mut [front], connection, DataResponse::Committed));
+}
+
+#[test]
+fn start_a_transaction_as_soon_as_the_region_has_formed() {
+    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..3]);
+    let connection = front.connect_driver("nodejs");
+    front.restart_stores(&STORE_NAMES[..3]);
+    set_voters(&front, 0, &[], &[]);
+    set_voters(&front, 0, &STORE_NAMES[..3], &[]);
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    assert_commit(&mut front, connection);
+}
+
+#[test]
+fn commit_after_one_map_has_replaced_several_voters() {
+    for voter_names in [&STORE_NAMES[2..5], &STORE_NAMES[3..]] {
+        let (mut front, connection) = start_open_transaction();
+        set_voters(&front, 0, voter_names, &[]);
+        assert_commit(&mut front, connection);
+    }
+}
+
+#[test]
+fn commit_after_a_new_voter_has_been_asked_for_a_copy_during_its_own() {
+    let (mut front, connection) = start_open_transaction();
+    set_voters(&front, 0, &STORE_NAMES[1..4], &STORE_NAMES[..3]);
+    set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[..2]);
+    set_voters(&front, 0, &STORE_NAMES[3..], &STORE_NAMES[..3]);
+    advance_stores(&mut front, 500, &[]);
+    assert_commit(&mut front, connection);
+}
+
+#[test]
+fn await_the_slow_copy_of_a_new_shard() {
+    let (mut front, connection) = start_open_transaction();
+    // The session's key selects one of the two shards.
+    set_voters(&front, 0, &STORE_NAMES[3..], &STORE_NAMES);
+    set_voters(&front, 1, &STORE_NAMES[3..], &STORE_NAMES);
+    front.send_command(connection, build_commit(1));
+    advance_stores(&mut front, 1500, &STORE_NAMES);
+    advance_stores(&mut front, 300, &[]);
+    assert_success(&await_reply(&mut [&mut front], connection, DataResponse::Committed));
+}
+
+#[test]
+fn never_commit_after_an_abort_that_only_the_former_voters_have_received() {
+    let (mut front, connection) = start_open_transaction();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_user("alice");
+    other_front.unreachable_nodes.push("third");
+    other_front.send_command(other_connection, continue_transaction(build_insert(), 1));
+    let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_open(true));
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+    set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[..2]);
+    front.send_command(connection, build_commit(1));
+    advance_stores(&mut front, 2500, &STORE_NAMES[..2]);
+    let reply = await_reply(&mut [&mut front], connection, DataResponse::Committed);
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
