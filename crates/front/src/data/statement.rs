@@ -272,7 +272,10 @@ impl FrontWorker {
             EndAction::Verify(claim) => self.verify_claim(context, request, user, command, (number, claim)),
             EndAction::ReplyOk(committed_id) => {
                 self.metrics.commits.increment(is_commit.into());
-                committed_id.inspect(|id| self.coordinator.record_commit(&self.router, *id));
+                if let Some(id) = committed_id {
+                    let (coordinator, mut environment) = self.borrow_coordinator(context);
+                    coordinator.record_commit(&mut environment, id);
+                }
                 self.send_success(context, &request, RawDocumentBuf::new());
             }
             EndAction::SendCommit { database_name, store, is_repeated } => {

@@ -383,8 +383,8 @@ impl<T> SessionCoordinator<T> {
     }
 
     /// Lets other fronts find the commit of a transaction without writes.
-    pub fn record_commit(&mut self, router: &Router<CallOwner>, id: TransactionId) {
-        self.registry.send_one_way(router, self.region, (id, self.last_owner), SessionAction::RecordCommit);
+    pub fn record_commit(&mut self, environment: &mut Environment<'_>, id: TransactionId) {
+        self.registry.record_commit(environment.context, environment.router, (id, self.last_owner), environment.now);
     }
 
     /// Called for each statement after the first.

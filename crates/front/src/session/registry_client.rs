@@ -23,6 +23,8 @@ const MIN_LOCAL_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(400);
 /// A slot whose operation has ended without removing it is freed this long after its deadline.
 const ABANDONMENT_DELAY: Duration = Duration::from_secs(2);
+/// Only a result corrects the map, so a commit's record asks for one if the region has sent none for this long.
+const MAX_MAP_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RegistrationId {
@@ -61,6 +63,8 @@ pub struct RegistryClient {
     free_indexes: Vec<u32>,
     last_generation: u32,
     next_tick_time: Instant,
+    /// When a store of the front's own region last sent results.
+    map_confirmation_time: Option<Instant>,
     finished_ids: Vec<RegistrationId>,
 }
 
@@ -189,6 +193,7 @@ impl RegistryClient {
             free_indexes: Vec::new(),
             last_generation: random as u32,
             next_tick_time: Instant::default(),
+            map_confirmation_time: None,
             finished_ids: Vec::new(),
         }
     }
@@ -265,6 +270,23 @@ impl RegistryClient {
         }
     }
 
+    /// Sends `RecordCommit` to the front's own region. Nobody awaits the result.
+    pub fn record_commit(
+        &mut self,
+        context: &mut dyn Context,
+        router: &mut Router<CallOwner>,
+        (id, owner): (TransactionId, ClaimOwner),
+        now: Instant,
+    ) {
+        let (region, action) = (self.outbox.own_region, SessionAction::RecordCommit);
+        if self.map_confirmation_time.is_some_and(|time| now - time < MAX_MAP_AGE) {
+            return self.send_one_way(router, region, (id, owner), action);
+        }
+        let mut registration = Registration::new(id, owner, action, now, now + ROUND_TIMEOUT);
+        registration.add_region(region, false, now);
+        self.start_registration(context, router, registration);
+    }
+
     pub fn handle_results(
         &mut self,
         context: &mut dyn Context,
@@ -277,6 +299,9 @@ impl RegistryClient {
         map_delta.into_iter().for_each(|delta| router.update_region_map(context, region, *delta));
         let has_new_map = update_partition_map(&mut self.outbox.maps, router, region).get_version() != known_version;
         let own_region = self.outbox.own_region;
+        if region == own_region {
+            self.map_confirmation_time = Some(now);
+        }
         for result in results {
             let (id, epoch) = RegistrationId::decode_token(result.token);
             let Some(slot) = find_slot(&mut self.slots, id).filter(|slot| slot.registration.epoch == epoch) else {

@@ -1,6 +1,7 @@
 //! Transactions while a region forms, gains shards or replaces voters.
 
 use crate::fixture::*;
+use bson::doc;
 use hearthdb_protocol::data::DataResponse;
 use hearthdb_protocol::worker::ConnectionId;
 
@@ -95,4 +96,24 @@ fn never_commit_after_an_abort_that_only_the_former_voters_have_received() {
     advance_stores(&mut front, 2500, &STORE_NAMES[..2]);
     let reply = await_reply(&mut [&mut front], connection, DataResponse::Committed);
     assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+#[test]
+fn record_a_commit_without_writes_through_a_front_whose_map_is_outdated() {
+    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..]);
+    set_voters(&front, 0, &STORE_NAMES[..3], &[]);
+    let other_connection = front.connect_driver("nodejs");
+    assert_success(&front.forward_command(other_connection, begin_transaction(build_find(), 1), build_open(false)));
+    // This driver's transactions are not claimed, so no other request fetches the new map.
+    let connection = front.connect_driver("mongo-rust-driver");
+    let reply = front.forward_command(connection, begin_transaction(build_find(), 2), build_open(false));
+    set_voters(&front, 0, &STORE_NAMES[3..], &[]);
+    front.advance_time(200);
+    assert_success(&front.run_command(connection, build_commit(2)));
+
+    let mut remote_front = front.start_remote_front();
+    remote_front.unreachable_nodes.extend(&STORE_NAMES[..3]);
+    let remote_connection = remote_front.connect_driver("mongo-rust-driver");
+    let commit = add_fields(build_commit(2), doc! { "recoveryToken": reply.get("recoveryToken") });
+    assert_success(&remote_front.run_command(remote_connection, commit));
 }
