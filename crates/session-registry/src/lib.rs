@@ -45,8 +45,8 @@ pub struct SessionRegistry {
     claim_retention: Duration,
     /// The start of the process, or `Horizon::MIN` if the region had no session before that.
     start_horizon: Horizon,
-    /// The store's first map is from its disk, and so may be from any time.
-    has_stored_map: bool,
+    /// The store's map is from its disk and placement has yet to confirm it, so it may be from any time.
+    is_map_stored: bool,
     map: PartitionMap,
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
@@ -68,13 +68,13 @@ fn is_region_founding(map: &RegionMap, region: RegionId) -> bool {
 
 impl SessionRegistry {
     /// An idle transaction's claim is kept for longer than `max_transaction_duration`.
-    pub fn new(region: RegionId, max_transaction_duration: Duration, has_stored_map: bool, now: Instant) -> Self {
+    pub fn new(region: RegionId, max_transaction_duration: Duration, is_map_stored: bool, now: Instant) -> Self {
         let start_horizon = compute_horizon(now, Duration::ZERO);
         Self {
             region,
             claim_retention: max_transaction_duration.saturating_mul(2).max(MIN_CLAIM_RETENTION),
             start_horizon,
-            has_stored_map,
+            is_map_stored,
             map: PartitionMap::default(),
             partitions: BTreeMap::new(),
             former_partitions: BTreeMap::new(),
@@ -178,13 +178,18 @@ impl SessionRegistry {
         }
     }
 
-    /// Called at each change of the store's map.
-    pub fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
+    /// Called with the map of each response from placement.
+    pub fn confirm_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
+        self.adopt_map(context, map);
+        self.is_map_stored = false;
+    }
+
+    fn adopt_map(&mut self, context: &mut dyn Context, map: &RegionMap) {
         if map.version == self.map.get_version() {
             return;
         }
         let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
-        if !self.has_stored_map && is_region_founding(map, self.region) {
+        if !self.is_map_stored && is_region_founding(map, self.region) {
             self.start_horizon = Horizon::MIN;
             let tables = self.partitions.values_mut().map(|partition| &mut partition.table);
             tables.chain([&mut self.substitute_table]).for_each(|table| table.extend_coverage(Horizon::MIN));
@@ -216,15 +221,19 @@ impl SessionRegistry {
     ) -> OwnPartition {
         let (own_node, now) = (context.get_address().node, context.get_time());
         let current_horizon = compute_horizon(now, Duration::ZERO);
-        let (cause, horizon) = match previous_map.get_partition(shard.index) {
-            // The placement shard forms before the directory, which is the root of all partitions.
-            _ if previous_map.get_partition(0).is_none() => (RecoveryCause::Restart, self.start_horizon),
-            None => (RecoveryCause::Split, current_horizon),
-            Some(Partition { voters: former_voters, .. }) => {
+        let (cause, horizon) = match previous_map.find_voters(shard.index) {
+            // An earlier process may have been a voter in a map that it has not stored.
+            _ if self.is_map_stored || previous_map.iterate_partitions().next().is_none() => {
+                (RecoveryCause::Restart, self.start_horizon)
+            }
+            Some(former_voters) if !former_voters.contains(&own_node) => {
                 let mut new_voters = voters.clone();
                 new_voters.retain(|node| *node != own_node && !former_voters.contains(node));
                 (RecoveryCause::Promotion { former_voters: former_voters.clone(), new_voters }, current_horizon)
             }
+            // Also in a new region, where a parent can have granted claims while this store knew of no directory.
+            _ if self.map.find_parent(shard.index).is_some() => (RecoveryCause::Split, current_horizon),
+            _ => (RecoveryCause::Restart, self.start_horizon),
         };
         // A front with a newer map may already have sent requests of the partition.
         let mut records = self.substitute_table.export_records(now);

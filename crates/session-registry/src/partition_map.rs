@@ -7,6 +7,7 @@
 use hearthdb_base::{Address, NodeId, ShardId};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::region_map::{NodeList, RegionMap};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Partition {
@@ -25,6 +26,8 @@ pub struct PartitionMap {
     version: u64,
     /// By shard index. The length is 0 or a power of two.
     partitions: Vec<Option<Partition>>,
+    /// The first voters of each shard that has yet to form, by shard index.
+    founders: BTreeMap<u32, NodeList>,
 }
 
 impl PartitionMap {
@@ -36,7 +39,14 @@ impl PartitionMap {
         for (&shard, entry) in shards {
             partitions[shard.index as usize] = Some(Partition { shard, voters: entry.record.voters.clone() });
         }
-        Self { version: map.version, partitions }
+        let founding_shards = map.shards.iter().filter(|(_, entry)| entry.record.is_founding());
+        let founders = founding_shards.map(|(shard, entry)| (shard.index, entry.record.target.clone())).collect();
+        Self { version: map.version, partitions, founders }
+    }
+
+    /// Returns the voters of the shard `index`, or those with which it will form.
+    pub fn find_voters(&self, index: u32) -> Option<&NodeList> {
+        self.get_partition(index).map(|partition| &partition.voters).or_else(|| self.founders.get(&index))
     }
 
     pub fn get_version(&self) -> u64 {

@@ -2,7 +2,8 @@
 //!
 //! # Invariants
 //! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
-//!   They are a majority of the other voters, or a majority of the former voters and all stores that have joined them.
+//!   They are a majority of the other voters, or a majority of the former voters and all voters that are new in this map.
+//!   The latter misses a majority only if one of its stores has both joined and left between two maps of this store.
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
@@ -31,7 +32,7 @@ enum Import {
 }
 
 pub enum RecoveryCause {
-    /// The process has started as a voter.
+    /// The process has started as a voter, or the partition has no predecessor.
     Restart,
     /// This process has seen the shard form, so the partition's parent has all of its earlier records.
     Split,
@@ -123,10 +124,11 @@ impl Recovery {
         }
     }
 
-    /// A majority of any membership since the previous map has a new voter, or is a majority of the former voters.
+    /// A majority of a skipped membership has a new voter, or is a majority of the former voters.
     fn find_promotion_horizon(&self, source: ShardId) -> Option<Horizon> {
         let RecoveryCause::Promotion { former_voters, new_voters } = &self.cause else { return None };
-        let horizons = former_voters.iter().filter_map(|node| Some(self.find_copy(source, *node)?.0));
+        let copies = former_voters.iter().filter_map(|node| self.find_copy(source, *node));
+        let horizons = copies.filter(|(_, is_partial)| !is_partial).map(|(horizon, _)| horizon);
         new_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {
             let (voter_horizon, is_partial) = self.find_copy(source, *node)?;
             Some(if is_partial { horizon } else { horizon.max(voter_horizon) })

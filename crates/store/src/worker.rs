@@ -345,7 +345,9 @@ impl StoreWorker {
                     for shard in self.placement_client.handle_response(context, host, result) {
                         self.delete_replica_data(context, shard);
                     }
-                    self.session_registry.adopt_map(context, self.host.get_map());
+                    if self.placement_client.is_placement_reachable() {
+                        self.session_registry.confirm_map(context, self.host.get_map());
+                    }
                     self.handle_replication_events(context);
                 }
             }

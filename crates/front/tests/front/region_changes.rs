@@ -117,3 +117,23 @@ fn record_a_commit_without_writes_through_a_front_whose_map_is_outdated() {
     let commit = add_fields(build_commit(2), doc! { "recoveryToken": reply.get("recoveryToken") });
     assert_success(&remote_front.run_command(remote_connection, commit));
 }
+
+#[test]
+fn commit_after_the_stores_of_a_new_region_have_seen_its_shards_form_at_different_times() {
+    let mut front = Fixture::start_with_stores(&STORE_NAMES[1..]);
+    let connection = front.connect_driver("nodejs");
+    front.restart_stores(&STORE_NAMES);
+    front.registries.borrow_mut().set_voters(0, &[]);
+    set_voters(&front, 1, &STORE_NAMES[..3], &[]);
+    // Only the stores that get the claim learn that the directory has formed.
+    front.registries.borrow_mut().set_voters(0, &STORE_NAMES[..3]);
+    front.unreachable_nodes.extend(&STORE_NAMES[3..]);
+    assert_success(&front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true)));
+    front.advance_time(LEASE_EXPIRY_MS);
+    front.unreachable_nodes.clear();
+    // The session's key selects one of these shards.
+    (2..256).for_each(|index| front.registries.borrow_mut().set_voters(index, &STORE_NAMES[3..]));
+    // Each level of shards copies from the previous one.
+    advance_stores(&mut front, 1000, &[]);
+    assert_commit(&mut front, connection);
+}
