@@ -52,6 +52,15 @@ Only the chosen ones were built.
 
 - A region's placement shard forms before its directory. The directory then counted as a new shard without a parent, so it claimed no
   history, and transactions in a cluster's first second got 251.
+- That still failed while the stores' uptime was below the 1 s of history that a claim needs, and waiting cannot help, because the required
+  history grows with the wait. A store that sees its region form now claims all history.
+- A new voter copied only from the other current voters. A store gets the map every 500 ms, and a shard replaces a voter in about 400 ms,
+  so it could copy an empty store and keep that short coverage. It now copies from the former voters too, which keep their records for 5 s.
+- A store that had seen no directory copied nothing from a shard's parent, although stores with a newer map had granted claims there.
+  Under CPU load, `test_claims_outlast_new_shards_and_voters` failed 4 of 12 runs at first, 5 of 72 with the two changes above, and 0 of 32
+  with this one.
+- The record of a commit without writes had no result, and only results correct a front's map. With drivers that claim nothing, it went
+  to former voters, and a repeated commit got 50940. It now asks for a result unless one has arrived within 100 ms.
 - A stopping front sent a heartbeat at every iteration, which never ended in a scripted test.
 - Leases at first ignored notices. After a region had lost a session's notice, the other one committed its part for the rest of the lease,
   although its stores knew of the split. `never_commit_within_a_lease_after_the_notice_of_another_region` reproduced that.
@@ -66,4 +75,5 @@ Only the chosen ones were built.
   the rest of the lease. Only a read at every commit would close that.
 - Claims of idle transactions are no longer refreshed. Over 200,000 newer sessions on one store thread evict them, which gives 251,
   also with synchronous PyMongo.
+- A new voter's copy can miss a claim that was granted by a store which both joined and left the shard between two of its maps.
 - While a partition has no majority, each first statement and each commit of its sessions takes 400 ms longer.
