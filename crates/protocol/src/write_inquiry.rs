@@ -62,6 +62,8 @@ pub enum AttemptState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerHeartbeat {
     pub worker: u64,
+    /// Equal for the workers of one process.
+    pub front: u32,
     pub region: RegionId,
     /// The attempts up to this `time_us` are at least `Open`, apart from `exceptions`.
     pub watermark_us: u64,
@@ -69,6 +71,8 @@ pub struct WorkerHeartbeat {
     /// The sessions that have written to another database while the reply to their previous write through this front
     /// may have been outstanding. The front's crash would cause a retry with that number, and erase the evidence.
     pub database_switches: Vec<(SessionKey, NumberUse)>,
+    /// Later switches wait for the next periodic heartbeat, so a crash can lose them.
+    pub defers_switches: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +122,8 @@ pub struct RelayReport {
     pub subject_state: AttemptState,
     /// From the session's last entry in `WorkerHeartbeat::database_switches`.
     pub number_use: Option<NumberUse>,
+    /// The last heartbeat of a worker of the subject's front has `defers_switches`, so `number_use` may be outdated.
+    pub defers_switches: bool,
     /// Those of the same subject.
     pub other_inquirers: Vec<Inquirer>,
     /// The recipients of a broadcast.

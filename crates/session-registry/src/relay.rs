@@ -109,6 +109,7 @@ impl Relay {
             subject,
             subject_state,
             number_use: self.database_switches.peek_entry(inquiry.id.session).copied(),
+            defers_switches: self.defers_switches(subject),
             other_inquirers,
             broadcast_workers,
         };
@@ -117,6 +118,12 @@ impl Relay {
             let message = InquiryMessage::Forwarded { sender, inquiry, attempts: attempts.clone() };
             send_message(context, subscriber.address, message);
         }
+    }
+
+    fn defers_switches(&self, attempt: WriteAttempt) -> bool {
+        let Some(subscriber) = self.subscribers.get(&attempt.worker) else { return false };
+        let mut heartbeats = self.subscribers.values().map(|other| &other.heartbeat);
+        heartbeats.any(|heartbeat| heartbeat.front == subscriber.heartbeat.front && heartbeat.defers_switches)
     }
 
     fn find_reported_state(&self, attempt: WriteAttempt) -> AttemptState {

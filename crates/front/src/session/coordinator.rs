@@ -156,7 +156,7 @@ impl<T> SessionCoordinator<T> {
             region,
             last_owner: ClaimOwner { front: front_id, serial: context.generate_random() as u32 },
             registry: RegistryClient::new(region, context.generate_random()),
-            attempts: WriteAttempts::new(region, context),
+            attempts: WriteAttempts::new(region, front_id, context),
             inquiries: BTreeMap::new(),
             waiters: FxHashMap::default(),
             notices: FxHashMap::default(),

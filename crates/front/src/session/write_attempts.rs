@@ -2,6 +2,9 @@
 //!
 //! A write that succeeds costs no message and no entry: its connection shows its state. Periodic heartbeats let the
 //! relays answer for a worker that has fallen silent.
+//!
+//! # Invariants
+//! - Every switch of databases is reported. It waits only after a heartbeat with `defers_switches`.
 
 use super::coordinator::Environment;
 use crate::connection::Connection;
@@ -29,11 +32,12 @@ const MAX_FAILURE_COUNT: usize = 65_536;
 const MAX_EXCEPTION_COUNT: usize = 256;
 /// Sequential sessions switch their database too, so at most this many switches in an interval cause a heartbeat at once.
 const MAX_EARLY_HEARTBEAT_COUNT: u8 = 4;
-/// A heartbeat omits further switches.
-const MAX_SWITCH_COUNT: usize = 64;
+/// The deferred switches of this many sessions cause a heartbeat at once.
+const MAX_SWITCH_COUNT: usize = 512;
 
 pub struct WriteAttempts {
     worker: u64,
+    front: u32,
     region: RegionId,
     last_time_us: u64,
     /// The attempts that are `Disconnected` or `Rejected`, by `time_us`, each with the time of its failure.
@@ -41,7 +45,8 @@ pub struct WriteAttempts {
     /// The regions that get heartbeats, each with the time of its latest use.
     relay_regions: BTreeMap<RegionId, Instant>,
     next_heartbeat_time: Instant,
-    database_switches: Vec<(SessionKey, NumberUse)>,
+    /// The latest unreported switch of each session.
+    database_switches: BTreeMap<SessionKey, NumberUse>,
     early_heartbeat_count: u8,
     is_stopping: bool,
 }
@@ -69,15 +74,16 @@ pub fn send_to_relays(environment: &mut Environment<'_>, region: RegionId, messa
 }
 
 impl WriteAttempts {
-    pub fn new(region: RegionId, context: &mut dyn Context) -> Self {
+    pub fn new(region: RegionId, front: u32, context: &mut dyn Context) -> Self {
         Self {
             worker: context.generate_random(),
+            front,
             region,
             last_time_us: 0,
             failures: BTreeMap::new(),
             relay_regions: BTreeMap::new(),
             next_heartbeat_time: Instant::default(),
-            database_switches: Vec::new(),
+            database_switches: BTreeMap::new(),
             early_heartbeat_count: 0,
             is_stopping: false,
         }
@@ -97,12 +103,14 @@ impl WriteAttempts {
 
     /// With `is_concurrent`, the previous write is still running. No sequential session causes that, so no limit applies.
     pub fn report_database_switch(&mut self, session: SessionKey, number_use: NumberUse, is_concurrent: bool) {
-        if is_concurrent || self.database_switches.len() < MAX_SWITCH_COUNT {
-            self.database_switches.push((session, number_use));
-        }
-        if is_concurrent {
+        self.database_switches.insert(session, number_use);
+        if is_concurrent || self.database_switches.len() >= MAX_SWITCH_COUNT {
             self.next_heartbeat_time = Instant::default();
         }
+    }
+
+    fn defers_switches(&self) -> bool {
+        self.early_heartbeat_count >= MAX_EARLY_HEARTBEAT_COUNT && !self.is_stopping
     }
 
     /// Called when the latest request of `connection` is answered with an error, or the connection is closed.
@@ -166,10 +174,10 @@ impl WriteAttempts {
             return None;
         }
         let is_due = now >= self.next_heartbeat_time;
-        if is_due || (!self.database_switches.is_empty() && self.early_heartbeat_count < MAX_EARLY_HEARTBEAT_COUNT) {
+        if is_due || (!self.database_switches.is_empty() && !self.defers_switches()) {
             match is_due {
                 true => (self.next_heartbeat_time, self.early_heartbeat_count) = (now + HEARTBEAT_INTERVAL, 0),
-                false => self.early_heartbeat_count += 1,
+                false => self.early_heartbeat_count = self.early_heartbeat_count.saturating_add(1),
             }
             while self.failures.first_key_value().is_some_and(|(_, (_, time))| now - *time > FAILURE_RETENTION) {
                 self.failures.pop_first();
@@ -186,10 +194,12 @@ impl WriteAttempts {
             let exceptions = running.take(MAX_EXCEPTION_COUNT).chain(failures.take(MAX_EXCEPTION_COUNT)).collect();
             let heartbeat = WorkerHeartbeat {
                 worker: self.worker,
+                front: self.front,
                 region: self.region,
                 watermark_us,
                 exceptions,
-                database_switches: std::mem::take(&mut self.database_switches),
+                database_switches: std::mem::take(&mut self.database_switches).into_iter().collect(),
+                defers_switches: self.defers_switches(),
             };
             let message = build_message(InquiryMessage::Heartbeat(heartbeat));
             self.relay_regions.keys().for_each(|region| send_to_relays(environment, *region, &message));

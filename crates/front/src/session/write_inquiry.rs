@@ -8,7 +8,8 @@
 //!   Node.js increments the number for each write, so there it suffices that no lower number is unused.
 //! - **A retry with the number of a write to another database.** It equals the database's previous write of the session.
 //!   It is refused if a front has seen its number with another database, and that previous write has failed. For
-//!   Node.js, it again suffices that no lower number is unused.
+//!   Node.js, it again suffices that no lower number is unused. A front that has failed while it deferred its reports
+//!   of database switches counts as having seen the number.
 
 use crate::failure::{Failure, RequestKind};
 use hearthdb_base::{Instant, NodeId, RegionId};
@@ -58,6 +59,8 @@ pub struct PendingInquiry {
     broadcast_workers: Option<Vec<u64>>,
     answering_workers: BTreeSet<u64>,
     has_other_database: bool,
+    /// The subject's front may have seen the number with another database, without a report to the relays.
+    defers_switches: bool,
     is_superseded: bool,
     /// A write with a lower `txnNumber` was refused as the subject's retry, so this one is no retry.
     follows_refusal: bool,
@@ -92,6 +95,7 @@ impl PendingInquiry {
             broadcast_workers: None,
             answering_workers: BTreeSet::new(),
             has_other_database: false,
+            defers_switches: false,
             is_superseded: false,
             follows_refusal: false,
             outcome: None,
@@ -121,7 +125,9 @@ impl PendingInquiry {
         }
         self.next_poll_time = now + POLL_INTERVAL;
         self.inquiry.is_broadcast = needs_broadcast;
-        let is_useful = age < MAX_DISCONNECT_DELAY || self.states.values().any(|state| *state == AttemptState::Unknown);
+        let is_useful = age < MAX_DISCONNECT_DELAY
+            || self.may_lack_switch()
+            || self.states.values().any(|state| *state == AttemptState::Unknown);
         is_useful.then_some((self.inquiry, &self.regions))
     }
 
@@ -135,6 +141,8 @@ impl PendingInquiry {
         self.has_majority_report |= report.region == report.subject.region && 2 * report_count > relay_count;
         self.advance_state(self.inquiry.subject, report.subject_state, now);
         self.record_number_use(report.number_use);
+        // Another region's relays may have had no heartbeat for long.
+        self.defers_switches |= report.defers_switches && report.region == report.subject.region;
         for other in report.other_inquirers {
             if self.kind == InquiryKind::Repetition {
                 self.follows_refusal |= !other.is_replay && other.number < self.inquiry.id.number;
@@ -169,6 +177,13 @@ impl PendingInquiry {
 
     fn get_subject_state(&self) -> AttemptState {
         self.states.get(&self.inquiry.subject).copied().unwrap_or(AttemptState::Unknown)
+    }
+
+    /// The workers of a front share its session table, so the answer of the subject's worker includes every switch.
+    fn may_lack_switch(&self) -> bool {
+        self.kind == InquiryKind::Repetition
+            && self.defers_switches
+            && !self.answering_workers.contains(&self.inquiry.subject.worker)
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -211,8 +226,11 @@ impl PendingInquiry {
         let workers = self.broadcast_workers.as_ref();
         let is_complete =
             workers.is_some_and(|workers| workers.iter().all(|worker| self.answering_workers.contains(worker)));
-        let is_retry = (self.has_other_database || self.is_superseded)
-            && (state >= AttemptState::Disconnected || has_unique_number);
+        let may_be_retry = state >= AttemptState::Disconnected || has_unique_number;
+        let is_retry = may_be_retry && (self.has_other_database || self.is_superseded);
+        if may_be_retry && !is_retry && self.may_lack_switch() {
+            return (now - self.start_time >= FRONT_TIMEOUT).then_some(false);
+        }
         (is_complete || self.is_late(now)).then_some(!is_retry)
     }
 

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse, RetryIdentity};
+use hearthdb_protocol::message::Response;
 use hearthdb_protocol::worker::{ConnectionId, Event};
 use hearthdb_protocol::write_inquiry::Numbering;
 
@@ -148,5 +149,76 @@ fn refuse_a_renumbered_retry_after_the_crash_of_the_front_of_both_writes() {
         front.send_command(connection, add_transaction_number(build_insert(), 2));
         front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
         assert_eq!(await_reply(&mut [&mut front], connection, build_closed()).get_i32("code").ok(), expected_code);
+    }
+}
+
+/// Runs a write without advancing the time.
+fn run_session_write(front: &mut Fixture, connection: ConnectionId, session: u128, number: i64, database_name: &str) {
+    let id = bson::Uuid::from_bytes(session.to_be_bytes());
+    let fields = doc! { "lsid": { "id": id }, "txnNumber": number, "$db": database_name };
+    front.deliver_event(Event::ClientData { connection, data: &encode_command(&add_fields(build_insert(), fields)) });
+    front.send_response(Response::Data(build_closed()));
+    front.store_calls.clear();
+    assert_success(&front.poll_reply(connection).unwrap());
+}
+
+/// Lets `session_count` sequential sessions write to two databases each, in one heartbeat interval. Returns an idle connection.
+fn switch_databases(front: &mut Fixture, session_count: u128) -> ConnectionId {
+    let connections = [(); 2].map(|()| front.connect_driver("nodejs"));
+    for database_name in ["alice_1", "alice_2"] {
+        front.forward_command(connections[0], add_fields(build_find(), doc! { "$db": database_name }), build_closed());
+    }
+    for session in 0..session_count {
+        run_session_write(front, connections[0], session, 1, "alice_1");
+        run_session_write(front, connections[1], session, 2, "alice_2");
+    }
+    connections[1]
+}
+
+#[test]
+fn refuse_a_renumbered_retry_after_the_crash_of_a_busy_front() {
+    // The front crashes `crash_delay_ms` after the second write, which follows the first by over `write_delay_ms`.
+    let cases = [
+        (10, 0, 0, false),
+        (10, 0, 0, true),
+        (10, 1100, 0, false),
+        (100, 0, 1100, false),
+        (600, 0, 0, false),
+        (600, 0, 1100, true),
+    ];
+    let codes = cases.map(|(session_count, write_delay_ms, crash_delay_ms, uses_other_worker)| {
+        let (mut crashed_front, _) = start_front();
+        let (mut front, mut other_worker) = (crashed_front.start_other_front(), crashed_front.start_sibling());
+        let (first_connection, connection) = (crashed_front.connect_driver("nodejs"), front.connect_driver("nodejs"));
+        let previous_attempt = run_write(&mut crashed_front, first_connection, 1, build_closed()).attempt.unwrap();
+        crashed_front.advance_time(write_delay_ms);
+        let busy_worker = if uses_other_worker { &mut other_worker } else { &mut crashed_front };
+        let second_connection = switch_databases(busy_worker, session_count);
+        run_session_write(busy_worker, second_connection, u128::from_be_bytes([7; 16]), 2, "alice_2");
+        busy_worker.advance_time(crash_delay_ms);
+
+        front.send_command(connection, add_transaction_number(build_insert(), 2));
+        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        await_reply(&mut [&mut front], connection, build_closed()).get_i32("code").ok()
+    });
+    assert_eq!(codes, cases.map(|_| Some(6)));
+}
+
+#[test]
+fn run_an_equal_write_if_a_busy_front_has_reported_all_switches_or_answers_late() {
+    for is_crashed in [true, false] {
+        let (mut busy_front, _) = start_front();
+        let mut front = busy_front.start_other_front();
+        let (first_connection, connection) = (busy_front.connect_driver("nodejs"), front.connect_driver("nodejs"));
+        let previous_attempt = run_write(&mut busy_front, first_connection, 1, build_closed()).attempt.unwrap();
+        switch_databases(&mut busy_front, 10);
+        if is_crashed {
+            busy_front.advance_time(300);
+        }
+        front.send_command(connection, add_transaction_number(build_insert(), 2));
+        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        front.advance_time(1000);
+        let live_count = if is_crashed { 1 } else { 2 };
+        assert_success(&await_reply(&mut [&mut front, &mut busy_front][..live_count], connection, build_closed()));
     }
 }
