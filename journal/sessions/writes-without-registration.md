@@ -29,6 +29,10 @@ A model's review found that a front's crash erased the only evidence of a concur
 2. A message for each switch of databases fixed it. But a server with one database per user switches at nearly every write.
 3. Switches then travelled in a bounded number of heartbeats. Sequential sessions can use up that bound.
 4. So a switch beside a write that is still running is exempt from the bound. No sequential session causes one.
+5. That left a first reply that was sent and lost. Its switch waited up to 250 ms, or was omitted after 64 others, and all six cases of
+   `refuse_a_renumbered_retry_after_the_crash_of_a_busy_front` ran twice. Reporting every switch is not enough, because a crash loses
+   those that wait. So the heartbeat that uses up the bound says so, and until the next one the front's silence counts as a switch. This
+   is option 1, but only for such a front. No switch is omitted: those of 512 sessions cause a heartbeat at once.
 
 ## Costs
 
@@ -37,6 +41,6 @@ A model's review found that a front's crash erased the only evidence of a concur
   instead of 110 ms.
 - A Node.js session that has used several fronts and several databases cannot show that it has left no number unused. Its retry then
   needs the first connection's disconnect, or takes 2.3 s after a crash, like one of asynchronous Python.
-- Not covered: a renumbered retry whose first reply was sent and lost, if the front of both writes crashes before a heartbeat has
-  reported the switch. That needs over 16 switches a second on its thread.
-- A retry into a later database of the same name now relies only on the sessions that the drop has handed over, at most 30,000.
+- A front that crashes while it defers switches cannot show that a number is unshared. An equal write that follows one through that front
+  then gets error 6 after 2.3 s, once per session, although it may be new. That needs four switches on one thread within 250 ms.
+- A retry into a later database of the same name now relies only on [the sessions that the drop has handed over](sessions-beyond-a-drop.md).

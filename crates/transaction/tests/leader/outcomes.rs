@@ -4,7 +4,7 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
-use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleResponse};
+use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleResponse, MAX_DROPPED_SESSION_COUNT};
 use hearthdb_protocol::limits::{Limits, SESSION_TIMEOUT_MINUTES};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
@@ -283,4 +283,23 @@ fn refuse_every_write_of_a_dropped_database_in_its_successors() {
             shard.database.0 += 1;
         }
     }
+}
+
+/// Shows a known issue too: the retry of the oldest session runs again.
+#[test]
+fn inherit_only_the_latest_sessions_of_a_dropped_database() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let build_write = |seed| Session::new(seed).build_write(&build_increment(0), Default::default());
+    for seed in 0..=MAX_DROPPED_SESSION_COUNT as u64 {
+        shard.run_operation(build_write(seed));
+        shard.advance_time(Duration::from_millis(1));
+    }
+    let sessions = drop_database(shard);
+    assert_eq!(sessions.len(), MAX_DROPPED_SESSION_COUNT);
+    shard.database.0 += 1;
+    shard.send_lifecycle(LifecycleOperation::CreateSuccessor { name: "user_42".into(), sessions });
+    shard.run_until_idle();
+    let is_refused = |seed: &u64| matches!(shard.run_operation(build_write(*seed)), DataResponse::OutcomeUnknown);
+    let refused_seeds = Vec::from_iter((0..4).filter(is_refused));
+    assert_eq!(refused_seeds, [1, 2, 3]);
 }
