@@ -42,5 +42,7 @@ A model's review found that a front's crash erased the only evidence of a concur
 - A Node.js session that has used several fronts and several databases cannot show that it has left no number unused. Its retry then
   needs the first connection's disconnect, or takes 2.3 s after a crash, like one of asynchronous Python.
 - A front that crashes while it defers switches cannot show that a number is unshared. An equal write that follows one through that front
-  then gets error 6 after 2.3 s, once per session, although it may be new. That needs four switches on one thread within 250 ms.
+  then gets error 6 after 2.3 s, once per session, although it may be new. That needs four switches on one thread within 250 ms, and
+  lasts for the 30 minutes that relays keep a heartbeat. About 18,000 equal increments on 6 databases met no such error while each front and
+  store was killed in turn. The relays' work for the additional switches has not been measured.
 - A retry into a later database of the same name now relies only on [the sessions that the drop has handed over](sessions-beyond-a-drop.md).
