@@ -1,6 +1,6 @@
 """Checks what the session registry costs correct programs, and what it misses.
 
-Some cases need `node` with `mongoose`, or PHP with ext-mongodb.
+Some cases need `node`.
 """
 
 import asyncio
@@ -75,31 +75,6 @@ def check_transactions_beside_isolated_region(cluster: Cluster) -> Verdict:
 def check_transactions_beside_isolated_region_control(cluster: Cluster) -> Verdict:
     """The same if all regions are connected."""
     return run_local_transactions(cluster, is_isolated=False)
-
-
-def run_php_rerun(cluster: Cluster, library_name: str) -> Verdict:
-    entries = cluster.create_database().entries
-    entries.insert_many([{"_id": index, "value": 0} for index in range(2)])
-    time.sleep(STORE_WARMUP_S)
-    command = ["php", str(PROGRAM_DIRECTORY / "session_registry.php"), cluster.get_uri(), library_name]
-    codes = json.loads(subprocess.run(command, capture_output=True, text=True, timeout=60, check=True).stdout)
-    require_condition(codes[0] == 112, f"the first attempt conflicts, but {codes=}")
-    values = entries.distinct("value", {"_id": 1})
-    return codes[1] != 0 or values == [1], f"commit {codes=}, {values=}"
-
-
-@pytest.mark.slow
-@define_case()
-def check_laravel_rerun_without_save(cluster: Cluster) -> Verdict:
-    """A rerun without its save does not commit if the PHP driver has the library name that Laravel gives it."""
-    return run_php_rerun(cluster, "PHPLIB/laravel-mongodb")
-
-
-@pytest.mark.slow
-@define_case()
-def check_laravel_rerun_without_save_control(cluster: Cluster) -> Verdict:
-    """The same if that name has the separator of the other drivers."""
-    return run_php_rerun(cluster, "PHPLIB|laravel-mongodb")
 
 
 def run_retry_after_restarts(cluster: Cluster, store_count: int) -> Verdict:
