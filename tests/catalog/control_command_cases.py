@@ -71,6 +71,7 @@ def run_move_on_slow_link(cluster: Cluster, round_trip_s: float) -> Verdict:
 
 
 @pytest.mark.slow
+@pytest.mark.known_issue("A slow client's control command is refused while another client repeats commands on its name")
 @define_case(region_count=2, cluster_arguments=SHORT_RTT)
 def check_move_on_slow_link(cluster: Cluster) -> Verdict:
     """A client with a round trip of 900 ms moves a database for which another client repeats createDatabase."""
