@@ -6,7 +6,10 @@ use hearthdb_base::ShardId;
 use hearthdb_catalog::{DirectoryEvent, RefreshReason};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Command, MoveState, PageRequest, Query, Reply};
+use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::message::{CallId, Request};
+use std::cell::RefCell;
+use std::rc::Rc;
 
 #[test]
 fn concurrent_creates_in_different_regions_leave_one_home() {
@@ -75,6 +78,31 @@ fn excess_moves_queue_survive_a_restart_and_can_be_cancelled() {
     cluster.run_for_ms(5000);
     let regions: String = cluster.check_converged().into_iter().map(|database| database.region).collect();
     assert_eq!(regions, "1222232221");
+}
+
+/// The target deletes the copy of an abandoned attempt on this request, also if the source cannot reach it.
+#[test]
+fn relay_the_attempt_bound_of_a_running_move_to_its_target() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.copy_completion_probability = 0.0;
+    cluster.run_command(1, build_create("journal", 1)).unwrap();
+    let relayed_requests = Rc::new(RefCell::new(Vec::new()));
+    let recorded_requests = relayed_requests.clone();
+    cluster.filter_request = Box::new(move |shard, request| {
+        if let Request::Lifecycle(request) = request
+            && let LifecycleOperation::ResolveMove { source_epoch, attempts } = &request.operation
+        {
+            let serials = attempts.start.serial..attempts.end.serial;
+            recorded_requests.borrow_mut().push((shard.region.0, *source_epoch, serials));
+        }
+        true
+    });
+    cluster.run_command(1, build_move("journal", 2, false)).unwrap();
+    cluster.run_for_ms(5000);
+    let mut relayed_requests = relayed_requests.take();
+    assert!(relayed_requests.len() > 1, "each progress report repeats the request: {relayed_requests:?}");
+    relayed_requests.dedup();
+    assert_eq!(relayed_requests, [(2, 1, 1..1)]);
 }
 
 #[test]
