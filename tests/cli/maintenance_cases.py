@@ -1,6 +1,6 @@
 """Checks restores under new schema versions, upgrades, node names, address changes and missing files.
 
-Needs a build of 6d89d5c in HEARTHDB_6D89D5C.
+The upgrades need a build of 6d89d5c in HEARTHDB_6D89D5C.
 """
 
 import os
@@ -57,6 +57,27 @@ def check_region_registered_before_upgrade(cluster: Cluster) -> Verdict:
 def check_region_registered_before_upgrade_control(cluster: Cluster) -> Verdict:
     """The same holds for a region that is registered after the upgrade."""
     return add_region_around_upgrade(cluster, is_before_upgrade=False)
+
+
+@define_case()
+def check_region_registered_before_restart(cluster: Cluster) -> Verdict:
+    """After `init`, a region serves that was registered before its first start, as earlier releases did."""
+    deployment, region = create_deployment(cluster), REGIONS[1]
+    client = deployment.create_client()
+    [name] = create_databases(client, 1)
+    deployment.define_region(region)
+    deployment.write_configuration()
+    deployment.register_region(region)
+    client.admin.command("moveDatabase", name, toRegion=region, wait=False)
+    deployment.stop_nodes()
+    deployment.start_nodes()
+    result = deployment.run_init("--region", region, check=False)
+    if result.returncode != 0:
+        return False, f"init has failed: {result.stderr}"
+    client = deployment.create_client(region)
+    has_moved = wait_until(lambda: client.admin.command("describeDatabase", name)["region"] == region, 30)
+    document_ids = client[name].entries.distinct("_id")
+    return has_moved and document_ids == [name], f"{has_moved=}, {document_ids=}"
 
 
 def add_store_to_each_region(cluster: Cluster, second_name: str) -> Verdict:
