@@ -278,8 +278,21 @@ def check_idle_load_of_abandoned_transactions_control(cluster: Cluster) -> Verdi
     return run_abandoned_transactions(cluster, is_ended=True)
 
 
-def run_eviction(cluster: Cluster, is_paused: bool, reuses_sessions: bool) -> Verdict:
-    cluster.create_database()
+# A store thread keeps a claim for 200,000 to 400,000 newer sessions, and each store of these clusters has one thread.
+RETAINING_SESSION_COUNT, EVICTING_SESSION_COUNT = 180_000, 440_000
+LONG_TRANSACTIONS = ("--set", "limits.max_transaction_duration_ms=600000")
+
+
+def run_other_sessions(cluster: Cluster, session_count: int, reuses_sessions: bool) -> None:
+    """Send `session_count` transactions through the first front, within the time limit of LONG_TRANSACTIONS."""
+    start_time = time.monotonic()
+    start_transactions(cluster, session_count, is_failing=True, reuses_sessions=reuses_sessions)
+    duration_s = time.monotonic() - start_time
+    require_condition(duration_s < 540, f"an open transaction is within its time limit, but {duration_s=}")
+
+
+def run_eviction(cluster: Cluster, session_count: int, reuses_sessions: bool, is_evicted: bool) -> Verdict:
+    items = cluster.create_database().items
     cluster.create_database("user_b")
     client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, start_second_front(cluster)[1:])))
     front = cluster.processes[-1]
@@ -287,36 +300,30 @@ def run_eviction(cluster: Cluster, is_paused: bool, reuses_sessions: bool) -> Ve
     with client.start_session() as session:
         session.start_transaction()
         client.user_a.items.insert_one({}, session=session)
-        start_time = time.monotonic()
-        if is_paused:
-            front.send_signal(signal.SIGSTOP)
-        start_transactions(cluster, 260_000, is_failing=True, reuses_sessions=reuses_sessions)
+        front.send_signal(signal.SIGSTOP)
+        run_other_sessions(cluster, session_count, reuses_sessions)
         front.send_signal(signal.SIGCONT)
-        duration_s = time.monotonic() - start_time
-        require_condition(duration_s < 170, f"the transaction is within its time limit, but {duration_s=}")
         status = capture_status(session.commit_transaction)
-    return status == "ok", f"commit after {duration_s:.0f} s: {status}"
-
-
-LONG_TRANSACTIONS = ("--set", "limits.max_transaction_duration_ms=180000")
+    outcome = (getattr(status, "code", status), items.count_documents({}))
+    return outcome == ((251, 0) if is_evicted else ("ok", 1)), f"{status=}, (code, stored documents)={outcome}"
 
 
 @pytest.mark.manual
 @define_case(cluster_arguments=LONG_TRANSACTIONS)
 def check_commit_after_eviction(cluster: Cluster) -> Verdict:
-    """A transaction commits after its front was paused while 260,000 other sessions used another front."""
-    return run_eviction(cluster, is_paused=True, reuses_sessions=False)
+    """A commit gets 251 and stores nothing if 440,000 other sessions evict its claim while its front is paused."""
+    return run_eviction(cluster, EVICTING_SESSION_COUNT, reuses_sessions=False, is_evicted=True)
 
 
 @pytest.mark.manual
 @define_case(cluster_arguments=LONG_TRANSACTIONS)
 def check_commit_after_eviction_control(cluster: Cluster) -> Verdict:
-    """The same if 50 sessions send those requests."""
-    return run_eviction(cluster, is_paused=True, reuses_sessions=True)
+    """It succeeds if 50 sessions send those requests."""
+    return run_eviction(cluster, EVICTING_SESSION_COUNT, reuses_sessions=True, is_evicted=False)
 
 
 @pytest.mark.manual
 @define_case(cluster_arguments=LONG_TRANSACTIONS)
-def check_commit_after_eviction_without_pause_control(cluster: Cluster) -> Verdict:
-    """The same with 260,000 sessions, if the front is not paused."""
-    return run_eviction(cluster, is_paused=False, reuses_sessions=False)
+def check_commit_below_eviction_limit(cluster: Cluster) -> Verdict:
+    """It succeeds after 180,000 other sessions."""
+    return run_eviction(cluster, RETAINING_SESSION_COUNT, reuses_sessions=False, is_evicted=False)

@@ -18,7 +18,12 @@ from faults.harness import (
     require_condition,
     wait_until,
 )
-from transactions.concurrent_statement_cases import LONG_TRANSACTIONS, STORE_WARMUP_S, start_transactions
+from transactions.concurrent_statement_cases import (
+    EVICTING_SESSION_COUNT,
+    LONG_TRANSACTIONS,
+    STORE_WARMUP_S,
+    run_other_sessions,
+)
 
 
 @define_case()
@@ -64,19 +69,25 @@ def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:
     port = start_proxy(cluster, [first_port, second_port])
     options = {"maxIdleTimeMS": 100, "heartbeatFrequencyMS": 600_000}
     client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, [port]), **options))
+    idle_client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, [second_port])))
     time.sleep(STORE_WARMUP_S)
-    with client.start_session() as session:
+    with client.start_session() as session, idle_client.start_session() as idle_session:
         session.start_transaction()
         client.user_a.items.insert_one({"_id": "first"}, session=session)
         time.sleep(0.3)
         command = {"insert": "items", "documents": [{"_id": "second"}], "writeConcern": {"w": 1}}
         refusal = capture_status(client.user_a.command, command, session=session)
         require_condition(is_refusal(refusal), f"the second statement fails, but {refusal=}")
+        idle_session.start_transaction()
+        idle_client.user_a.others.insert_one({}, session=idle_session)
         front.send_signal(signal.SIGSTOP)
-        start_transactions(cluster, 260_000, is_failing=True, reuses_sessions=reuses_sessions)
+        run_other_sessions(cluster, EVICTING_SESSION_COUNT, reuses_sessions)
         front.send_signal(signal.SIGCONT)
         time.sleep(1)
         status = capture_status(session.commit_transaction)
+        idle_status = capture_status(idle_session.commit_transaction)
+    is_expected = getattr(idle_status, "code", idle_status) == ("ok" if reuses_sessions else 251)
+    require_condition(is_expected, f"only new sessions evict a later claim, but {reuses_sessions=}, {idle_status=}")
     stored_ids = items.distinct("_id")
     return status != "ok" and not stored_ids, f"second statement: {refusal}; commit: {status}; {stored_ids=}"
 
@@ -84,7 +95,7 @@ def run_refused_statement(cluster: Cluster, reuses_sessions: bool) -> Verdict:
 @pytest.mark.manual
 @define_case(cluster_arguments=LONG_TRANSACTIONS)
 def check_refused_statement_after_eviction(cluster: Cluster) -> Verdict:
-    """A transaction does not commit after another front has refused a statement, and 260,000 sessions have followed."""
+    """A transaction does not commit after another front has refused a statement, and 440,000 sessions have followed."""
     return run_refused_statement(cluster, reuses_sessions=False)
 
 

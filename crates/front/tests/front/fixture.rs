@@ -223,6 +223,10 @@ impl Fixture {
         store_names.iter().for_each(|name| self.registries.borrow_mut().restart_store(name));
     }
 
+    pub fn claim_sessions(&self, store_name: &str, session_count: u128) {
+        self.registries.borrow_mut().claim_sessions(store_name, session_count);
+    }
+
     fn start_worker(
         shared: Arc<SharedState>,
         settings: FrontSettings,

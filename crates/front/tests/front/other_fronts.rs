@@ -165,6 +165,31 @@ fn never_commit_a_transaction_that_the_registry_has_lost() {
     }
 }
 
+/// A store keeps a claim for 200,000 to 400,000 newer sessions. An eviction also discards the claim's abort.
+#[test]
+fn commit_after_other_sessions_only_if_the_claim_is_neither_aborted_nor_evicted() {
+    for (session_count, is_aborted, is_committed) in
+        [(200_000, false, true), (200_000, true, false), (400_000, false, false), (400_000, true, false)]
+    {
+        let (mut front, connection) = start_front();
+        open_transaction(&mut front, connection, 1);
+        if is_aborted {
+            let mut other_front = front.start_other_front();
+            let other_connection = other_front.connect_user("alice");
+            let statement = continue_transaction(build_insert(), 1);
+            let reply = divert_statement(&mut front, (&mut other_front, other_connection), statement);
+            assert_failure(&reply, 251, TRANSIENT);
+        }
+        front.claim_sessions("local", session_count);
+        front.advance_time(LEASE_EXPIRY_MS);
+        if is_committed {
+            commit_transaction(&mut front, connection, 1);
+        } else {
+            assert_refused_commit(&mut front, connection, 1);
+        }
+    }
+}
+
 #[test]
 fn await_the_lease_that_restarted_stores_have_granted() {
     let (mut front, connection) = start_replicated_front("PyMongo");

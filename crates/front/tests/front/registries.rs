@@ -2,9 +2,10 @@
 
 use crate::fixture::MockContext;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_protocol::data::{SessionKey, TransactionId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::region_map::{RegionMap, ShardRecord, Versioned};
-use hearthdb_protocol::session_registry::SessionMessage;
+use hearthdb_protocol::session_registry::{ClaimOwner, RequestBatch, SessionAction, SessionMessage, SessionRequest};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_session_registry::SessionRegistry;
 use std::collections::{BTreeMap, VecDeque};
@@ -40,6 +41,20 @@ impl Registries {
     pub fn restart_store(&mut self, name: &str) {
         let (region, registry) = self.stores.get_mut(&NodeId::from_name(name)).unwrap();
         *registry = SessionRegistry::new(*region, Duration::ZERO, self.context.now);
+    }
+
+    /// Sends the store `name` one claim for each of `session_count` new sessions of its region.
+    pub fn claim_sessions(&mut self, name: &str, session_count: u128) {
+        let build_claim = |serial: u128| SessionRequest {
+            token: None,
+            id: TransactionId { session: SessionKey(serial.to_le_bytes()), number: 1 },
+            owner: ClaimOwner { front: 0, serial: 0 },
+            action: SessionAction::Claim { tracks_region: false },
+        };
+        let store = Address { node: NodeId::from_name(name), worker: 0 };
+        let (origin, requests) = (self.stores[&store.node].0, (0..session_count).map(build_claim).collect());
+        let batch = RequestBatch { origin, map_version: 1, requests };
+        self.deliver_message(store, store, SessionMessage::Requests(batch), &[]);
     }
 
     /// The stores' clock is that of the front which is furthest ahead.
