@@ -65,7 +65,7 @@ def check_region_registered_before_restart(cluster: Cluster) -> Verdict:
     deployment, region = create_deployment(cluster), REGIONS[1]
     client = deployment.create_client()
     [name] = create_databases(client, 1)
-    deployment.define_region(region)
+    new_nodes = deployment.define_region(region)
     deployment.write_configuration()
     deployment.register_region(region)
     client.admin.command("moveDatabase", name, toRegion=region, wait=False)
@@ -74,6 +74,8 @@ def check_region_registered_before_restart(cluster: Cluster) -> Verdict:
     result = deployment.run_init("--region", region, check=False)
     if result.returncode != 0:
         return False, f"init has failed: {result.stderr}"
+    if unready_nodes := [node for node in new_nodes if not deployment.wait_until_ready(node)]:
+        return False, f"/ready of {unready_nodes[0]}: {deployment.get_readiness(unready_nodes[0])}"
     client = deployment.create_client(region)
     has_moved = wait_until(lambda: client.admin.command("describeDatabase", name)["region"] == region, 30)
     document_ids = client[name].entries.distinct("_id")
