@@ -49,3 +49,10 @@ The [founding id](second-founding.md) keeps the two copies of a region apart, an
 
 **Tests.** `tests/recovery/test_bootstrap.py`, `test_repeated_override.py`, `tests/disks/test_sole_voter_disks.py`,
 `initializer/tests.rs` in `store`, and `empty_directory_tests.rs` in `catalog`.
+
+## An empty catalog node must still speak first
+
+Deleting the first-start query also deleted the only message that an empty catalog node repeated. The other catalog nodes learn a
+replacement's new address from the connections that it opens, so a replacement got no data within 15 s in 5 of 5 runs. Only two slow
+cases showed it. An empty catalog node now repeats its topology every 300 ms, as an empty store does, and 6 of 6 runs pass. One of
+those cases now runs in CI.

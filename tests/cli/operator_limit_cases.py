@@ -117,7 +117,6 @@ def check_catalog_replacement_beside_predecessor(cluster: Cluster) -> Verdict:
     return replace_catalog_nodes(cluster, stops_predecessor=False)
 
 
-@pytest.mark.slow
 @define_case()
 def check_catalog_replacement_beside_predecessor_control(cluster: Cluster) -> Verdict:
     """The same holds if the first process was killed."""

@@ -31,6 +31,11 @@ impl StoreRegistry {
                 self.shared_topology_version = topology.version;
                 StoreMessage::Topology(Box::new(topology.clone()))
             }
+            // The other catalog nodes learn an empty replacement's address only from the connections that it opens.
+            NodeRole::Catalog if host.is_empty() && now >= self.next_announcement_time => {
+                self.next_announcement_time = now + ANNOUNCEMENT_INTERVAL;
+                StoreMessage::Topology(Box::new(topology.clone()))
+            }
             NodeRole::Store if host.address.worker == 0 && now >= self.next_announcement_time => {
                 self.next_announcement_time = now + ANNOUNCEMENT_INTERVAL;
                 match (host.get_map().version, host.replicas.len()) {
