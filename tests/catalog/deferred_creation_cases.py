@@ -43,13 +43,13 @@ def wait_for_replicas(cluster: Cluster, replica_count: int) -> None:
 
 
 def override_quorum(cluster: Cluster) -> None:
-    """Declare two stores lost, then remove --lost-nodes and let both be rebuilt."""
+    """Declare two stores lost, then restart both so that they are rebuilt."""
     *lost_stores, survivor = (f"{HOME_REGION}-store-{index}" for index in range(3))
     wait_for_replicas(cluster, 3)
     cluster.kill_nodes(*lost_stores)
     cluster.run_cli("cluster", "restart", survivor, "--lost-nodes", ",".join(lost_stores))
     time.sleep(OVERRIDE_DURATION_S)
-    for store in (survivor, *lost_stores):
+    for store in lost_stores:
         cluster.run_cli("cluster", "restart", store)
 
 

@@ -40,7 +40,7 @@ GENERATOR = random.Random(os.environ.get("SEED", "1"))
 @pytest.mark.slow
 @define_case(cluster_arguments=("--stores", os.environ.get("STORE_COUNT", "3"), "--store-threads", "2"))
 def check_power_loss_during_first_start(cluster: Cluster) -> Verdict:
-    """A cluster that loses power during its first start serves after the next start."""
+    """A cluster that loses power during `hearthdb init` serves after the next start and another `init`."""
     machines, deadline, round_count = start_machines(cluster), time.monotonic() + DURATION_S, 0
     disk_machines = [machine for machine in machines if machine.data_directory]
     while time.monotonic() < deadline:
@@ -56,12 +56,16 @@ def check_power_loss_during_first_start(cluster: Cluster) -> Verdict:
             )
             for machine in machines:
                 machine.start()
-            wait_until(lambda victim=victim: victim.process.poll() is not None, 1.5, 0.0005)
+            init = cluster.start_init()
+            # The victim must create its groups, which `hearthdb init` requests after it has listened for 2 s.
+            wait_until(lambda victim=victim: victim.process.poll() is not None, 4.5, 0.0005)
             kill_machines(machines)
+            init.kill()
             for machine in machines:
                 machine.discard_unsynced_writes(GENERATOR)
         for machine in machines:
             machine.start()
+        init = cluster.start_init()
         if not wait_until_ready(machines, 40):
             shutil.copytree(cluster.directory / "logs", os.environ.get("LOG_DIRECTORY", "logs"), dirs_exist_ok=True)
             return (
@@ -74,6 +78,7 @@ def check_power_loss_during_first_start(cluster: Cluster) -> Verdict:
             client.admin.command("createDatabase", f"user_{index}", region=REGIONS[0])
             client[f"user_{index}"].notes.insert_one({"_id": 0})
         client.close()
+        init.kill()
     return True, f"{round_count=}"
 
 

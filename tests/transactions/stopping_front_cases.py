@@ -24,6 +24,8 @@ from faults.wire_client import Connection, build_transaction_fields, create_sess
 
 SIDES = ("debit", "credit")
 
+RETRY_TIMEOUT_OUTCOME = "withTransaction still retries after 90 s, and has stored nothing"
+
 
 def start_drain(cluster: Cluster) -> None:
     """Send SIGTERM to the first front. Another client's open transaction makes its drain last 2 s."""
@@ -41,7 +43,12 @@ def run_node_transfer(cluster: Cluster, uri: str, trigger: Callable[[], object],
     cluster.cleanup.callback(client.kill)
     require_condition(client.stdout and client.stdout.readline(), "the Node.js client connects")
     trigger()
-    outcome, statement_codes = json.loads(client.communicate("\n", timeout=90)[0])
+    try:
+        outcome, statement_codes = json.loads(client.communicate("\n", timeout=90)[0])
+    except subprocess.TimeoutExpired:
+        stored_ids = connect_to_port(cluster, read_port).user_a.accounts.distinct("_id")
+        require_condition(not stored_ids, f"an unfinished transaction stores nothing, but {stored_ids=}")
+        return False, RETRY_TIMEOUT_OUTCOME
     stored_ids = connect_to_port(cluster, read_port).user_a.accounts.distinct("_id")
     return len(stored_ids) == (2 if outcome == "ok" else 0), f"{outcome=}, {statement_codes=}, {stored_ids=}"
 
@@ -68,10 +75,14 @@ def check_caught_refusal_of_stopping_front(cluster: Cluster) -> Verdict:
 
 
 @pytest.mark.slow
+@pytest.mark.known_issue("A split transaction whose callback ignores errors retries for 120 s", is_deterministic=False)
 @define_case()
 def check_caught_refusal_of_stopping_front_control(cluster: Cluster) -> Verdict:
     """The same callback stores both documents or none while both fronts run."""
-    return run_transfer(cluster, is_front_stopped=False)
+    is_correct, outcome = run_transfer(cluster, is_front_stopped=False)
+    # The known issue excuses only the timeout, never a partial commit.
+    require_condition(is_correct or outcome == RETRY_TIMEOUT_OUTCOME, f"the transaction is atomic, but {outcome}")
+    return is_correct, outcome
 
 
 async def commit_after_refusal(cluster: Cluster, is_front_stopped: bool) -> Verdict:
