@@ -47,6 +47,11 @@ pub trait File: Send + Sync {
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
     /// Fails with `ErrorKind::StorageFull` on a full disk.
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    /// Waits for the device to finish what the previous call started, and starts to write what was written since. It makes
+    /// nothing durable. It may consume an I/O error that `sync_data` would have reported, so treat its failure alike.
+    fn start_writeback(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes the range read as zeros, and frees the file system blocks that it covers entirely. Keeps the file's length.
     /// Fails with `ErrorKind::Unsupported` if the file system has no holes.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;

@@ -9,15 +9,21 @@ use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::fs::{self, TryLockError};
 use std::io::{self, IoSliceMut};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// From `linux/magic.h`.
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct DataDirectory {
     root: PathBuf,
     /// Holds an exclusive `flock` on the directory itself, so an empty directory stays empty.
     locked_handle: fs::File,
     reserve: Arc<SpaceReserve>,
+    /// For `read_cached_at`. A tmpfs has no disk to wait for, and refuses `RWF_NOWAIT`.
+    cached_read_flags: ReadWriteFlags,
 }
 
 impl DataDirectory {
@@ -26,8 +32,10 @@ impl DataDirectory {
         let locked_handle = create_durable_directory(root, create_private_directory)
             .and_then(|()| fs::File::open(root))
             .with_context(|| format!("cannot open directory {}", root.display()))?;
+        let is_tmpfs = rustix::fs::fstatfs(&locked_handle).is_ok_and(|statistics| statistics.f_type == TMPFS_MAGIC);
+        let cached_read_flags = if is_tmpfs { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
         match locked_handle.try_lock() {
-            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle, reserve: Arc::default() }),
+            Ok(()) => Ok(Self { root: root.to_owned(), locked_handle, reserve: Arc::default(), cached_read_flags }),
             Err(TryLockError::WouldBlock) => bail!("directory {} is in use by another process", root.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock directory {}: {error}", root.display()),
         }
@@ -68,7 +76,12 @@ impl FileSystem for DataDirectory {
         let mut file_options = fs::OpenOptions::new();
         file_options.read(true).write(true).create(options.should_create).mode(0o600).custom_flags(flags.bits() as i32);
         let file = self.reserve.run_write(0, || file_options.open(self.root.join(path)))?;
-        Ok(Arc::new(DiskFile { file, is_direct: options.is_direct, reserve: ReserveGuard(self.reserve.clone()) }))
+        Ok(Arc::new(DiskFile {
+            file,
+            is_direct: options.is_direct,
+            cached_read_flags: self.cached_read_flags,
+            reserve: ReserveGuard(self.reserve.clone()),
+        }))
     }
 
     fn rename_file(&self, source_path: &str, target_path: &str) -> io::Result<()> {
@@ -113,6 +126,7 @@ impl FileSystem for DataDirectory {
 struct DiskFile {
     file: fs::File,
     is_direct: bool,
+    cached_read_flags: ReadWriteFlags,
     reserve: ReserveGuard,
 }
 
@@ -127,7 +141,7 @@ impl File for DiskFile {
             return Ok(false);
         }
         let expected_length = buffer.len();
-        match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        match rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, self.cached_read_flags) {
             Ok(length) => Ok(length == expected_length),
             Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Ok(false),
             Err(error) => Err(error.into()),
@@ -143,6 +157,20 @@ impl File for DiskFile {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.reserve.0.run_write(buffer.len() as u64, || self.file.write_all_at(buffer, offset))
+    }
+
+    #[allow(unsafe_code)]
+    fn start_writeback(&self) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: The descriptor is open, and the call takes no pointer. A length of 0 means the whole file.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        match io::Error::last_os_error() {
+            // Some sandboxes lack the call, and `sync_data` then does all of the writing.
+            error if matches!(Errno::from_io_error(&error), Some(Errno::NOSYS | Errno::OPNOTSUPP)) => Ok(()),
+            error => Err(error),
+        }
     }
 
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
