@@ -98,6 +98,10 @@ pub trait Engine: Send {
     /// Returns the applied state of `keyspace` in constant time.
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot>;
 
+    /// Starts to load into the CPU cache what reads and writes of `keyspace` will need. Each `depth`, 0 and then 1, follows
+    /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
+    fn prefetch_keyspace(&self, _shard: ShardId, _keyspace: KeyspaceId, _depth: u8) {}
+
     /// Requests a checkpoint that covers everything applied so far, unless one already does. The engine also takes
     /// checkpoints to free memory, but never merely because the log is long.
     fn request_checkpoint(&mut self, shard: ShardId);

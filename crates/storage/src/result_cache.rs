@@ -8,13 +8,13 @@
 //! the cache remembers the gap between the two stored keys around it.
 
 use crate::codec::{Decoder, put_bytes};
-use crate::cpu_cache::prefetch_memory;
 use crate::error::Result;
 use crate::image::lazy_image::LazyImage;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
 use crate::table::reader::RowVisitor;
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;

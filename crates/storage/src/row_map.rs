@@ -5,10 +5,10 @@
 //! which loads their cache lines in parallel. `journal/storage/storage-engine.md` compares it with `imbl::OrdMap`.
 
 use crate::ScanRange;
-use crate::cpu_cache::prefetch_memory;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
 use std::ops::Range;

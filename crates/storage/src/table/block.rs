@@ -10,8 +10,8 @@
 
 use crate::FormatError;
 use crate::codec::{Decoder, append_checksum, describe_truncation, put_varint, verify_checksum};
-use crate::cpu_cache::prefetch_memory;
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use std::ops::Range;
 
 const TOMBSTONE_FLAG: u32 = 1 << 31;
