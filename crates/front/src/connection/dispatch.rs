@@ -261,6 +261,7 @@ impl FrontWorker {
     ) {
         match result {
             Ok(command) => {
+                command.role.get_transaction().inspect(|number| self.sessions.prefetch_session(number.session));
                 let request = ClientRequest { role: command.role, ..request };
                 self.dispatch_command(context, request, command, self.shared.settings.options.enable_test_commands)
             }

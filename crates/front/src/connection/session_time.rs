@@ -27,7 +27,8 @@ impl FrontWorker {
         if let Some((user, number)) = request.transaction {
             let unix_time_ms = context.get_unix_time_ms();
             let result = self.sessions.update_attempt(user, number, |attempt| {
-                let create_guard = || RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms);
+                let create_guard =
+                    || Box::new(RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms));
                 let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
                 guard.record_statement(self.now, &mut connection.usage);
                 guard.check_statement(session_request, Document::new(command.body.as_bytes()))
@@ -42,7 +43,7 @@ impl FrontWorker {
     fn update_guard<R>(&mut self, request: &ClientRequest, update: impl FnOnce(&mut RerunGuard) -> R) -> Option<R> {
         let number = request.role.get_transaction().filter(|_| !request.driver.is_sequential)?;
         let user = self.find_connection(request)?.get_session_user()?.id;
-        self.sessions.update_attempt(user, number, |attempt| attempt.rerun_guard.as_mut().map(update))?
+        self.sessions.update_attempt(user, number, |attempt| attempt.rerun_guard.as_deref_mut().map(update))?
     }
 
     pub(super) fn adjust_mapper_failure(&mut self, request: &ClientRequest, failure: Failure) -> Failure {

@@ -8,13 +8,13 @@
 
 pub use super::statement_queue::{Ticket, Wait};
 
+use super::cache::{Key, SessionCache, SharedMap, SharedSession};
 use super::lease_revocations::LeaseRevocations;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
 use crate::compatibility::rerun_guard::RerunGuard;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
-use crate::sharded_map::ShardedMap;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Route, User, UserId};
@@ -24,7 +24,7 @@ use hearthdb_protocol::session_registry::ClaimOwner;
 use hearthdb_protocol::write_inquiry::{NumberUse, Numbering, WriteAttempt};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,8 +34,7 @@ const FIRST_STATEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Sessions of the smaller consumers may exceed `max_sessions` by one part in this many.
 const SESSION_OVERDRAFT_DIVISOR: usize = 8;
 
-/// Partitioned by `SessionId`, so that a session can be found without the id of its user.
-pub type SessionMap = ShardedMap<(UserId, SessionId), Session>;
+pub type SessionMap = SharedMap<Session>;
 
 /// A transaction's state on the leader of its database's shard.
 #[derive(Clone, Debug)]
@@ -107,7 +106,7 @@ impl Transaction {
 /// What links a transaction to the attempts before and after it.
 #[derive(Default)]
 pub struct Attempt {
-    pub rerun_guard: Option<RerunGuard>,
+    pub rerun_guard: Option<Box<RerunGuard>>,
 }
 
 #[derive(Clone, Copy)]
@@ -134,6 +133,45 @@ pub struct Session {
 }
 
 impl Session {
+    /// As `SessionTable::advance_session`.
+    fn advance_number(
+        &mut self,
+        now: Instant,
+        user: &User,
+        request: SessionNumber,
+        database_name: Option<Arc<str>>,
+        releases: &mut Vec<StoreTransaction>,
+    ) -> Result<Option<TransactionId>, Failure> {
+        check_number(self, request)?;
+        if request.number == self.id.number && self.transaction.is_some() {
+            // A driver may mark every statement as the first until it has received a reply.
+            if database_name.is_some() {
+                return Ok(None);
+            }
+            let message = format!("txnNumber {} already belongs to a transaction of this session", request.number);
+            return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, message));
+        }
+        self.abort_transaction(releases);
+        self.queue.clear_tickets();
+        self.numbering = self.numbering.derive_numbering(self.id.number, request.number);
+        self.id.number = request.number;
+        self.last_use_time = now;
+        self.attempt = Attempt::default();
+        self.transaction = database_name.map(|database_name| Transaction {
+            phase: Phase::Executing,
+            database_name,
+            store: None,
+            claim: None,
+            timeout_start_time: now,
+            revocation_count: user.revocation_count,
+        });
+        Ok(Some(self.id))
+    }
+
+    fn has_transaction_in_progress(&self) -> bool {
+        self.transaction.as_ref().is_some_and(Transaction::is_in_progress)
+    }
+
     /// Returns `None` if the request may use the transaction now, or must fail because it is not open.
     fn poll_queue(&mut self, now: Instant, ticket: Option<Ticket>) -> Option<Wait> {
         let Some(transaction) = self.transaction.as_ref().filter(|transaction| transaction.is_open()) else {
@@ -175,7 +213,7 @@ pub enum EndAction {
 
 /// One worker's access to the shared sessions.
 pub struct SessionTable {
-    entries: Arc<SessionMap>,
+    entries: SessionCache<Session>,
     pub lease_revocations: Arc<LeaseRevocations>,
     max_sessions: usize,
     max_transaction_duration: Duration,
@@ -187,7 +225,7 @@ impl SessionTable {
     pub fn new(entries: Arc<SessionMap>, lease_revocations: Arc<LeaseRevocations>, settings: &FrontSettings) -> Self {
         let max_transaction_duration = Duration::from_millis(settings.limits.max_transaction_duration_ms);
         Self {
-            entries,
+            entries: SessionCache::new(entries),
             lease_revocations,
             max_sessions: settings.options.max_sessions,
             max_transaction_duration,
@@ -202,58 +240,57 @@ impl SessionTable {
         now: Instant,
         user: &User,
         request: SessionNumber,
-        database_name: Option<Arc<str>>,
+        mut database_name: Option<Arc<str>>,
     ) -> Result<Option<TransactionId>, Failure> {
-        let key = (user.id, request.session);
-        self.entries.update_partition(&key.1, |entries| {
-            if let Some(excess_count) = self.entries.get_entry_count().checked_sub(self.max_sessions)
+        // At `max_sessions`, another worker can evict the session between its insertion and its use.
+        loop {
+            let advance = |session: &mut Session| {
+                session.advance_number(now, user, request, database_name.take(), &mut self.releases)
+            };
+            match self.entries.update_session((user.id, request.session), advance) {
+                Some(result) => return result,
+                None => self.insert_session(now, user, request, database_name.as_deref())?,
+            }
+        }
+    }
+
+    fn insert_session(
+        &self,
+        now: Instant,
+        user: &User,
+        request: SessionNumber,
+        database_name: Option<&str>,
+    ) -> Result<(), Failure> {
+        let (key, map) = ((user.id, request.session), self.entries.get_map());
+        let session = Session {
+            id: derive_transaction_id(&user.name, request),
+            last_use_time: now,
+            numbering: Numbering::Unknown,
+            last_write: None,
+            transaction: None,
+            attempt: Attempt::default(),
+            queue: StatementQueue::default(),
+        };
+        map.update_partition(&key.1, |entries| {
+            if let Some(excess_count) = map.get_entry_count().checked_sub(self.max_sessions)
                 && !entries.contains_key(&key)
             {
                 let is_overdrawn = excess_count > self.max_sessions / SESSION_OVERDRAFT_DIVISOR;
                 let previous_count = entries.len();
-                entries.retain(|_, session| session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
-                if entries.len() == previous_count
-                    && is_over_share(entries, (user.id, database_name.as_deref()), is_overdrawn)
-                {
+                entries.retain(|_, shared| shared.retain_state(|session| session.has_transaction_in_progress()));
+                if entries.len() == previous_count && is_over_share(entries, (user.id, database_name), is_overdrawn) {
                     let message = format!("the front has reached max_sessions of {}", self.max_sessions);
                     let failure = Failure::new(ErrorCode::TooManyLogicalSessions, message);
                     return Err(if database_name.is_none() { failure.mark_as_unwritten() } else { failure });
                 }
             }
-            let session = entries.entry(key).or_insert_with(|| Session {
-                id: derive_transaction_id(&user.name, request),
-                last_use_time: now,
-                numbering: Numbering::Unknown,
-                last_write: None,
-                transaction: None,
-                attempt: Attempt::default(),
-                queue: StatementQueue::default(),
-            });
-            check_number(session, request)?;
-            if request.number == session.id.number && session.transaction.is_some() {
-                // A driver may mark every statement as the first until it has received a reply.
-                if database_name.is_some() {
-                    return Ok(None);
-                }
-                let message = format!("txnNumber {} already belongs to a transaction of this session", request.number);
-                return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, message));
-            }
-            session.abort_transaction(&mut self.releases);
-            session.queue.clear_tickets();
-            session.numbering = session.numbering.derive_numbering(session.id.number, request.number);
-            session.id.number = request.number;
-            session.last_use_time = now;
-            session.attempt = Attempt::default();
-            session.transaction = database_name.map(|database_name| Transaction {
-                phase: Phase::Executing,
-                database_name,
-                store: None,
-                claim: None,
-                timeout_start_time: now,
-                revocation_count: user.revocation_count,
-            });
-            Ok(Some(session.id))
+            entries.entry(key).or_insert_with(|| SharedSession::new(key, session));
+            Ok(())
         })
+    }
+
+    pub fn prefetch_session(&self, session: SessionId) {
+        self.entries.prefetch_session(session);
     }
 
     /// Admits a statement after the first. `ticket` is from its previous `Wait`.
@@ -322,7 +359,7 @@ impl SessionTable {
         ticket: Option<Ticket>,
     ) -> Result<EndAction, Failure> {
         let (max_duration, revocations) = (self.max_transaction_duration, &self.lease_revocations);
-        let result = update_entry(&self.entries, &mut self.releases, user.id, request, |session, releases| {
+        let result = update_entry(&mut self.entries, &mut self.releases, user.id, request, |session, releases| {
             if is_commit && let Some(wait) = session.poll_queue(now, ticket) {
                 return Some(Ok(EndAction::Wait(wait)));
             }
@@ -411,22 +448,23 @@ impl SessionTable {
     }
 
     pub fn find_number_use(&mut self, user: UserId, session_id: SessionId) -> Option<NumberUse> {
-        self.entries.update_partition(&session_id, |entries| {
-            let session = entries.get(&(user, session_id))?;
+        self.entries.update_session((user, session_id), |session| {
             let transaction_hash =
                 session.transaction.as_ref().map(|transaction| hash_database_name(&transaction.database_name));
             let write = session.last_write.filter(|write| write.number == session.id.number);
             let database_hash = transaction_hash.or(write.map(|write| write.database_hash)).unwrap_or(0);
-            Some(NumberUse { number: session.id.number, numbering: session.numbering, database_hash })
+            NumberUse { number: session.id.number, numbering: session.numbering, database_hash }
         })
     }
 
     /// Aborts the transaction `request` of any user with `user_name`. A user that is created again gets another id.
     pub fn abort_transaction_by_name(&mut self, user_name: &str, request: SessionNumber) {
         let id = derive_transaction_id(user_name, request);
-        self.entries.update_partition(&request.session, |entries| {
-            let sessions = entries.values_mut().filter(|session| session.id == id);
-            sessions.for_each(|session| session.abort_transaction(&mut self.releases));
+        self.entries.get_map().update_partition(&request.session, |entries| {
+            for shared in entries.values() {
+                shared
+                    .update_state(|session| (session.id == id).then(|| session.abort_transaction(&mut self.releases)));
+            }
         });
     }
 
@@ -463,10 +501,7 @@ impl SessionTable {
 
     /// Aborts the open transaction of a session, if it has one.
     pub fn abort_session(&mut self, user: UserId, session: SessionId) {
-        let key = (user, session);
-        self.entries.update_partition(&key.1, |entries| {
-            entries.entry(key).and_modify(|session| session.abort_transaction(&mut self.releases));
-        });
+        self.entries.update_session((user, session), |session| session.abort_transaction(&mut self.releases));
     }
 
     /// Aborts the open transactions of `user`, or of all users.
@@ -474,17 +509,13 @@ impl SessionTable {
         let range = user.map_or((Bound::Unbounded, Bound::Unbounded), |user| {
             (Bound::Included((user, SessionId::MIN)), Bound::Included((user, SessionId::MAX)))
         });
-        self.entries.retain_entries(range, |_, session| {
-            session.abort_transaction(&mut self.releases);
-            true
-        });
+        visit_sessions(self.entries.get_map(), range, |session| session.abort_transaction(&mut self.releases));
     }
 
     pub fn count_transactions_in_progress(&self) -> usize {
         let mut transaction_count = 0;
-        self.entries.retain_entries(.., |_, session| {
-            transaction_count += usize::from(session.transaction.as_ref().is_some_and(Transaction::is_in_progress));
-            true
+        visit_sessions(self.entries.get_map(), .., |session| {
+            transaction_count += usize::from(session.has_transaction_in_progress());
         });
         transaction_count
     }
@@ -492,11 +523,10 @@ impl SessionTable {
     /// Returns whether a transaction with writes is in progress, and has started a statement within `max_age`.
     pub fn has_recent_writer(&self, now: Instant, max_age: Duration) -> bool {
         let mut has_writer = false;
-        self.entries.retain_entries(.., |_, session| {
+        visit_sessions(self.entries.get_map(), .., |session| {
             let transaction = session.transaction.as_ref().filter(|transaction| transaction.is_in_progress());
             has_writer |= now - session.last_use_time < max_age
                 && transaction.and_then(|transaction| transaction.store.as_ref()).is_some_and(|store| store.has_writes);
-            true
         });
         has_writer
     }
@@ -505,7 +535,7 @@ impl SessionTable {
     pub fn sweep_sessions(&mut self, now: Instant) {
         // A client that returns within twice the limit gets the error from `check_usable`, which names the limit.
         let abandoned_age = self.max_transaction_duration.saturating_mul(2);
-        self.entries.sweep_next_partition(|_, session| {
+        let mut sweep_session = |session: &mut Session| {
             let age = now - session.last_use_time;
             if age > abandoned_age {
                 session.abort_transaction(&mut self.releases);
@@ -513,7 +543,8 @@ impl SessionTable {
                 session.attempt = Attempt::default();
             }
             age <= abandoned_age.max(Duration::from_mins(SESSION_TIMEOUT_MINUTES))
-        });
+        };
+        self.entries.get_map().sweep_next_partition(|_, shared| shared.retain_state(&mut sweep_session));
     }
 
     /// Runs `update` if the session exists and is at `request.number`.
@@ -523,24 +554,27 @@ impl SessionTable {
         request: SessionNumber,
         update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
     ) -> Result<Option<R>, Failure> {
-        update_entry(&self.entries, &mut self.releases, user, request, update)
+        update_entry(&mut self.entries, &mut self.releases, user, request, update)
     }
 }
 
 /// `SessionTable::update_session`, for an `update` that borrows other fields of the table.
 fn update_entry<R>(
-    entries: &SessionMap,
+    entries: &mut SessionCache<Session>,
     releases: &mut Vec<StoreTransaction>,
     user: UserId,
     request: SessionNumber,
     update: impl FnOnce(&mut Session, &mut Vec<StoreTransaction>) -> Option<R>,
 ) -> Result<Option<R>, Failure> {
-    let key = (user, request.session);
-    entries.update_partition(&key.1, |entries| {
-        let Some(session) = entries.get_mut(&key) else { return Ok(None) };
+    let result = entries.update_session((user, request.session), |session| {
         check_number(session, request)?;
         Ok(if session.id.number == request.number { update(session, releases) } else { None })
-    })
+    });
+    result.unwrap_or(Ok(None))
+}
+
+fn visit_sessions(map: &SessionMap, range: impl RangeBounds<Key> + Clone, mut visit: impl FnMut(&mut Session)) {
+    map.retain_entries(range, |_, shared| shared.update_state(&mut visit).is_some());
 }
 
 fn hash_session_key(parts: &[&[u8]]) -> SessionKey {
@@ -576,13 +610,14 @@ pub fn build_committed_failure() -> Failure {
 /// Decides whom to reject at `max_sessions`. `partition` holds only transactions, and is a sample of all of them.
 /// `owner` is a user and a database. If `is_overdrawn`, a user's databases also count together.
 fn is_over_share(
-    partition: &BTreeMap<(UserId, SessionId), Session>,
+    partition: &BTreeMap<Key, Arc<SharedSession<Session>>>,
     owner: (UserId, Option<&str>),
     is_overdrawn: bool,
 ) -> bool {
-    let owners = partition.iter().map(|((user, _), session)| {
-        (*user, session.transaction.as_ref().map(|transaction| &*transaction.database_name))
-    });
+    let clone_name = |session: &mut Session| Some(session.transaction.as_ref()?.database_name.clone());
+    let owners =
+        Vec::from_iter(partition.iter().map(|((user, _), shared)| (*user, shared.update_state(clone_name).flatten())));
+    let owners = owners.iter().map(|(user, database_name)| (*user, database_name.as_deref()));
     has_average_count(owners.clone(), &owner)
         || (is_overdrawn && has_average_count(owners.map(|(user, _)| user), &owner.0))
 }
