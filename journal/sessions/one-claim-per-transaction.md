@@ -66,6 +66,10 @@ Only the chosen ones were built.
   although its stores knew of the split. `never_commit_within_a_lease_after_the_notice_of_another_region` reproduced that.
 - The simulator's first check was that no transaction commits after any error of another front. One of the first 100 seeds had an
   isolated front, which can tell nobody. The previous design had the same limit. The error's message now states it.
+- An abort counted as registered once substitutes had it. One seed of 5,000 cut a front off from two of four stores. The other two were a
+  majority of the directory's voters, and the claim's holder verified at the first two, a majority of the partition. The first guess, an
+  abort that had skipped a remote region, was wrong. No group can overlap every majority of a silent partition, and a majority of all
+  stores at each verification would cost 48 messages in a large region. So the error now calls such an abort unregistered too.
 
 ## Not covered
 

@@ -9,7 +9,7 @@
 //!
 //! # Invariants
 //! - A transaction does not commit on a request that was sent after another front had answered one of its statements,
-//!   unless that front could not reach its region's stores, which its error then says.
+//!   unless one of the fronts could not reach the voters of the session's partition. An error of that front says so.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
@@ -335,7 +335,7 @@ impl<T> SessionCoordinator<T> {
                 claim.rounds.iter_mut().for_each(|round| round.is_required = false);
             });
             let claim = self.registry.find_registration(id);
-            if claim.is_some_and(|claim| claim.has_skipped_region(self.region)) {
+            if claim.is_some_and(|claim| claim.has_bypassed_voters(self.region)) {
                 self.registry.remove_registration(id);
                 return Decision::Fail(SessionFailure::Unavailable);
             }
@@ -354,7 +354,7 @@ impl<T> SessionCoordinator<T> {
         }
         let own_region = self.region;
         self.poll_registration(*state, now, |abort| match abort.split_count {
-            _ if abort.has_skipped_region(own_region) => Decision::Fail(SessionFailure::Unavailable),
+            _ if abort.has_bypassed_voters(own_region) => Decision::Fail(SessionFailure::Unavailable),
             ..MAX_SPLIT_COUNT => Decision::Proceed(abort.has_other_owner),
             split_count => Decision::Fail(SessionFailure::Rejected(build_split_failure(split_count))),
         })

@@ -1,7 +1,8 @@
 //! Counts the answers to one request to the session registries of one or more regions. Performs no I/O.
 //!
 //! A region confirms a request with a majority of the voters of the session's partition. While those are silent, a
-//! majority of the region's stores or of the database's shard stands in for them.
+//! majority of the region's stores or of the database's shard stands in for them. That majority need not overlap the
+//! voters that answer another front, so it keeps the region available but excludes no split.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId, RegionId, ShardId};
@@ -223,8 +224,10 @@ impl Registration {
         }
     }
 
-    pub fn has_skipped_region(&self, region: RegionId) -> bool {
-        self.rounds.iter().any(|round| (round.region, round.state) == (region, RoundState::Skipped))
+    /// Returns whether the round of `region` has ended without the partition's voters, so that another front can miss it.
+    pub fn has_bypassed_voters(&self, region: RegionId) -> bool {
+        let is_bypassed = |round: &Round| matches!(round.state, RoundState::Skipped | RoundState::Substituted);
+        self.rounds.iter().any(|round| round.region == region && is_bypassed(round))
     }
 
     pub fn is_confirmed_everywhere(&self) -> bool {
@@ -244,5 +247,25 @@ impl Registration {
             && !is_planted(PlantedBug::NoLeaseWait);
         let is_running = self.rounds.iter().any(|round| round.state == RoundState::Running);
         (self.is_committed || !(is_running || may_have_lease)).then_some(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_protocol::data::SessionKey;
+
+    #[test]
+    fn count_only_the_voters_of_the_partition_as_having_an_abort() {
+        let (region, now) = (RegionId(1), Instant::default());
+        let (id, owner) =
+            (TransactionId { session: SessionKey([0; 16]), number: 1 }, ClaimOwner { front: 1, serial: 1 });
+        let mut abort = Registration::new(id, owner, SessionAction::Abort, now, now + ROUND_TIMEOUT);
+        abort.add_region(region, false, now);
+        let results = [RoundState::Confirmed, RoundState::Substituted, RoundState::Skipped].map(|state| {
+            abort.rounds[0].state = state;
+            abort.has_bypassed_voters(region)
+        });
+        assert_eq!(results, [false, true, true]);
     }
 }
