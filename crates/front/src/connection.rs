@@ -31,6 +31,7 @@ use crate::worker::continuation::{RequestJob, TimerId};
 use bson::raw::RawDocumentBuf;
 use handshake::Conversation;
 use hearthdb_base::Instant;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{User, UserId};
 use hearthdb_protocol::worker::{ConnectionId, Context};
@@ -209,6 +210,7 @@ impl FrontWorker {
 
     pub(crate) fn handle_client_data(&mut self, context: &mut dyn Context, id: ConnectionId, data: &[u8]) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        prefetch_memory(&**connection);
         connection.recent_reply_bytes = 0;
         if connection.input.is_empty() {
             let is_one_small_message = (HEADER_BYTES..=MAX_UNCHARGED_MESSAGE_BYTES).contains(&data.len())

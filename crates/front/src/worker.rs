@@ -24,6 +24,7 @@ use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
 use continuation::{Continuation, Continuations};
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
@@ -165,6 +166,7 @@ impl FrontWorker {
     /// not been applied. Returns whether there was anything to handle.
     fn handle_completions(&mut self, context: &mut dyn Context) -> bool {
         let mut has_progressed = false;
+        self.prefetch_completions();
         loop {
             if let Some(event) = self.directory.poll_event() {
                 self.handle_directory_event(context, event);
@@ -189,6 +191,20 @@ impl FrontWorker {
                 return has_progressed;
             }
             has_progressed = true;
+        }
+    }
+
+    /// Overlaps the CPU cache misses of a batch. The kernel's work on the sockets evicts a request's state between any two of
+    /// its steps. Each pass follows one level of pointers.
+    fn prefetch_completions(&self) {
+        let operations = self.router.iterate_completed_tokens().filter_map(|owner| match owner {
+            CallOwner::Operation(operation) => Some(&**operation),
+            _ => None,
+        });
+        operations.clone().for_each(prefetch_memory);
+        for operation in operations {
+            self.connections.get(&operation.request.connection).map(Box::as_ref).map(prefetch_memory);
+            operation.request.role.get_transaction().inspect(|number| self.sessions.prefetch_session(number.session));
         }
     }
 
@@ -253,6 +269,8 @@ impl FrontWorker {
 impl Worker for FrontWorker {
     fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
         self.now = context.get_time();
+        // Completions are handled in batches, at the next other event or flush.
+        let is_message = matches!(event, Event::Message { .. });
         match event {
             Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
@@ -269,12 +287,15 @@ impl Worker for FrontWorker {
             Event::JobCompleted { job, output } => self.resume_job(context, job, output),
             Event::ShutdownRequested => self.start_shutdown(),
         }
-        self.handle_completions(context);
+        if !is_message {
+            self.handle_completions(context);
+        }
     }
 
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         let now = context.get_time();
         self.now = now;
+        self.handle_completions(context);
         if now >= self.next_maintenance_time {
             self.next_maintenance_time = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(context);

@@ -45,13 +45,10 @@ pub struct Completion<T> {
     pub lost_leader_count: u8,
     /// The call failed because `lost_leader_count` reached the value of `Router::limit_leader_losses`.
     pub was_withheld: bool,
-    /// The request, for a caller that follows a redirect.
-    pub request: Request,
 }
 
-pub(crate) struct UnconfirmedResponse {
+pub(crate) struct UnconfirmedClaim {
     pub responder: NodeId,
-    pub response: Response,
     pub claim: TermClaim,
 }
 
@@ -64,7 +61,9 @@ pub(crate) struct Call<T> {
     pub deadline: Instant,
     /// The node that is believed to hold the request. `None` while the call waits for a leader.
     pub recipient: Option<NodeId>,
-    pub unconfirmed: Option<UnconfirmedResponse>,
+    /// Final once the call has completed. Before that, it may hold the response that came with `unconfirmed`.
+    pub result: Result<Response, CallError>,
+    pub unconfirmed: Option<UnconfirmedClaim>,
     /// `NotLeader` hints followed since the last tick.
     pub redirect_count: u8,
     /// The term in which the last recipient is known to have led, until it answers.
@@ -88,14 +87,15 @@ pub(crate) struct Call<T> {
 }
 
 impl<T> Call<T> {
-    pub fn new(token: T, message: Message, route_index: usize, now: Instant, timeout: Duration) -> Self {
-        Self {
+    pub fn new(token: T, message: Message, route_index: usize, now: Instant, timeout: Duration) -> Box<Self> {
+        Box::new(Self {
             token,
             message,
             route_index,
             start_time: now,
             deadline: now + timeout,
             recipient: None,
+            result: Err(CallError::NotSent),
             unconfirmed: None,
             redirect_count: 0,
             holder_term: None,
@@ -109,22 +109,22 @@ impl<T> Call<T> {
             lost_leader_count: 0,
             send_count: 0,
             last_send_time: now,
-        }
+        })
     }
 
     pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
         self.silent_holder.take_if(|(holder, _)| *holder == node);
-        (self.unconfirmed, self.replacement_time) = (None, None);
+        (self.result, self.unconfirmed, self.replacement_time) = (Err(CallError::OutcomeUnknown), None, None);
         self.send_count += 1;
         self.was_accepted |= std::mem::replace(&mut self.is_accepted, true);
         self.last_send_time = now;
         self.update_holder_term(route);
     }
 
-    pub fn hold_response(&mut self, response: UnconfirmedResponse) {
-        (self.unconfirmed, self.holder_term, self.silent_holder) = (Some(response), None, None);
+    pub fn await_confirmation(&mut self, claim: UnconfirmedClaim) {
+        (self.unconfirmed, self.holder_term, self.silent_holder) = (Some(claim), None, None);
     }
 
     /// The first recipient is a guess, which a probe may show to be the leader only after the request was sent.
@@ -204,18 +204,18 @@ impl<T> Call<T> {
         if self.send_count == 0 { CallError::NotSent } else { CallError::OutcomeUnknown }
     }
 
-    pub fn into_completion(self, result: Result<Response, CallError>) -> Completion<T> {
-        let Message::Request { call, request, .. } = self.message else { unreachable!("a call holds a request") };
-        assert!(result.is_err() || self.send_count > 0, "call {call:?} has a response, but was never sent");
+    #[inline]
+    pub fn into_completion(self) -> Completion<T> {
+        let Message::Request { call, .. } = self.message else { unreachable!("a call holds a request") };
+        assert!(self.result.is_err() || self.send_count > 0, "call {call:?} has a response, but was never sent");
         Completion {
             call,
             token: self.token,
-            has_unanswered_delivery: self.was_accepted || (self.is_accepted && result.is_err()),
-            result,
+            has_unanswered_delivery: self.was_accepted || (self.is_accepted && self.result.is_err()),
+            result: self.result,
             was_resent: self.send_count > 1,
             lost_leader_count: self.lost_leader_count,
             was_withheld: self.is_withheld,
-            request,
         }
     }
 }

@@ -4,13 +4,14 @@
 //! - A call that is not cancelled has exactly one completion.
 //! - A response with a `TermClaim` is delivered only after probes that were sent after the call began confirm it.
 //!
-//! A call costs one hash table insertion and removal. It has no timer: a periodic tick visits the calls in flight,
+//! A call costs one allocation, and is never moved. It has no timer: a periodic tick visits the calls in flight,
 //! and most calls complete before the first tick.
 
-use crate::call::{Call, CallOptions, Completion, UnconfirmedResponse};
+use crate::call::{Call, CallOptions, Completion, UnconfirmedClaim};
 use crate::region::Region;
 use crate::route::{ProbeScope, Route};
 use crate::topology::{TopologyVerdict, judge_topology};
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{Probe, ProbeReply, TermClaim};
@@ -47,8 +48,8 @@ pub struct Router<T> {
     /// The first id of this router's calls and probes; 0 until the first use.
     first_id: u64,
     next_id: u64,
-    calls: FxHashMap<CallId, Call<T>>,
-    completions: VecDeque<Completion<T>>,
+    calls: FxHashMap<CallId, Box<Call<T>>>,
+    completions: VecDeque<Box<Call<T>>>,
     regions: Vec<Region>,
     routes: Vec<Route>,
     route_indexes: FxHashMap<ShardId, usize>,
@@ -135,7 +136,7 @@ impl<T> Router<T> {
         let mut call = Call::new(token, message, route_index, now, options.timeout);
         let route = &self.routes[route_index];
         if !self.regions[route.region_index].is_reachable() || self.fenced_shards.contains(&shard) {
-            self.completions.push_back(call.into_completion(Err(CallError::NotSent)));
+            self.completions.push_back(call);
             return id;
         }
         if let Some(leader) = route.leader {
@@ -188,8 +189,14 @@ impl<T> Router<T> {
         self.calls.values().map(|call| &call.token)
     }
 
+    /// Returns the tokens that `poll_completion` will return.
+    pub fn iterate_completed_tokens(&self) -> impl Iterator<Item = &T> + Clone {
+        self.completions.iter().map(|call| &call.token)
+    }
+
+    #[inline]
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
-        self.completions.pop_front()
+        self.completions.pop_front().map(|call| call.into_completion())
     }
 
     /// Consumes the messages that answer a router, and returns any other.
@@ -225,7 +232,7 @@ impl<T> Router<T> {
                 withheld_calls.push(*id);
             }
         }
-        withheld_calls.into_iter().for_each(|id| self.complete_call(id, Err(CallError::OutcomeUnknown)));
+        withheld_calls.into_iter().for_each(|id| self.fail_call(id, CallError::OutcomeUnknown));
         for route in &mut self.routes {
             was_leader |= route.leader.take_if(|leader| *leader == node).is_some();
             if let Some((term, _)) = route.last_known_leadership.filter(|(_, leader)| *leader == node) {
@@ -472,9 +479,14 @@ impl<T> Router<T> {
         route.probe_scope = route.probe_scope.max(scope);
     }
 
-    fn complete_call(&mut self, id: CallId, result: Result<Response, CallError>) {
+    fn complete_call(&mut self, id: CallId) -> &mut Call<T> {
         let call = self.calls.remove(&id).unwrap_or_else(|| panic!("call {id:?} completes a second time"));
-        self.completions.push_back(call.into_completion(result));
+        self.completions.push_back(call);
+        self.completions.back_mut().expect("a call was just added")
+    }
+
+    fn fail_call(&mut self, id: CallId, error: CallError) {
+        self.complete_call(id).result = Err(error);
     }
 
     /// Applies `update` to a route from whose region an answer has arrived, and reacts to a change of its leader.
@@ -502,18 +514,22 @@ impl<T> Router<T> {
         claim: Option<TermClaim>,
         queue_delay_us: u32,
     ) {
-        let Some(route_index) = self.calls.get(&id).map(|call| call.route_index) else { return };
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        prefetch_memory(&**call);
+        let route_index = call.route_index;
+        call.result = Ok(response);
         self.update_route(context, route_index, |route| {
             claim.iter().for_each(|claim| route.record_claim(responder, claim));
         });
         let route = &mut self.routes[route_index];
         route.queue_delay_us = queue_delay_us;
         let Some(claim) = claim.filter(|claim| !route.is_confirmed(id, responder, claim)) else {
-            return self.complete_call(id, Ok(response));
+            self.complete_call(id);
+            return;
         };
         let is_probed = route.is_probed_since(id, responder, &claim);
         route.unconfirmed_calls.push(id);
-        self.calls.entry(id).and_modify(|call| call.hold_response(UnconfirmedResponse { responder, response, claim }));
+        self.calls.entry(id).and_modify(|call| call.await_confirmation(UnconfirmedClaim { responder, claim }));
         if !is_probed {
             self.schedule_probe(route_index, ProbeScope::Followers);
         }
@@ -549,13 +565,12 @@ impl<T> Router<T> {
             unconfirmed_calls.retain(|&id| {
                 let Some(call) = self.calls.get_mut(&id) else { return false };
                 let route = &self.routes[route_index];
-                match call.unconfirmed.take_if(|held| route.is_confirmed(id, held.responder, &held.claim)) {
-                    Some(confirmed) => {
-                        self.complete_call(id, Ok(confirmed.response));
-                        false
-                    }
-                    None => call.unconfirmed.is_some(),
+                let Some(held) = &call.unconfirmed else { return false };
+                let is_confirmed = route.is_confirmed(id, held.responder, &held.claim);
+                if is_confirmed {
+                    self.complete_call(id);
                 }
+                !is_confirmed
             });
             self.routes[route_index].unconfirmed_calls = unconfirmed_calls;
         }
@@ -582,7 +597,7 @@ impl<T> Router<T> {
         }
         self.disconnected_nodes.clear();
         if !failed_calls.is_empty() {
-            failed_calls.into_iter().for_each(|(id, error)| self.complete_call(id, Err(error)));
+            failed_calls.into_iter().for_each(|(id, error)| self.fail_call(id, error));
             for route in &mut self.routes {
                 route.unconfirmed_calls.retain(|id| self.calls.contains_key(id));
             }
@@ -625,7 +640,7 @@ impl<T> Router<T> {
             }
             call.count_lost_leader(route, now);
             if call.is_withheld {
-                self.complete_call(id, Err(CallError::OutcomeUnknown));
+                self.fail_call(id, CallError::OutcomeUnknown);
             } else {
                 call.send_request(context, route, node, now);
             }
