@@ -341,10 +341,11 @@ impl FrontWorker {
             connection.last_reply_time = self.now;
             connection.origin.record_reply(self.now, self.directory.get_catalog_position());
         }
-        if let Some(request) = connection.request.take() {
+        if let Some(request) = &mut connection.request {
             request.max_time_timer.into_iter().for_each(|timer| self.continuations.cancel_timer(timer));
-            request.job.into_iter().for_each(|job| self.continuations.cancel_job(job));
+            request.job.take().into_iter().for_each(|job| self.continuations.cancel_job(job));
         }
+        connection.request = None;
         connection.last_progress_time = self.now;
         if connection.is_closed {
             self.connections.remove(&id);

@@ -8,11 +8,33 @@ use std::time::Duration;
 /// One reply in this many is recorded in the latency histogram.
 const LATENCY_SAMPLE_INTERVAL: u64 = 17;
 
+/// Adds to a counter once per flush, because all workers share its cache line.
+pub struct LocalCounter {
+    shared: Counter,
+    pending_count: u64,
+}
+
+impl LocalCounter {
+    fn new(shared: Counter) -> Self {
+        Self { shared, pending_count: 0 }
+    }
+
+    pub fn increment(&mut self, count: u64) {
+        self.pending_count += count;
+    }
+
+    fn publish_count(&mut self) {
+        if self.pending_count > 0 {
+            self.shared.increment(std::mem::take(&mut self.pending_count));
+        }
+    }
+}
+
 pub struct FrontMetrics {
-    pub requests: Counter,
+    pub requests: LocalCounter,
     pub remote_requests: Counter,
     pub redirects: Counter,
-    pub commits: Counter,
+    pub commits: LocalCounter,
     pub connections: Gauge,
     pub sessions: Gauge,
     pub cursors: Gauge,
@@ -31,10 +53,10 @@ pub struct FrontMetrics {
 impl FrontMetrics {
     pub fn new() -> Self {
         Self {
-            requests: counter!("hearthdb_front_requests_total"),
+            requests: LocalCounter::new(counter!("hearthdb_front_requests_total")),
             remote_requests: counter!("hearthdb_front_remote_requests_total"),
             redirects: counter!("hearthdb_front_redirects_total"),
-            commits: counter!("hearthdb_front_commits_total"),
+            commits: LocalCounter::new(counter!("hearthdb_front_commits_total")),
             connections: gauge!("hearthdb_front_connections"),
             sessions: gauge!("hearthdb_front_sessions"),
             cursors: gauge!("hearthdb_front_cursors"),
@@ -48,6 +70,11 @@ impl FrontMetrics {
             latency: histogram!("hearthdb_front_request_duration_seconds"),
             reply_count: 0,
         }
+    }
+
+    pub fn publish_counts(&mut self) {
+        self.requests.publish_count();
+        self.commits.publish_count();
     }
 
     pub fn set_admission_waiting_count(&mut self, count: usize) {

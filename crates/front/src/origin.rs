@@ -19,7 +19,7 @@ pub struct Origin<'a> {
 impl<'a> Origin<'a> {
     pub fn encode(&self) -> Bytes {
         let buffer = Vec::with_capacity(TYPICAL_ENCODED_BYTES);
-        postcard::to_extend(self, buffer).expect("every origin is serializable").into()
+        postcard::to_io(self, buffer).expect("every origin is serializable").into()
     }
 
     /// An operation that no client sent, such as maintenance, has an empty origin.

@@ -333,6 +333,7 @@ impl Worker for FrontWorker {
             .is_ok()
         });
         let has_progressed = self.handle_completions(context);
+        self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);
         let session_deadline = coordinator.flush_messages(&mut environment);
         if has_progressed || !self.resumable_connections.is_empty() {

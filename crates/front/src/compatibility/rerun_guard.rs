@@ -21,7 +21,7 @@ use crate::failure::Failure;
 use bson::Timestamp;
 use bson::raw::RawDocument;
 use hearthdb_base::Instant;
-use hearthdb_document::{Document, ErrorCode};
+use hearthdb_document::{Document, ErrorCode, Value};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -101,10 +101,14 @@ impl SessionRequest {
         driver: DriverProperties,
         read_concern: Option<&RawDocument>,
     ) -> Self {
-        let session_time = read_concern.and_then(|fields| fields.get_timestamp("afterClusterTime").ok());
+        let read_concern = read_concern.map_or(Document::EMPTY, |fields| Document::new(fields.as_bytes()));
+        let session_time = match read_concern.get("afterClusterTime") {
+            Value::Timestamp(bits) => Some(Timestamp { time: (bits >> 32) as u32, increment: bits as u32 }),
+            _ => None,
+        };
         let follows_interruption = matches!((role, session_time), (TransactionRole::First(number), Some(time)) if {
             // A pool's older connections may lack the mapper's name. Node.js shares only a read concern with a level.
-            let has_level = read_concern.is_some_and(|fields| fields.get_str("level").is_ok());
+            let has_level = read_concern.get("level").as_str().is_some();
             let is_own_time = driver.mapper.is_some_and(|mapper| mapper != ObjectMapper::Mongoose || !has_level);
             session_mark::follows_write(time, number, if is_own_time { LONG_MARK_RANGE } else { SHORT_MARK_RANGE })
         });

@@ -15,7 +15,7 @@ use bson::{Binary, Timestamp, rawdoc};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_catalog::DirectoryClient;
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{Document, ErrorCode, Value};
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use std::sync::Arc;
@@ -27,6 +27,8 @@ const UNKNOWN_COMMIT_DELAY: Duration = Duration::from_millis(250);
 /// has been revoked since. Added to the age of the proof (8 s) it stays within the 10 s that a revocation may take.
 const WRITE_OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+/// The BSON of `{ok: 1.0}`.
+const EMPTY_SUCCESS_REPLY: &[u8] = b"\x11\0\0\0\x01ok\0\0\0\0\0\0\0\xf0\x3f\0";
 
 /// Identifies a request that awaits its reply.
 #[derive(Clone, Copy, Debug)]
@@ -228,6 +230,11 @@ impl FrontWorker {
         self.send_reply(context, request, fields.as_bytes(), |_| {});
     }
 
+    /// Like `send_success` without fields, which then needs no allocation.
+    pub(crate) fn send_empty_success(&mut self, context: &mut dyn Context, request: &ClientRequest) {
+        self.send_reply(context, request, EMPTY_SUCCESS_REPLY, |_| {});
+    }
+
     /// Aborts the transaction of a statement too, however early it has failed.
     pub(crate) fn send_failure(&mut self, context: &mut dyn Context, request: &ClientRequest, failure: Failure) {
         let Some(connection) = self.find_connection(request) else { return };
@@ -310,5 +317,5 @@ pub fn check_credential(
 }
 
 pub fn is_success(reply: &[u8]) -> bool {
-    bson::RawDocument::from_bytes(reply).and_then(|reply| reply.get_f64("ok")).is_ok_and(|ok| ok != 0.0)
+    matches!(Document::new(reply).get("ok"), Value::Double(ok) if ok != 0.0)
 }

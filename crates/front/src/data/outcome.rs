@@ -268,7 +268,10 @@ impl FrontWorker {
     ) -> Result<(), Failure> {
         self.recheck_credential(&operation.request)?;
         log_if_slow(self, operation, || None);
-        self.send_success(context, &operation.request, self.build_home_region_field(route).unwrap_or_default());
+        match self.build_home_region_field(route) {
+            Some(field) => self.send_success(context, &operation.request, field),
+            None => self.send_empty_success(context, &operation.request),
+        }
         Ok(())
     }
 

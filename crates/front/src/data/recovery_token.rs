@@ -8,10 +8,9 @@ use crate::connection::wire::finish_document;
 use bson::raw::RawDocument;
 use bson::spec::{BinarySubtype, ElementType};
 use hearthdb_base::{DatabaseId, RegionId};
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, Document, ErrorCode, Value};
 use hearthdb_protocol::data::{SessionKey, TransactionHandle};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 /// The token is `{v2: BinData}`: the field's name is the version of the format.
 const FIELD_NAME: &str = "v2";
@@ -35,14 +34,16 @@ pub struct RecoveryToken<'a> {
 
 impl<'a> RecoveryToken<'a> {
     pub fn append_element(&self, output: &mut Vec<u8>) {
-        let encoded = postcard::to_extend(self, SmallVec::<[u8; 128]>::new()).expect("every token is serializable");
         append_element_header(output, ElementType::EmbeddedDocument, "recoveryToken");
         let document_offset = output.len();
         output.extend_from_slice(&[0; 4]);
         append_element_header(output, ElementType::Binary, FIELD_NAME);
-        output.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
-        output.push(BinarySubtype::Generic.into());
-        output.extend_from_slice(&encoded);
+        let length_offset = output.len();
+        output.extend_from_slice(&[0, 0, 0, 0, BinarySubtype::Generic.into()]);
+        let payload_offset = output.len();
+        postcard::to_io(self, &mut *output).expect("every token is serializable");
+        let payload_length = (output.len() - payload_offset) as u32;
+        output[length_offset..length_offset + 4].copy_from_slice(&payload_length.to_le_bytes());
         if let Some(region) = self.read_only_region {
             append_element_header(output, ElementType::Int32, REGION_FIELD_NAME);
             output.extend_from_slice(&i32::from(region.0).to_le_bytes());
@@ -51,13 +52,13 @@ impl<'a> RecoveryToken<'a> {
     }
 
     pub fn decode(document: &'a RawDocument) -> Result<Self, CommandError> {
-        let token = document.get_binary(FIELD_NAME).ok().and_then(|binary| postcard::from_bytes(binary.bytes).ok());
-        let token = token.or_else(|| {
-            let (database_name, database, handle) =
-                postcard::from_bytes(document.get_binary(VERSION_1_FIELD_NAME).ok()?.bytes).ok()?;
+        let document = Document::new(document.as_bytes());
+        let find_payload = |name| if let Value::Binary(_, bytes) = document.get(name) { Some(bytes) } else { None };
+        let token = find_payload(FIELD_NAME).and_then(|payload| postcard::from_bytes(payload).ok()).or_else(|| {
+            let (database_name, database, handle) = postcard::from_bytes(find_payload(VERSION_1_FIELD_NAME)?).ok()?;
             Some(Self { database_name, database, handle, session: None, read_only_region: None })
         });
-        let region = document.get_i32(REGION_FIELD_NAME).ok().and_then(|id| id.try_into().ok());
+        let region = if let Value::Int32(id) = document.get(REGION_FIELD_NAME) { id.try_into().ok() } else { None };
         let token = token.map(|token| Self { read_only_region: region.map(RegionId), ..token });
         token.ok_or_else(|| CommandError::new(ErrorCode::BadValue, "the recoveryToken is malformed"))
     }

@@ -15,9 +15,8 @@ use crate::session::table::{
     derive_transaction_id, derive_version_1_key,
 };
 use crate::worker::{FrontWorker, generate_random_bytes};
-use bson::raw::RawDocumentBuf;
 use hearthdb_base::RegionId;
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, Document, ErrorCode};
 use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
@@ -34,7 +33,7 @@ enum SessionUse {
 
 /// The options of a command, such as `bypassDocumentValidation`, can raise its class but do not change this.
 fn adds_data(command_name: &str) -> bool {
-    classify_command(command_name, RawDocumentBuf::new().as_bytes()) == Some(CommandClass::Write)
+    classify_command(command_name, Document::EMPTY.as_bytes()) == Some(CommandClass::Write)
 }
 
 /// Returns the name of the database on which `command` runs, if `user` may run it there.
@@ -276,7 +275,7 @@ impl FrontWorker {
                     let (coordinator, mut environment) = self.borrow_coordinator(context);
                     coordinator.record_commit(&mut environment, id);
                 }
-                self.send_success(context, &request, RawDocumentBuf::new());
+                self.send_empty_success(context, &request);
             }
             EndAction::SendCommit { database_name, store, is_repeated } => {
                 let action = DataOperation::Commit {
@@ -377,7 +376,7 @@ impl FrontWorker {
             move |coordinator, environment, state| coordinator.find_commit(environment, state, id, region),
             move |worker, context, result| match result.unwrap_or(CommitRecord::Unknown) {
                 CommitRecord::Committed => match worker.recheck_credential(&operation.request) {
-                    Ok(()) => worker.send_success(context, &operation.request, RawDocumentBuf::new()),
+                    Ok(()) => worker.send_empty_success(context, &operation.request),
                     Err(failure) => worker.fail_operation(context, &operation, failure),
                 },
                 record => {
