@@ -7,8 +7,10 @@ mod caches;
 mod commands;
 mod lookups;
 mod proof;
+mod route_cache;
 
 pub use proof::{MAX_PROOF_AGE, POLL_INTERVAL};
+pub use route_cache::RouteCache;
 
 use caches::Caches;
 use commands::Commands;
@@ -101,6 +103,12 @@ impl DirectoryClient {
         }
     }
 
+    /// Shares `routes` with the other workers of the front.
+    pub fn with_route_cache(mut self, routes: Arc<RouteCache>) -> Self {
+        self.caches.routes = routes;
+        self
+    }
+
     pub fn get_topology(&self) -> &Topology {
         &self.caches.topology
     }
@@ -118,8 +126,8 @@ impl DirectoryClient {
         )
     }
 
-    pub fn get_cached_route(&mut self, name: &str) -> Option<&Route> {
-        self.caches.routes.get(name)
+    pub fn get_cached_route(&self, name: &str) -> Option<Route> {
+        self.caches.routes.get_route(name)
     }
 
     /// The client reports changes of the user for as long as the caller holds the `Arc`.
@@ -150,12 +158,10 @@ impl DirectoryClient {
 
     /// Records a store's `DataResponse::Moved`.
     pub fn record_redirect(&mut self, name: &str, database: DatabaseId, home: Home) {
-        if let Some(route) = self.caches.routes.get_mut(name)
-            && route.database == database
-            && route.home.epoch < home.epoch
-        {
-            route.home = home;
-        }
+        self.caches.routes.update_route(name, |route| {
+            let is_newer = route.database == database && route.home.epoch < home.epoch;
+            Some(if is_newer { Route { home, ..route } } else { route })
+        });
     }
 
     /// Returns random values that no other cluster has, oldest first. Each leader of the catalog adds one.

@@ -26,7 +26,7 @@ use crate::slow_log::SlowLogLimiter;
 use continuation::{Continuation, Continuations};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
-use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
+use hearthdb_catalog::{DirectoryClient, DirectoryEvent, RouteCache};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::{Message, Response};
 use hearthdb_protocol::service::CallError;
@@ -54,6 +54,7 @@ pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories o
 pub struct SharedState {
     pub(crate) settings: FrontSettings,
     pub(crate) sessions: Arc<SessionMap>,
+    routes: Arc<RouteCache>,
     lease_revocations: Arc<LeaseRevocations>,
     /// `ClaimOwner::front`, which the first worker draws.
     front_id: OnceLock<u32>,
@@ -76,6 +77,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            routes: Arc::default(),
             lease_revocations: Arc::default(),
             front_id: OnceLock::new(),
             cursors: CursorTable::default(),
@@ -142,7 +144,8 @@ impl FrontWorker {
             now,
             start_time: now,
             router,
-            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
+            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random())
+                .with_route_cache(shared.routes.clone()),
             sessions: SessionTable::new(shared.sessions.clone(), shared.lease_revocations.clone(), settings),
             coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),

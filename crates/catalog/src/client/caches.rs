@@ -4,9 +4,10 @@
 //! - A cached route may be stale, but is never replaced by an older one.
 //! - Cached users and schemas reflect the control feed up to `control_sequence`, except during a revalidation.
 //! - A user whose `Arc` the front holds is never evicted, so its revocation is always reported.
-//! - Every cached entry is one of `history`.
+//! - Every cached entry is one of `history`. A route is instead covered by the worker that cached it, which clears all
+//!   routes when it diverges.
 
-use super::DirectoryEvent;
+use super::{DirectoryEvent, RouteCache};
 use crate::quorum::should_adopt_topology;
 use hearthdb_base::ShardId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -18,7 +19,6 @@ use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-const MAX_CACHED_ROUTES: usize = 500_000;
 const MAX_CACHED_USERS: usize = 50_000;
 const MAX_CACHED_SCHEMAS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// More than 1, so that the cache shrinks again after many users were in use at once.
@@ -40,7 +40,7 @@ impl CachedUser {
 pub struct Diverged;
 
 pub struct Caches {
-    pub routes: LruCache<Box<str>, Route, FxBuildHasher>,
+    pub routes: Arc<RouteCache>,
     pub schemas: LruCache<String, Schema, FxBuildHasher>,
     users: LruCache<String, CachedUser, FxBuildHasher>,
     pub topology: Arc<Topology>,
@@ -57,9 +57,9 @@ pub struct Caches {
 impl Caches {
     pub fn new(topology: Topology) -> Self {
         Self {
-            // A bounded `LruCache` would allocate its whole table at once.
-            routes: LruCache::unbounded_with_hasher(FxBuildHasher),
+            routes: Arc::default(),
             schemas: LruCache::with_hasher(MAX_CACHED_SCHEMAS, FxBuildHasher),
+            // A bounded `LruCache` would allocate its whole table at once.
             users: LruCache::unbounded_with_hasher(FxBuildHasher),
             topology: Arc::new(topology),
             fenced_shards: Vec::new(),
@@ -81,7 +81,7 @@ impl Caches {
         }
         self.events.extend(self.users.iter().map(|(_, cached)| DirectoryEvent::UserRevoked(cached.user.id)));
         self.users.clear();
-        self.routes.clear();
+        self.routes.clear_routes(history.get_number());
         self.schemas.clear();
         self.set_fenced_shards(Vec::new());
         (self.control_sequence, self.highest_sequences, self.fence_sequence) = Default::default();
@@ -90,14 +90,7 @@ impl Caches {
 
     /// Caches `route` unless a newer one is cached, and returns the newer of the two.
     pub fn merge_route(&mut self, name: &str, route: Route) -> Route {
-        if let Some(cached_route) = self.routes.get(name).filter(|cached_route| !route.is_newer_than(cached_route)) {
-            return cached_route.clone();
-        }
-        self.routes.put(name.into(), route.clone());
-        if self.routes.len() > MAX_CACHED_ROUTES {
-            self.routes.pop_lru();
-        }
-        route
+        self.routes.merge_route(name, route, self.history.get_number())
     }
 
     pub fn merge_schema(&mut self, name: &str, schema: Schema) {
@@ -126,10 +119,7 @@ impl Caches {
             return;
         }
         let has_changed = |shard| shards.contains(&shard) != self.fenced_shards.contains(&shard);
-        let routes = self.routes.iter().filter(|(_, route)| has_changed(route.home.shard));
-        for name in Vec::from_iter(routes.map(|(name, _)| name.clone())) {
-            self.routes.pop(&name);
-        }
+        self.routes.retain_routes(|route| !has_changed(route.home.shard));
         self.fenced_shards.clone_from(&shards);
         self.events.push_back(DirectoryEvent::FencedShardsChanged(shards));
     }

@@ -189,11 +189,11 @@ fn update_caches(caches: &mut Caches, request: &CatalogRequest, reply: &Reply) {
     let command = if let CatalogRequest::Command { command, .. } = request { Some(command) } else { None };
     match (command, reply) {
         // Caching every created route would let a bulk create evict the routes of the active databases.
-        (_, Reply::Database(description)) if caches.routes.contains(description.name.as_str()) => {
+        (_, Reply::Database(description)) if caches.routes.get_route(&description.name).is_some() => {
             caches.merge_route(&description.name, description.route.clone());
         }
         (Some(Command::DropDatabase { name } | Command::AbortStagedDatabase { staged_name: name }), Reply::Done) => {
-            caches.routes.pop(name.as_str());
+            caches.routes.remove_route(name);
         }
         _ => {}
     }

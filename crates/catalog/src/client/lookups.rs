@@ -196,11 +196,11 @@ impl Lookups {
             // A staged database can take a name that a database with a higher id has had since.
             if is_catalog
                 && let (EntryKey::Route(name), Some(Some(Entry::Route(route)))) = (&key, entries.peek())
-                && let Some(cached_route) = caches.routes.peek(name.as_str())
+                && let Some(cached_route) = caches.routes.get_route(name)
                 && cached_route.database != route.database
                 && lookups.iter().any(|lookup| lookup.has_failed_on(cached_route.database))
             {
-                caches.routes.pop(name.as_str());
+                caches.routes.remove_route(name);
             }
             let answer = match entries.next() {
                 None => Answer::Failed,
@@ -228,10 +228,9 @@ impl Lookups {
             }
             (Purpose::Refresh(failed_route, RefreshReason::Unreachable), Answer::Found(_) | Answer::Failed) => {
                 // The caller may have ended its call because an earlier lookup cached a newer route.
-                let cached_route =
-                    if let EntryKey::Route(name) = key { caches.routes.peek(name.as_str()) } else { None };
+                let cached_route = if let EntryKey::Route(name) = key { caches.routes.get_route(name) } else { None };
                 let newer_route = cached_route.filter(|route| route.is_newer_than(failed_route));
-                Some(Entry::Route(newer_route.unwrap_or(failed_route).clone()))
+                Some(Entry::Route(newer_route.unwrap_or_else(|| failed_route.clone())))
             }
             (Purpose::Resolve | Purpose::Revalidate, Answer::Found(entry)) => Some(entry.clone()),
             _ => None,
@@ -310,7 +309,7 @@ fn merge_entry(caches: &mut Caches, key: &EntryKey, entry: Option<Entry>, contro
     match (key, entry) {
         (EntryKey::Route(name), Some(Entry::Route(route))) => Some(Entry::Route(caches.merge_route(name, route))),
         (EntryKey::Route(name), _) => {
-            caches.routes.pop(name.as_str());
+            caches.routes.remove_route(name);
             None
         }
         (EntryKey::User(name), entry) => {

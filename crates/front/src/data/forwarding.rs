@@ -85,7 +85,7 @@ impl FrontWorker {
     }
 
     pub(crate) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
-        let cached_route = self.directory.get_cached_route(&operation.database_name).cloned();
+        let cached_route = self.directory.get_cached_route(&operation.database_name);
         let ticket = match cached_route {
             Some(route) if operation.delivery.required_database.is_none_or(|database| database == route.database) => {
                 return self.admit_operation(context, operation, route);
