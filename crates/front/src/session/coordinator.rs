@@ -9,7 +9,8 @@
 //!
 //! # Invariants
 //! - A transaction does not commit on a request that was sent after another front had answered one of its statements,
-//!   unless one of the fronts could not reach the voters of the session's partition. An error of that front says so.
+//!   unless one of the fronts could not reach the voters of the session's partition. If such a front's abort or first
+//!   statement has bypassed them, its error says so.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
