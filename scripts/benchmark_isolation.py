@@ -13,29 +13,22 @@ import re
 import signal
 import subprocess
 import time
-import urllib.request
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from benchmark_scenarios import format_ms, run_cluster
+from benchmark_scenarios import format_ms, list_nodes, open_url, run_cluster
 
 MEMORY_POLL_INTERVAL_S = 0.02
 SHOWN_SECOND_COUNT = 8
 
 
-def list_nodes(directory: str) -> list[dict[str, Any]]:
-    nodes: list[dict[str, Any]] = json.loads(Path(directory, "cluster.json").read_text())["nodes"]
-    return nodes
-
-
 def count_elections(directory: str) -> Counter[str]:
     """Returns the number of elections that each running node has won."""
     counts: Counter[str] = Counter()
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     for node in list_nodes(directory):
         if node["state"] == "running":
-            with opener.open(node["metrics_url"], timeout=30) as response:
+            with open_url(node["metrics_url"]) as response:
                 values = re.findall(r"^hearthdb_elections_won_total\S* (\d+)", response.read().decode(), re.MULTILINE)
             counts[node["name"]] = sum(map(int, values))
     return counts

@@ -1,51 +1,92 @@
 #!/usr/bin/env python3
-"""Measures groups of stress scenarios on a new one-region cluster, and prints one line per run.
+"""Measures failures and stress scenarios at 70% of --peak-rate on a new cluster, and compares each with its goals.
 
-Each series is printed as: commits per second, attempts per commit, mean and p99 latency in milliseconds.
+Prints one line per run, in which `!` marks a missed goal. The exit status is 1 after a missed goal or a wrong answer.
 """
 
 import argparse
 import contextlib
 import json
+import math
+import os
+import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+LATENCY_LIMIT_MS = 25
+LOAD_FRACTION = 0.7
+WARMUP_S = 2
+EVENT_START_S = 3
+FAULT_DURATION_S = 6
+BURST_DURATION_S = 20
+RECOVERY_DURATION_S = 10
+READY_TIMEOUT_S = 120
+MOVES_PER_MINUTE = 5000
 
-def list_runs(peak_rate: int) -> dict[str, list[str]]:
-    """Returns the arguments of `hearthdb bench run` for each run of each group."""
-    steady = f"--rate {peak_rate // 2}"
-    burst = f"--burst-rate {peak_rate * 3} --seconds 10 --event-at-seconds 2 --event-seconds 4 --queue-timeout-ms 100"
-    return {
-        "steady": ["--rate 200", steady, f"--rate {peak_rate}", "--connections 512", "--connections 1024"],
-        "append": [
-            f"{load} --family {variant}" for load in ("--rate 0", steady) for variant in ("append", "read_append")
-        ],
-        "rmw": [
-            f"{steady} --family rmw {options}"
-            for options in ("--writers 1", "", "--immediate-retry", "--stalled-writers 2 --readers 2 --seconds 12")
-        ],
-        "journals": [f"{steady} --family {variant} --journals 100" for variant in ("rmw", "append")],
-        "retries": [
-            f"{steady} --family {variant} {retry}"
-            for variant in ("append", "rmw")
-            for retry in ("", "--immediate-retry")
-        ],
-        "slow": [
-            f"{load} --slow-rate {rate // 20} --warmup-seconds 8"
-            for load, rate in ((steady, peak_rate // 2), ("--connections 1024", peak_rate))
-        ],
-        "overload": [f"{steady} {burst}", f"{steady} --abusive-connections 500"],
-    }
+Report = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Figure:
+    name: str
+    value: float
+    minimum: float = -math.inf
+    maximum: float = math.inf
+
+    def is_goal_met(self) -> bool:
+        return self.minimum <= self.value <= self.maximum
+
+    def __str__(self) -> str:
+        return f"{self.name}={round(self.value, 1):g}{'' if self.is_goal_met() else '!'}"
+
+
+@dataclass(frozen=True)
+class Benchmark:
+    arguments: argparse.Namespace
+    directory: str
+
+    def build_command(self, options: str) -> list[str]:
+        command = ["taskset", "-c", self.arguments.generator_cpus, self.arguments.binary, "bench", "--json"]
+        return [*command, "--dir", self.directory, "--region", "us-east", *options.split()]
+
+    def load_databases(self, options: str) -> None:
+        subprocess.run(self.build_command(f"load {options}"), stdout=subprocess.DEVNULL, check=True)
+
+    def get_rate(self) -> int:
+        return int(self.arguments.peak_rate * LOAD_FRACTION)
+
+    def run_load(self, options: str, inject_fault: Callable[[], None] = lambda: None) -> Report:
+        """Calls `inject_fault` while the generator runs."""
+        command = self.build_command(f"run --warmup-seconds {WARMUP_S} {options}")
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
+            inject_fault()
+            output, _ = generator.communicate()
+        if generator.returncode != 0:
+            raise SystemExit(f"`hearthdb bench run {options}` exited with status {generator.returncode}")
+        report: Report = json.loads(output)
+        return report
+
+    def run_steady_load(self, options: str) -> Report:
+        return self.run_load(f"--rate {self.get_rate()} --seconds {self.arguments.seconds} {options}")
+
+    def run_event(self, duration_s: int, options: str) -> Report:
+        options += f" --event-at-seconds {EVENT_START_S} --event-seconds {duration_s}"
+        return self.run_load(
+            f"--rate {self.get_rate()} --seconds {EVENT_START_S + duration_s + RECOVERY_DURATION_S} {options}"
+        )
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace) -> Iterator[str]:
+def run_cluster(arguments: argparse.Namespace, regions: str = "us-east") -> Iterator[str]:
     with tempfile.TemporaryDirectory(prefix="hearthdb-scenarios-") as directory:
-        command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", "us-east"]
+        command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", regions]
         command += ["--cpus", arguments.server_cpus, *arguments.cluster_arguments.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
             try:
@@ -62,46 +103,198 @@ def format_ms(latency_ms: float | None) -> str:
     return "failed" if latency_ms is None else f"{latency_ms:.1f}"
 
 
-def format_report(report: dict[str, Any]) -> str:
-    parts = []
-    for name, series in report["series"].items():
-        text = f"{name} {series['commits_per_second']:.0f}/s x{series['attempts_per_commit']}"
-        text += f" {format_ms(series['mean_ms'])}/{format_ms(series['p99_ms'])}"
-        if series["failures"]:
-            text += f" {series['failures']}"
-        if "phases" in series:
-            seconds = (
-                f"{second['commits_per_second']:.0f}/{format_ms(second['p99_ms'])}" for second in series["timeline"]
-            )
-            text += f" (commits/p99 by second: {' '.join(seconds)})"
-        parts.append(text)
-    if starved_count := report["counters"].get("family_writers_without_commit"):
-        parts.append(f"{starved_count} starved writers")
-    cores = "+".join(f"{report['processes'][role]['cores']:.1f}" for role in ("front", "store"))
-    return "; ".join([*parts, f"{cores} cores, {report['server_cpu_us_per_commit']} us"])
+def list_nodes(directory: str) -> list[dict[str, Any]]:
+    nodes: list[dict[str, Any]] = json.loads(Path(directory, "cluster.json").read_text())["nodes"]
+    return nodes
+
+
+def open_url(url: str) -> Any:
+    """Ignores the proxy variables, because the nodes are local."""
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=30)
+
+
+def get_latency_ms(row: Report, key: str) -> float:
+    """A percentile that falls on a failed transaction is infinite."""
+    return math.inf if row[key] is None else float(row[key])
+
+
+def list_latencies_by_second(report: Report, key: str) -> list[float]:
+    """Returns the worse figure of the databases that a failed store has led, and of the others."""
+    timelines = [report["series"][name]["timeline"] for name in ("steady", "failed_over") if name in report["series"]]
+    return [max(get_latency_ms(row, key) for row in rows) for rows in zip(*timelines, strict=True)]
+
+
+def compute_recovery_s(p99_by_second: list[float]) -> int:
+    """Returns the end of the last second above the latency limit."""
+    return max((index + 1 for index, p99_ms in enumerate(p99_by_second) if p99_ms > LATENCY_LIMIT_MS), default=0)
+
+
+def count_failures(report: Report, maximum: float = 0) -> Figure:
+    return Figure("failures", sum(series["failure_count"] for series in report["series"].values()), maximum=maximum)
+
+
+def get_steady_p99(report: Report) -> Figure:
+    return Figure("steady_p99_ms", get_latency_ms(report["series"]["steady"], "p99_ms"), maximum=LATENCY_LIMIT_MS)
+
+
+def measure_steady_load(benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_steady_load("")
+    worst_p99 = Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")))
+    return [count_failures(report), get_steady_p99(report), worst_p99]
+
+
+def measure_store_fault(fault: str, benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_event(FAULT_DURATION_S, f"--failover {fault}")
+    p99_by_second, is_kill = list_latencies_by_second(report, "p99_ms")[EVENT_START_S:], fault == "kill"
+    stall_ms = max(list_latencies_by_second(report, "max_ms"))
+    return [
+        count_failures(report, maximum=0 if is_kill else math.inf),
+        Figure("worst_second_p99_ms", max(p99_by_second), maximum=150 if is_kill else math.inf),
+        Figure("longest_stall_ms", stall_ms, maximum=math.inf if is_kill else 1000),
+        Figure("recovery_s", compute_recovery_s(p99_by_second[:FAULT_DURATION_S]), maximum=3),
+        Figure(
+            "recovery_after_return_s", compute_recovery_s(p99_by_second[FAULT_DURATION_S:]), maximum=3 * (not is_kill)
+        ),
+    ]
+
+
+def wait_until(is_true: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + READY_TIMEOUT_S
+    while not is_true():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"timed out after {READY_TIMEOUT_S} s, waiting until {description}")
+        time.sleep(0.05)
+
+
+def is_node_ready(node: dict[str, Any]) -> bool:
+    try:
+        with open_url(node["metrics_url"].replace("/metrics", "/ready")):
+            return True
+    except OSError:
+        return False
+
+
+def restart_node(benchmark: Benchmark, node: dict[str, Any]) -> None:
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists(), f"{node['name']} has exited")
+    command = [benchmark.arguments.binary, "cluster", "restart", node["name"], "--dir", benchmark.directory]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    wait_until(partial(is_node_ready, node), f"{node['name']} is ready")
+
+
+def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
+    start_time, duration_s, restart_durations_s = math.ceil(time.time()) + 3, 2 * benchmark.arguments.seconds, []
+
+    def restart_stores() -> None:
+        time.sleep(start_time + WARMUP_S + EVENT_START_S - time.time())
+        for node in list_nodes(benchmark.directory):
+            if node["role"] == "store":
+                node_start_time = time.monotonic()
+                restart_node(benchmark, node)
+                restart_durations_s.append(time.monotonic() - node_start_time)
+
+    options = f"--rate {benchmark.get_rate()} --seconds {duration_s} --start-at {start_time}"
+    report = benchmark.run_load(options, restart_stores)
+    return [
+        count_failures(report),
+        Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")), maximum=50),
+        # A restart that ends after the load is not measured.
+        Figure("restarts_s", sum(restart_durations_s), maximum=duration_s - EVENT_START_S),
+    ]
+
+
+def measure_overload(benchmark: Benchmark) -> list[Figure]:
+    saturation = benchmark.run_load(f"--seconds {benchmark.arguments.seconds}")["series"]["steady"][
+        "commits_per_second"
+    ]
+    options = f"--burst-rate {round(2 * saturation)} --queue-timeout-ms 100"
+    report = benchmark.run_event(BURST_DURATION_S, options)
+    _, burst, _ = report["series"]["steady"]["phases"]
+    p99_by_second = list_latencies_by_second(report, "p99_ms")[EVENT_START_S + BURST_DURATION_S :]
+    return [
+        Figure("saturation", saturation),
+        Figure("goodput_percent", 100 * burst["commits_per_second"] / saturation, minimum=90),
+        Figure("recovery_s", compute_recovery_s(p99_by_second), maximum=2),
+    ]
+
+
+def measure_journal(variant: str, benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_steady_load(f"--family {variant}")
+    writers = report["series"]["family_writers"]
+    return [
+        count_failures(report),
+        get_steady_p99(report),
+        Figure("starved_writers", report["counters"]["family_writers_without_commit"], maximum=0),
+        Figure("commits_per_s", writers["commits_per_second"]),
+        Figure("attempts_per_commit", writers["attempts_per_commit"]),
+    ]
+
+
+def measure_journal_alone(benchmark: Benchmark) -> list[Figure]:
+    # A journal reaches the database size limit after about 500,000 commits.
+    report = benchmark.run_load("--rate 0 --seconds 6 --family append")
+    rate = report["series"]["family_writers"]["commits_per_second"]
+    return [count_failures(report), Figure("commits_per_s", rate, minimum=24_000)]
+
+
+def measure_slow_clients(benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_steady_load(f"--slow-rate {max(1, benchmark.get_rate() // 20)}")
+    return [count_failures(report), get_steady_p99(report)]
+
+
+def measure_moves(benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_steady_load(f"--moves-per-minute {MOVES_PER_MINUTE} --move-to eu-west")
+    move_rate = 60 * report["series"]["moves"]["commits_per_second"]
+    return [
+        count_failures(report),
+        get_steady_p99(report),
+        Figure("moves_per_minute", move_rate, minimum=0.95 * MOVES_PER_MINUTE),
+        Figure("longest_write_pause_ms", get_latency_ms(report["durations"]["write_pause"], "max_ms"), maximum=3000),
+    ]
+
+
+SCENARIOS: dict[str, Callable[[Benchmark], list[Figure]]] = {
+    "steady": measure_steady_load,
+    **{fault: partial(measure_store_fault, fault) for fault in ("kill", "pause", "isolate")},
+    "rolling_restart": measure_rolling_restart,
+    "overload": measure_overload,
+    **{variant: partial(measure_journal, variant) for variant in ("append", "read_append", "rmw")},
+    "append_alone": measure_journal_alone,
+    "slow": measure_slow_clients,
+    "moves": measure_moves,
+}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="+", choices=list(list_runs(0)))
+    parser.add_argument("--scenarios", nargs="+", choices=list(SCENARIOS), default=list(SCENARIOS))
     parser.add_argument("--peak-rate", type=int, required=True, help="the result of `hearthdb bench search`")
+    parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8")
     parser.add_argument("--generator-cpus", default="10-29")
-    parser.add_argument("--seconds", default="6", help="duration of the runs that need no particular one")
-    parser.add_argument("--load-arguments", default="--databases 4000 --database-kb 400")
+    parser.add_argument("--seconds", type=int, default=15, help="duration of the runs that need no particular one")
+    parser.add_argument("--load-arguments", default="--databases 100000 --database-kb 64")
+    parser.add_argument("--move-load-arguments", default="--databases 1000", help="half of these databases move")
     parser.add_argument("--cluster-arguments", default="", help="for example '--set limits.enable_repair=false'")
     arguments = parser.parse_args()
-    with run_cluster(arguments) as directory:
-        bench = ["taskset", "-c", arguments.generator_cpus, arguments.binary, "bench", "--dir", directory, "--json"]
-        subprocess.run([*bench, "load", *arguments.load_arguments.split()], stdout=subprocess.DEVNULL, check=True)
-        for group in arguments.groups:
-            for run in map(str.split, list_runs(arguments.peak_rate)[group]):
-                duration = [] if "--seconds" in run else ["--seconds", arguments.seconds]
-                result = subprocess.run([*bench, "run", *run, *duration], stdout=subprocess.PIPE)
-                if result.returncode != 0:
-                    raise SystemExit(f"`hearthdb bench run {' '.join(run)}` exited with status {result.returncode}")
-                print(f"{' '.join(run)}: {format_report(json.loads(result.stdout))}", flush=True)
+    layouts = [
+        ("us-east", arguments.load_arguments, [name for name in arguments.scenarios if name != "moves"]),
+        ("us-east,eu-west", arguments.move_load_arguments, [name for name in arguments.scenarios if name == "moves"]),
+    ]
+    missed_count = 0
+    for regions, load_arguments, names in layouts:
+        if not names:
+            continue
+        with run_cluster(arguments, regions) as directory:
+            benchmark = Benchmark(arguments, directory)
+            benchmark.load_databases(load_arguments)
+            for name in names * arguments.repeats:
+                figures = SCENARIOS[name](benchmark)
+                missed_count += sum(not figure.is_goal_met() for figure in figures)
+                print(f"{name}:", *figures, flush=True)
+    if missed_count:
+        raise SystemExit(f"Missed goals: {missed_count}")
 
 
 if __name__ == "__main__":

@@ -18,11 +18,30 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from benchmark_scenarios import format_report, run_cluster
+from benchmark_scenarios import format_ms, run_cluster
 
 EVICTION_INTERVAL_S = 0.25
 RESTART_TIMEOUT_S = 60
 MOVE_ARGUMENTS = "--rate 0 --move-to eu-west --moves-per-minute 1200 --moving-databases 100 --write-interval-ms 1000"
+
+
+def format_report(report: dict[str, Any]) -> str:
+    parts = []
+    for name, series in report["series"].items():
+        text = f"{name} {series['commits_per_second']:.0f}/s x{series['attempts_per_commit']}"
+        text += f" {format_ms(series['mean_ms'])}/{format_ms(series['p99_ms'])}"
+        if series["failures"]:
+            text += f" {series['failures']}"
+        if "phases" in series:
+            seconds = (
+                f"{second['commits_per_second']:.0f}/{format_ms(second['p99_ms'])}" for second in series["timeline"]
+            )
+            text += f" (commits/p99 by second: {' '.join(seconds)})"
+        parts.append(text)
+    if starved_count := report["counters"].get("family_writers_without_commit"):
+        parts.append(f"{starved_count} starved writers")
+    cores = "+".join(f"{report['processes'][role]['cores']:.1f}" for role in ("front", "store"))
+    return "; ".join([*parts, f"{cores} cores, {report['server_cpu_us_per_commit']} us"])
 
 
 def list_stores(directory: str) -> list[dict[str, Any]]:
