@@ -118,7 +118,11 @@ fn compare_scalars(left: Value<'_>, right: Value<'_>, collation: Option<&Collati
         _ if left.is_number() => match (to_exact_f64(left), to_exact_f64(right)) {
             // NaN equals itself and precedes all other numbers.
             (Some(left), Some(right)) => left.partial_cmp(&right).unwrap_or(right.is_nan().cmp(&left.is_nan())),
-            _ => encode_key(left, None).cmp(&encode_key(right, None)),
+            // Rounding never reverses an order, so only numbers with the same nearest double need their exact keys.
+            _ => match left.to_f64().partial_cmp(&right.to_f64()) {
+                Some(ordering) if ordering.is_ne() => ordering,
+                _ => encode_key(left, None).cmp(&encode_key(right, None)),
+            },
         },
         _ => Ordering::Equal,
     })

@@ -1,5 +1,7 @@
 //! Decimal128: decodes BSON's binary integer encoding, and converts to and from the `dec` crate for arithmetic.
 
+use std::cmp::Ordering;
+
 use dec::{Context, Decimal128};
 
 use crate::Value;
@@ -13,6 +15,8 @@ pub(crate) struct Magnitude {
 
 const DIGIT_COUNT: u32 = 34;
 const EXPONENT_BIAS: i32 = 6176;
+/// The largest that both `u64` and `f64` represent exactly.
+const MAX_EXACT_POWER_OF_TEN: i32 = 19;
 
 impl Magnitude {
     /// Returns `None` for NaN and the infinities.
@@ -33,6 +37,18 @@ impl Magnitude {
         let text = format!("{:.33e}", number.abs());
         let (digits, exponent) = text.split_once('e')?;
         Some(Self { coefficient: digits.replace('.', "").parse().ok()?, exponent: exponent.parse::<i32>().ok()? - 33 })
+    }
+
+    /// Returns the nearest double and how this compares with it, if the coefficient and the power of ten are exact
+    /// doubles, as for most amounts. Unless the two are equal, they then differ within their first 33 digits.
+    pub fn divide_to_f64(self) -> Option<(f64, Ordering)> {
+        if self.coefficient >= 1 << f64::MANTISSA_DIGITS || !(-MAX_EXACT_POWER_OF_TEN..=0).contains(&self.exponent) {
+            return None;
+        }
+        let (dividend, divisor) = (self.coefficient as u64 as f64, 10u64.pow(self.exponent.unsigned_abs()) as f64);
+        let nearest = dividend / divisor;
+        // A fused multiply-add rounds only once, so it keeps the sign of the remainder.
+        Some((nearest, (-nearest).mul_add(divisor, dividend).partial_cmp(&0.0)?))
     }
 
     /// Returns the integer part, if it fits, and whether there is a fraction.
@@ -81,7 +97,11 @@ fn format_scientific(bytes: [u8; 16]) -> String {
 }
 
 pub(crate) fn to_f64(bytes: [u8; 16]) -> f64 {
-    format_scientific(bytes).parse().unwrap_or(f64::NAN)
+    match Magnitude::decode(bytes).and_then(Magnitude::divide_to_f64) {
+        Some((nearest, _)) if is_negative(bytes) => -nearest,
+        Some((nearest, _)) => nearest,
+        None => format_scientific(bytes).parse().unwrap_or(f64::NAN),
+    }
 }
 
 pub(crate) fn create_context() -> Context<Decimal128> {
@@ -129,5 +149,26 @@ pub(crate) fn from_exact_double(number: f64) -> Decimal128 {
     match number.is_nan() {
         true => from_number(Value::Double(number)),
         false => parse_decimal(&format!("{number:.33e}")).unwrap_or(Decimal128::NAN),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    /// Stored keys depend on both results.
+    #[test]
+    fn divide_to_the_same_double_as_the_text_conversion() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let coefficient = u128::from(random.random::<u64>() >> random.random_range(11..64));
+            let magnitude = Magnitude { coefficient, exponent: random.random_range(-MAX_EXACT_POWER_OF_TEN..=0) };
+            let text = format!("{coefficient}E{}", magnitude.exponent);
+            let nearest = text.parse().unwrap();
+            let ordering = magnitude.normalize().cmp(&Magnitude::from_f64(nearest).unwrap().normalize());
+            assert_eq!(magnitude.divide_to_f64(), Some((nearest, ordering)), "{text}");
+        }
     }
 }

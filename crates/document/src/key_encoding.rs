@@ -192,11 +192,15 @@ fn append_number(key: &mut KeyBuffer, value: Value<'_>) {
 fn append_magnitude(key: &mut KeyBuffer, value: Value<'_>) {
     let nearest = value.to_f64().unwrap_or_default().abs();
     if let Value::Decimal(bytes) = value
-        && let Some(exact) = Magnitude::decode(bytes).map(Magnitude::normalize)
-        && let rounded = Magnitude::from_f64(nearest).map_or((u16::MAX, 0), Magnitude::normalize)
-        && exact != rounded
+        && let Some(magnitude) = Magnitude::decode(bytes)
+        && let exact = magnitude.normalize()
+        && let ordering = magnitude.divide_to_f64().map_or_else(
+            || exact.cmp(&Magnitude::from_f64(nearest).map_or((u16::MAX, 0), Magnitude::normalize)),
+            |(_, ordering)| ordering,
+        )
+        && ordering.is_ne()
     {
-        let lower = if exact < rounded { nearest.next_down() } else { nearest };
+        let lower = if ordering.is_lt() { nearest.next_down() } else { nearest };
         key.extend_from_slice(&lower.to_be_bytes());
         key.push(1);
         key.extend_from_slice(&exact.0.to_be_bytes());

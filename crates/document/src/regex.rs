@@ -7,6 +7,7 @@ mod program;
 use std::ops::Range;
 use std::sync::Arc;
 
+use memchr::memmem::Finder;
 use rustc_hash::FxHashMap;
 
 use crate::{Environment, ErrorCode, Result, to_text};
@@ -30,9 +31,16 @@ pub struct Regex {
     /// The pattern and the options, as in `Value::Regex`.
     source: Vec<u8>,
     literal_prefix: Vec<u8>,
+    /// The text with which every match starts, if the pattern is not anchored. A search for it is far faster than PCRE2.
+    leading_literal: Option<Box<LeadingLiteral>>,
     /// `None` in a stored definition. Its patterns are compiled when they are used, so that one which is expensive or
     /// invalid affects only the writes that it validates.
     program: Option<Arc<Program>>,
+}
+
+struct LeadingLiteral {
+    finder: Finder<'static>,
+    is_whole_pattern: bool,
 }
 
 /// Splits the payload of `Value::Regex` into the pattern and the options.
@@ -53,15 +61,24 @@ impl Regex {
         environment.charge_work(100 + 2 * pattern.len())?;
         let source = [pattern, b"\0", options, b"\0"].concat();
         let program = (!is_stored).then(|| load_program(&source, false, environment)).transpose()?;
-        Ok(Self { source, literal_prefix: Vec::new(), program })
+        Ok(Self { source, literal_prefix: Vec::new(), leading_literal: None, program })
     }
 
     /// Compiles a pattern that a parsed specification retains, and counts it toward the statement's memory.
     pub(crate) fn compile_retained(pattern: &[u8], options: &[u8], environment: &Environment<'_>) -> Result<Arc<Self>> {
         let regex = Self::compile(pattern, options, environment)?;
         let program_bytes = regex.program.as_ref().map_or(0, |program| program.get_size_bytes());
-        environment.retain_memory(ENTRY_OVERHEAD_BYTES + 2 * regex.source.len() + program_bytes)?;
-        Ok(Arc::new(Self { literal_prefix: find_literal_prefix(to_text(pattern), options).into_bytes(), ..regex }))
+        environment.retain_memory(2 * (ENTRY_OVERHEAD_BYTES + regex.source.len()) + program_bytes)?;
+        let anchored_pattern = to_text(pattern).strip_prefix('^').or(to_text(pattern).strip_prefix(r"\A"));
+        let (literal, is_whole_pattern) = find_leading_literal(anchored_pattern.unwrap_or(to_text(pattern)), options);
+        Ok(Arc::new(match anchored_pattern {
+            Some(_) if !options.contains(&b'm') => Self { literal_prefix: literal.into_bytes(), ..regex },
+            None if !literal.is_empty() && regex.program.is_some() => {
+                let finder = Finder::new(&literal).into_owned();
+                Self { leading_literal: Some(Box::new(LeadingLiteral { finder, is_whole_pattern })), ..regex }
+            }
+            _ => regex,
+        }))
     }
 
     pub fn get_source(&self) -> &[u8] {
@@ -86,7 +103,13 @@ impl Regex {
     }
 
     pub(crate) fn is_match(&self, text: &[u8], environment: &Environment<'_>) -> Result<bool> {
-        if self.program.as_ref().is_some_and(|program| program.lacks_required_byte(text)) {
+        if let Some(literal) = &self.leading_literal {
+            environment.charge_work(20 + text.len() / 2)?;
+            let has_literal = literal.finder.find(text).is_some();
+            if !has_literal || literal.is_whole_pattern {
+                return Ok(has_literal);
+            }
+        } else if self.program.as_ref().is_some_and(|program| program.lacks_required_byte(text)) {
             return environment.charge_work(20 + text.len() / 16).map(|()| false);
         }
         // `memcmp` on the dangling pointer of an empty vector is slower than most matches.
@@ -144,11 +167,11 @@ fn compile_javascript_syntax(pattern: &str, options: &[u8], environment: &Enviro
     Program::compile(&escaped, options, extra_options, environment)
 }
 
-fn find_literal_prefix(pattern: &str, options: &[u8]) -> String {
-    let mut prefix = String::new();
-    let Some(mut rest) = pattern.strip_prefix('^').or(pattern.strip_prefix(r"\A")) else { return prefix };
-    if rest.contains('|') || options.iter().any(|option| b"imx".contains(option)) {
-        return prefix;
+/// Returns the text with which every match of `pattern` starts, and whether the pattern has nothing else.
+fn find_leading_literal(pattern: &str, options: &[u8]) -> (String, bool) {
+    let (mut prefix, mut rest) = (String::new(), pattern);
+    if rest.contains('|') || options.iter().any(|option| b"ix".contains(option)) {
+        return (prefix, false);
     }
     loop {
         let mut characters = rest.chars();
@@ -165,9 +188,10 @@ fn find_literal_prefix(pattern: &str, options: &[u8]) -> String {
             // A quantifier, possibly after a comment or `\E`, can make the last character optional.
             (Some('?' | '*' | '{' | '('), _) | (Some('\\'), Some('E')) => {
                 prefix.pop();
-                return prefix;
+                return (prefix, false);
             }
-            (None | Some('\\' | '^' | '$' | '.' | '[' | ')' | '+'), _) => return prefix,
+            (Some('\\' | '^' | '$' | '.' | '[' | ')' | '+'), _) => return (prefix, false),
+            (None, _) => return (prefix, true),
             (Some(literal), _) => prefix.push(literal),
         }
         rest = characters.as_str();
