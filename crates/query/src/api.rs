@@ -3,7 +3,12 @@
 use bytes::Bytes;
 use hearthdb_document::{CommandError, OwnedValue, Writer};
 
+use crate::metadata::Metadata;
 use crate::{Cursor, ExpiryForecast, SchemaContext};
+
+/// Refers to an entry of a `QueryCache`, and does not keep it alive. The default refers to none.
+#[derive(Clone, Default)]
+pub struct KnownDefinitions(pub(crate) std::sync::Weak<Metadata>);
 
 /// The caller stopped the statement, and remembers why. It must discard the statement's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +18,12 @@ pub struct Interrupt;
 /// except `00 03`.
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
+
+    /// Returns where statements remember the parsed value of `METADATA_KEY`, if the caller can tell that the row is
+    /// the same for all that use it. `Some` counts as a read of that row.
+    fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {
+        None
+    }
 
     /// Appends up to `limit` rows of `start..end` to `rows`. Fewer than `limit` means that the range is exhausted.
     fn scan(

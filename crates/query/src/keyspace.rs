@@ -14,12 +14,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
 use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, ResourceMeter, Result};
 
-use crate::metadata::{END_POSITION, Position};
+use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
 
 pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
@@ -136,6 +137,19 @@ impl<'a> Keyspace<'a> {
             }
             result
         })
+    }
+
+    /// Returns the definitions that the caller remembers, or else passes their row to `parse`.
+    #[inline]
+    pub fn read_metadata(&self, parse: impl FnOnce(&[u8]) -> Result<Arc<Metadata>>) -> Result<Arc<Metadata>> {
+        if let Some(metadata) = self.access.borrow_mut().get_known_definitions().and_then(|known| known.0.upgrade()) {
+            return Ok(metadata);
+        }
+        let metadata = parse(&self.get(METADATA_KEY)?.unwrap_or_default())?;
+        if let Some(known) = self.access.borrow_mut().get_known_definitions() {
+            known.0 = Arc::downgrade(&metadata);
+        }
+        Ok(metadata)
     }
 
     /// Precedes the first pass over a command or a row.

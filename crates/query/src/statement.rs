@@ -45,8 +45,9 @@ impl Statement<'_> {
         let environment =
             &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace)
                 .with_timestamp_source(&timestamp_source);
-        let result = keyspace.get(METADATA_KEY).and_then(|encoded| {
-            let metadata = cache.metadata.borrow_mut().load_metadata(&encoded.unwrap_or_default(), environment)?;
+        let metadata =
+            keyspace.read_metadata(|encoded| cache.metadata.borrow_mut().load_metadata(encoded, environment));
+        let result = metadata.and_then(|metadata| {
             function(&Statement {
                 keyspace,
                 context,

@@ -17,7 +17,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, QueryCache, SchemaContext, StatementOutput};
+use hearthdb_query::{Cursor, KnownDefinitions, QueryCache, SchemaContext, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -147,6 +147,8 @@ impl StatementControl {
 pub(crate) struct Execution {
     pub settings: Arc<DatabaseSettings>,
     pub view: View,
+    /// Describes `view`.
+    pub known_definitions: KnownDefinitions,
     pub program: Program,
     pub read_write_set: ReadWriteSet,
     pub result: Result<StatementOutput, Interruption>,
@@ -171,6 +173,7 @@ impl Execution {
         let grant = self.memory.as_mut().expect("the scheduler has given the statement a grant");
         let initial_write_bytes = self.read_write_set.writes.get_memory_bytes();
         let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);
+        access.known_definitions = Some(&mut self.known_definitions);
         access.move_to_job(class, &self.control, grant);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
         if class == JobClass::Query && !meter.is_starved() && matches!(self.result, Err(Interruption::NeedsQueryThread))

@@ -307,11 +307,23 @@ impl ServingCopy {
     }
 
     fn get_applied_view(&self, shard: &mut Shard<'_>) -> View {
-        View { snapshot: shard.context.get_snapshot(self.identity.keyspace), pending_writes: None, large_writes: None }
+        let version = self.executor.get_definitions_version();
+        View {
+            snapshot: shard.context.get_snapshot(self.identity.keyspace),
+            pending_writes: None,
+            large_writes: None,
+            definitions_version: (version <= shard.state.applied_proposal).then_some(version),
+        }
     }
 
     fn get_newest_view(&mut self, shard: &mut Shard<'_>) -> View {
         let large_writes = self.versions.get_pending_large_writes().cloned();
-        View { pending_writes: self.versions.get_pending_writes(), large_writes, ..self.get_applied_view(shard) }
+        let definitions_version = Some(self.executor.get_definitions_version());
+        View {
+            pending_writes: self.versions.get_pending_writes(),
+            large_writes,
+            definitions_version,
+            ..self.get_applied_view(shard)
+        }
     }
 }

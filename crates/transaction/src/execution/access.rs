@@ -14,7 +14,10 @@ use hearthdb_base::JobClass;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;
-use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+use hearthdb_query::{
+    Interrupt, KeyValueAccess, KnownDefinitions, METADATA_KEY, QueryCache, QueryLimits, StatementContext,
+    StatementOutput,
+};
 use hearthdb_storage::{ReadError, ReadMode, ScanRange};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
@@ -45,6 +48,8 @@ pub(crate) struct Access<'a> {
     view: &'a View,
     read_write_set: &'a mut ReadWriteSet,
     meter: &'a WorkMeter,
+    /// Describes `view`.
+    pub known_definitions: Option<&'a mut KnownDefinitions>,
     /// `None` on the worker's thread.
     job: Option<JobResources<'a>>,
     /// The memory of the writes of earlier statements, which is charged to their transaction.
@@ -74,6 +79,7 @@ impl<'a> Access<'a> {
             view,
             read_write_set,
             meter,
+            known_definitions: None,
             job: None,
             initial_write_bytes,
             reserved_bytes: 0,
@@ -310,6 +316,13 @@ impl KeyValueAccess for Access<'_> {
         value.iter().for_each(|value| self.record_value_size(key, value));
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
+    }
+
+    fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {
+        let ReadWriteSet { reads, writes, .. } = self.read_write_set;
+        let known = self.known_definitions.as_deref_mut().filter(|_| !writes.changes_definitions())?;
+        reads.add_key(METADATA_KEY);
+        Some(known)
     }
 
     fn scan(

@@ -169,6 +169,7 @@ impl ServingCopy {
                 batch.purge_keyspace(keyspace);
             }
         });
+        self.executor.record_commit(&writes, proposal);
         self.size.record_commit(&writes);
         self.stored_replies.record_commit(&writes);
         self.expiry.record_commit(&writes, proposal);

@@ -6,11 +6,15 @@ use crate::execution::{
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::Shard;
 use crate::state::view::View;
+use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
 use hearthdb_document::CommandError;
-use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementOutput, get_command_properties};
+use hearthdb_protocol::service::ProposalId;
+use hearthdb_query::{
+    Interrupt, KeyValueAccess, KnownDefinitions, Maintenance, QueryCache, StatementOutput, get_command_properties,
+};
 use std::sync::Arc;
 
 /// Parsing is charged before it starts, so a large command is not even started on the worker's thread.
@@ -21,6 +25,10 @@ pub(super) struct Executor {
     pub requested_maintenance: Option<Maintenance>,
     /// Fails every statement that may store a document, while the database lacks the validators of its schema.
     pub validator_error: Option<CommandError>,
+    /// The last proposal that has changed the definitions since the copy became active, or else the default.
+    definitions_version: ProposalId,
+    /// Describes the newest state.
+    pub known_definitions: KnownDefinitions,
 }
 
 /// A statement that a job has run.
@@ -58,7 +66,27 @@ pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<
 
 impl Executor {
     pub fn new(settings: DatabaseSettings) -> Self {
-        Self { settings: Arc::new(settings), requested_maintenance: None, validator_error: None }
+        Self {
+            settings: Arc::new(settings),
+            requested_maintenance: None,
+            validator_error: None,
+            definitions_version: ProposalId::default(),
+            known_definitions: KnownDefinitions::default(),
+        }
+    }
+
+    pub fn get_definitions_version(&self) -> ProposalId {
+        self.definitions_version
+    }
+
+    pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
+        if writes.changes_definitions() {
+            (self.definitions_version, self.known_definitions) = (proposal, KnownDefinitions::default());
+        }
+    }
+
+    fn has_newest_definitions(&self, view: &View) -> bool {
+        view.definitions_version == Some(self.definitions_version)
     }
 
     pub fn request_maintenance(&mut self, output: &StatementOutput) {
@@ -98,8 +126,12 @@ impl Executor {
         }
         let meter = shard.create_meter();
         let mut result = match meter.charge_work_ns(program.command.len() as u64 * PARSING_NS_PER_BYTE) {
-            Ok(()) => Access::new(&self.settings, view, read_write_set, &meter)
-                .run_program(program, &mut shard.resources.query_cache.borrow_mut()),
+            Ok(()) => {
+                let known_definitions = self.has_newest_definitions(view).then_some(&mut self.known_definitions);
+                let mut access = Access::new(&self.settings, view, read_write_set, &meter);
+                access.known_definitions = known_definitions;
+                access.run_program(program, &mut shard.resources.query_cache.borrow_mut())
+            }
             Err(_) => Err(Interruption::NeedsQueryThread),
         };
         shard.record_work(&meter);
@@ -121,10 +153,12 @@ impl Executor {
         read_write_set: ReadWriteSet,
         interruption: Interruption,
     ) -> Box<Execution> {
+        let known_definitions = self.has_newest_definitions(view).then(|| self.known_definitions.clone());
         let (settings, view, control) = (self.settings.clone(), view.clone(), Arc::default());
         Box::new(Execution {
             settings,
             view,
+            known_definitions: known_definitions.unwrap_or_default(),
             program,
             read_write_set,
             result: Err(interruption),

@@ -4,6 +4,7 @@ use super::empty_ranges::{EmptyRanges, build_successor_key};
 use super::write_set::{CursorSerial, WriteSet, to_bounds};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
+use hearthdb_protocol::service::ProposalId;
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub(crate) struct View {
     pub pending_writes: Option<Arc<WriteSet>>,
     /// A large commit that follows `pending_writes`.
     pub large_writes: Option<Arc<WriteSet>>,
+    /// Views of one `ServingCopy` that have the same version have the same definitions. `None` if it is unknown.
+    pub definitions_version: Option<ProposalId>,
 }
 
 impl View {

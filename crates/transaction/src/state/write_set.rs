@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cursor_snapshots::CursorSnapshots;
 use hearthdb_base::drop_in_background;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::is_data_key;
+use hearthdb_query::{METADATA_KEY, is_data_key};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound;
@@ -64,6 +64,7 @@ pub(crate) struct WriteSet {
     replaced_total_bytes: usize,
     /// `None` unless the transaction has an open cursor.
     cursor_snapshots: Option<Box<CursorSnapshots>>,
+    changes_definitions: bool,
     /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
     pub should_purge: bool,
 }
@@ -79,6 +80,7 @@ impl WriteSet {
             let size_bytes = deletion_bytes + value.as_ref().map_or(0, Bytes::len);
             (size_bytes, if is_data && value.is_some() { size_bytes } else { 0 })
         };
+        self.changes_definitions |= !is_data && key == METADATA_KEY;
         let added = measure_write(&value);
         let replaced = self.entries.insert(key, value);
         let removed = replaced.as_ref().map_or((0, 0), measure_write);
@@ -95,6 +97,7 @@ impl WriteSet {
 
     pub fn remove(&mut self, key: &[u8]) {
         self.encoded = None;
+        self.changes_definitions &= key != METADATA_KEY;
         if let Some(value) = self.entries.remove(key) {
             let size_bytes = compute_write_bytes(key, value.as_ref());
             self.size_bytes -= size_bytes;
@@ -132,6 +135,10 @@ impl WriteSet {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn changes_definitions(&self) -> bool {
+        self.changes_definitions
     }
 
     pub fn get_row_count(&self) -> usize {

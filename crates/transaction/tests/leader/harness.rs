@@ -17,17 +17,19 @@ use hearthdb_storage::{
 };
 use hearthdb_transaction::{DataService, StoreMemory, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
-use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 thread_local! {
     /// The rows that scans have returned, on the worker's thread and in jobs.
     pub static SCANNED_ROW_COUNTS: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// The keys of all point reads.
+    pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
 
-/// Counts scanned rows, and fails non-blocking reads of large values.
+/// Records read keys, counts scanned rows, and fails non-blocking reads of large values.
 struct ObservedSnapshot {
     snapshot: Arc<dyn Snapshot>,
     max_value_bytes: usize,
@@ -35,6 +37,7 @@ struct ObservedSnapshot {
 
 impl Snapshot for ObservedSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        READ_KEYS.with_borrow_mut(|keys| keys.insert(key.to_vec()));
         match self.snapshot.get(key, mode)? {
             Some(value) if mode == ReadMode::NonBlocking && value.len() > self.max_value_bytes => {
                 Err(ReadError::WouldBlock)

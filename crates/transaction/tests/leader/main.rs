@@ -5,6 +5,7 @@ mod background_steps;
 mod cancellation;
 mod capacity;
 mod cursors;
+mod definitions;
 mod early_conflicts;
 mod fairness;
 mod full_disks;
