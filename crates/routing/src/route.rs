@@ -1,11 +1,12 @@
 //! What a router knows about one shard: its leader, and the newest probe answer of each replica.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_base::{Address, NodeId, ShardId};
+use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::message::CallId;
 use hearthdb_protocol::probe::{ClaimVerdict, ProbeAnswer, TermClaim};
 use hearthdb_protocol::region_map::NodeList;
 use smallvec::SmallVec;
+use std::cmp::Reverse;
 
 /// More than the voters of any group together with the nodes that a search probes.
 const MAX_OBSERVATION_COUNT: usize = 32;
@@ -14,7 +15,9 @@ const MAX_OBSERVATION_COUNT: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ProbeScope {
     None,
-    /// Confirms the leader's term.
+    /// Confirms the leader's term with as few further writes as possible.
+    Quorum,
+    /// Confirms it with whichever followers answer first.
     Followers,
     /// Searches for the leader.
     AllCandidates,
@@ -39,6 +42,8 @@ pub(crate) struct Route {
     /// Calls that may hold a response that awaits confirmation.
     pub unconfirmed_calls: Vec<CallId>,
     pub queue_delay_us: u32,
+    /// A `ProbeScope::Quorum` probe was too slow, so all followers are probed until then.
+    pub full_probe_end_time: Instant,
     last_probe_id: u64,
     last_probed_nodes: NodeList,
     max_observed_term: u64,
@@ -61,6 +66,7 @@ impl Route {
             probe_scope: ProbeScope::None,
             unconfirmed_calls: Vec::new(),
             queue_delay_us: 0,
+            full_probe_end_time: Instant::default(),
             last_probe_id: 0,
             last_probed_nodes: NodeList::new(),
             max_observed_term: 0,
@@ -89,9 +95,25 @@ impl Route {
         (self.last_probe_id, self.last_probed_nodes) = (probe_id, nodes);
     }
 
+    /// Removes the `followers` that a quorum does not need, except those that `is_free` to probe. It keeps those that have
+    /// answered most recently, and all unless enough of them are known to be recovered.
+    pub fn select_quorum(&self, followers: &mut NodeList, is_free: impl Fn(NodeId) -> bool) {
+        let is_usable =
+            |observation: &&Observation| observation.answer.is_recovered && followers.contains(&observation.node);
+        let mut candidates = SmallVec::<[_; 5]>::from_iter(self.observations.iter().filter(is_usable));
+        candidates.sort_by_key(|observation| Reverse((is_free(observation.node), observation.probe_id)));
+        if let Some(quorum) = candidates.get(..self.voters.len() / 2) {
+            followers.retain(|node| is_free(*node) || quorum.iter().any(|observation| observation.node == *node));
+        }
+    }
+
+    pub fn has_probe_since(&self, call: CallId) -> bool {
+        self.last_probe_id > call.0
+    }
+
     /// Returns whether every follower in `claim` has been sent a probe since `call` began.
     pub fn is_probed_since(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
-        self.last_probe_id > call.0
+        self.has_probe_since(call)
             && claim.iterate_voters().all(|voter| voter == responder || self.last_probed_nodes.contains(&voter))
     }
 

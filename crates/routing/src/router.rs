@@ -4,6 +4,9 @@
 //! - A call that is not cancelled has exactly one completion.
 //! - A response with a `TermClaim` is delivered only after probes that were sent after the call began confirm it.
 //!
+//! In its own region a router probes only a quorum, and any follower to which it writes anyway. If that leaves a response
+//! unconfirmed for `HEDGE_DELAY`, it probes all followers.
+//!
 //! A call costs one allocation, and is never moved. It has no timer: a periodic tick visits the calls in flight,
 //! and most calls complete before the first tick.
 
@@ -20,7 +23,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -35,6 +38,10 @@ const TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
 const URGENT_TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this age on, every tick probes the call's shard for a new leader.
 const SLOW_CALL_AGE: Duration = Duration::from_millis(200);
+/// How long a response waits for a quorum's answers before the other followers are probed too.
+const HEDGE_DELAY: Duration = Duration::from_millis(1);
+/// After that, every probe of the shard goes to all its followers for this long.
+const FULL_PROBE_DURATION: Duration = Duration::from_secs(1);
 /// Bounds a cycle of nodes that name each other as the leader.
 const MAX_REDIRECTS_PER_TICK: u8 = 3;
 
@@ -56,6 +63,10 @@ pub struct Router<T> {
     /// The routes whose `probe_scope` is not `None`.
     routes_to_probe: Vec<usize>,
     probe_targets: Vec<(Address, ShardId)>,
+    /// The recipients of requests and probes since the last flush. Another message shares their socket write.
+    recent_recipients: FxHashSet<Address>,
+    /// The calls whose responses await a `ProbeScope::Quorum` probe, in the order of their deadlines.
+    hedges: VecDeque<(Instant, CallId)>,
     disconnected_nodes: Vec<NodeId>,
     fenced_shards: Vec<ShardId>,
     has_new_leader: bool,
@@ -81,6 +92,8 @@ impl<T> Router<T> {
             route_indexes: FxHashMap::default(),
             routes_to_probe: Vec::new(),
             probe_targets: Vec::new(),
+            recent_recipients: FxHashSet::default(),
+            hedges: VecDeque::new(),
             disconnected_nodes: Vec::new(),
             fenced_shards: Vec::new(),
             has_new_leader: false,
@@ -142,8 +155,11 @@ impl<T> Router<T> {
         if let Some(leader) = route.leader {
             call.send_request(context, route, leader, now);
             self.next_tick_time.get_or_insert_with(|| now + TICK_INTERVAL);
+            self.recent_recipients.insert(route.get_address(leader));
             if options.expects_claim {
-                self.schedule_probe(route_index, ProbeScope::Followers);
+                // Between regions, a hedge would cost another long round trip.
+                let is_hedged = self.own_region == Some(shard.region) && now >= route.full_probe_end_time;
+                self.schedule_probe(route_index, if is_hedged { ProbeScope::Quorum } else { ProbeScope::Followers });
             }
         } else {
             self.schedule_tick(now + URGENT_TICK_INTERVAL);
@@ -261,7 +277,9 @@ impl<T> Router<T> {
         } else if self.has_new_leader {
             self.resend_calls(context, now, may_send);
         }
+        let hedge_time = self.advance_hedges(now);
         self.send_probes(context, now);
+        self.recent_recipients.clear();
         if now >= self.next_region_check_time {
             self.next_region_check_time = now + REGION_CHECK_INTERVAL;
             self.exchange_topology(context, now);
@@ -270,7 +288,8 @@ impl<T> Router<T> {
                 region.check_reachability(context, now);
             }
         }
-        let deadline = self.next_tick_time.into_iter().fold(self.next_region_check_time, Instant::min);
+        let deadline =
+            self.next_tick_time.into_iter().chain(hedge_time).fold(self.next_region_check_time, Instant::min);
         if self.completions.is_empty() { deadline } else { now }
     }
 
@@ -527,11 +546,29 @@ impl<T> Router<T> {
             self.complete_call(id);
             return;
         };
-        let is_probed = route.is_probed_since(id, responder, &claim);
+        let (has_probe, is_fully_probed) = (route.has_probe_since(id), route.is_probed_since(id, responder, &claim));
+        let is_hedged = self.own_region == Some(route.shard.region);
         route.unconfirmed_calls.push(id);
         self.calls.entry(id).and_modify(|call| call.await_confirmation(UnconfirmedClaim { responder, claim }));
-        if !is_probed {
-            self.schedule_probe(route_index, ProbeScope::Followers);
+        match is_fully_probed {
+            true => {}
+            false if has_probe && is_hedged => self.hedges.push_back((context.get_time() + HEDGE_DELAY, id)),
+            false => self.schedule_probe(route_index, ProbeScope::Followers),
+        }
+    }
+
+    /// Schedules a probe of all followers for each response that has waited for `HEDGE_DELAY`. Returns the next deadline.
+    fn advance_hedges(&mut self, now: Instant) -> Option<Instant> {
+        loop {
+            let &(deadline, id) = self.hedges.front()?;
+            if let Some(call) = self.calls.get(&id).filter(|call| call.unconfirmed.is_some()) {
+                if now < deadline {
+                    return Some(deadline);
+                }
+                self.routes[call.route_index].full_probe_end_time = now + FULL_PROBE_DURATION;
+                self.schedule_probe(call.route_index, ProbeScope::Followers);
+            }
+            self.hedges.pop_front();
         }
     }
 
@@ -658,7 +695,8 @@ impl<T> Router<T> {
             let region = &mut self.regions[route.region_index];
             let mut nodes = route.voters.clone();
             nodes.retain(|node| region.has_node(*node));
-            let is_search = std::mem::replace(&mut route.probe_scope, ProbeScope::None) == ProbeScope::AllCandidates;
+            let scope = std::mem::replace(&mut route.probe_scope, ProbeScope::None);
+            let is_search = scope == ProbeScope::AllCandidates;
             if is_search || nodes.len() < route.voters.len() {
                 region.query_map(context, now);
             }
@@ -675,6 +713,10 @@ impl<T> Router<T> {
             } else {
                 nodes.retain(|node| Some(*node) != route.leader);
             }
+            if scope == ProbeScope::Quorum {
+                route.select_quorum(&mut nodes, |node| self.recent_recipients.contains(&route.get_address(node)));
+            }
+            self.recent_recipients.extend(nodes.iter().map(|node| route.get_address(*node)));
             self.probe_targets.extend(nodes.iter().map(|node| (route.get_address(*node), route.shard)));
             route.record_probe(id, nodes);
         }

@@ -10,6 +10,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
 use hearthdb_routing::{CallOptions, Router};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 0 };
@@ -141,6 +142,26 @@ impl Fixture {
         self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
     }
 
+    /// Returns a router of the shard's own region. Both followers have answered a probe, and the leader is `a`.
+    fn start_in_own_region() -> Self {
+        let mut fixture = Self::new();
+        fixture.router.set_own_region(SHARD.region);
+        let call = fixture.start_call(true);
+        let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
+        ["b", "c"].into_iter().for_each(|name| fixture.deliver_answer(name, probe_id, 1, "a", true));
+        fixture.deliver_claim("a", call, 1);
+        assert!(fixture.router.poll_completion().is_some());
+        fixture
+    }
+
+    /// Flushes, checks and forgets the recipients of the recorded probes, and returns the id of the newest one.
+    fn assert_probed_nodes(&mut self, expected_names: &[&str]) -> u64 {
+        let probe_id = self.flush_probes();
+        let nodes = BTreeSet::from_iter(self.context.probes.drain(..).map(|(node, _)| node));
+        assert_eq!(nodes, expected_names.iter().copied().map(NodeId::from_name).collect());
+        probe_id
+    }
+
     fn assert_recipients(&self, call: CallId, expected_names: &[&str]) {
         let expected: Vec<_> = expected_names.iter().map(|name| (NodeId::from_name(name), call)).collect();
         assert_eq!(self.context.requests, expected);
@@ -178,6 +199,56 @@ fn confirm_many_calls_with_one_probe_of_one_follower() {
         assert!(completion.call == call && completion.result.is_ok() && !completion.was_resent);
     }
     assert_eq!(fixture.context.probes.len(), 2);
+}
+
+#[test]
+fn probe_one_follower_in_the_own_region() {
+    let mut fixture = Fixture::start_in_own_region();
+    let call = fixture.start_call(true);
+    let probe_id = fixture.assert_probed_nodes(&["b"]);
+    fixture.deliver_claim("a", call, 1);
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    assert!(fixture.router.poll_completion().unwrap().result.is_ok());
+    fixture.advance_time(10);
+    assert_eq!(fixture.context.probes, []);
+}
+
+#[test]
+fn probe_all_followers_while_the_selected_one_is_silent() {
+    let mut fixture = Fixture::start_in_own_region();
+    let call = fixture.start_call(true);
+    fixture.assert_probed_nodes(&["b"]);
+    fixture.deliver_claim("a", call, 1);
+    assert_eq!(fixture.router.flush(&mut fixture.context), fixture.context.now + Duration::from_millis(1));
+    fixture.advance_time(1);
+    let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    assert!(fixture.router.poll_completion().unwrap().result.is_ok());
+
+    let call = fixture.start_call(true);
+    let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
+    fixture.deliver_claim("a", call, 1);
+    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    fixture.advance_time(1000);
+    fixture.start_call(true);
+    fixture.assert_probed_nodes(&["c"]);
+}
+
+#[test]
+fn prefer_the_follower_that_gets_a_request_of_another_shard() {
+    let mut fixture = Fixture::start_in_own_region();
+    let (shard, options) =
+        (ShardId { index: 3, ..SHARD }, CallOptions { timeout: Duration::from_secs(10), expects_claim: false });
+    let call = fixture.router.start_call(&mut fixture.context, shard, Request::ListContention, options, ());
+    let recipient = fixture.context.requests.last().unwrap().0;
+    let message = Message::NotLeader { call, leader: Some(NodeId::from_name("c")) };
+    fixture.router.handle_message(&mut fixture.context, Address { node: recipient, worker: 0 }, message);
+    fixture.router.flush(&mut fixture.context);
+    fixture.router.start_call(&mut fixture.context, shard, Request::ListContention, options, ());
+    fixture.start_call(true);
+    fixture.assert_probed_nodes(&["c"]);
 }
 
 #[test]
