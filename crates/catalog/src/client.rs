@@ -22,6 +22,7 @@ use hearthdb_protocol::catalog::{
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::route_query::ReplicaRoutes;
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::topology::Topology;
 use lookups::{Lookups, Purpose};
@@ -154,6 +155,15 @@ impl DirectoryClient {
     /// Looks for a route that is newer than `failed_route`. Ends with `RouteResolved`.
     pub fn refresh_route(&mut self, name: &str, failed_route: &Route, reason: RefreshReason) -> Ticket {
         self.start_lookup(EntryKey::Route(name.to_owned()), Purpose::Refresh(failed_route.clone(), reason))
+    }
+
+    /// Caches the answer to a `RouteQuery` for `names`. Returns the usable routes in that order, or an empty list.
+    pub fn merge_replica_routes<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a str>,
+        routes: ReplicaRoutes,
+    ) -> Vec<Option<Route>> {
+        self.caches.merge_replica_routes(names, routes)
     }
 
     /// Records a store's `DataResponse::Moved`.

@@ -174,11 +174,13 @@ impl Replica {
             entries,
             control_sequence: sequences.control,
             min_names_sequence: if self.can_serve_stored_users() { sequences.names } else { 0 },
-            max_names_sequence: sequences
-                .names
-                .max(self.feeds.names.exact_sequence)
-                .max(self.last_user_change_sequence),
+            max_names_sequence: self.get_max_names_sequence(),
         }
+    }
+
+    /// Returns the point of the names feed at or before which every stored user and route was written.
+    pub fn get_max_names_sequence(&self) -> u64 {
+        self.feeds.names.log.sequence.max(self.feeds.names.exact_sequence).max(self.last_user_change_sequence)
     }
 
     pub fn find_entry(

@@ -9,6 +9,7 @@ pub mod operation;
 pub mod outcome;
 pub mod quarantine;
 pub mod recovery_token;
+pub mod route_queries;
 pub mod stale_routes;
 pub mod statement;
 pub mod write_deliveries;

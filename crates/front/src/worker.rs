@@ -15,6 +15,7 @@ use crate::data::cursors::CursorTable;
 use crate::data::forwarding::CallOutcome;
 use crate::data::operation::Operation;
 use crate::data::quarantine::Quarantine;
+use crate::data::route_queries::RouteQueries;
 use crate::fair_pool::FairPool;
 use crate::metrics::FrontMetrics;
 use crate::quota::Quota;
@@ -110,6 +111,7 @@ pub struct FrontWorker {
     pub(crate) start_time: Instant,
     pub(crate) router: Router<CallOwner>,
     pub(crate) directory: DirectoryClient,
+    pub(crate) route_queries: RouteQueries,
     pub(crate) sessions: SessionTable,
     pub(crate) coordinator: SessionCoordinator<SessionWaiter>,
     /// The `Statement::copy_token` of each staged database.
@@ -146,6 +148,7 @@ impl FrontWorker {
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random())
                 .with_route_cache(shared.routes.clone()),
+            route_queries: RouteQueries::new(settings.region, context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), shared.lease_revocations.clone(), settings),
             coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),
@@ -190,6 +193,8 @@ impl FrontWorker {
                     }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }
+            } else if let Some((operation, route)) = self.route_queries.poll_result() {
+                self.follow_route(context, operation, route);
             } else if !self.resume_session_waiter(context) {
                 return has_progressed;
             }
@@ -283,6 +288,9 @@ impl Worker for FrontWorker {
                 let (coordinator, mut environment) = self.borrow_coordinator(context);
                 coordinator.handle_message(&mut environment, from, message);
             }
+            Event::Message { message: Message::RouteReply(reply), .. } => {
+                self.route_queries.handle_reply(&mut self.directory, reply, self.now);
+            }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
@@ -335,6 +343,8 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
+        let region_map = self.router.get_region_map(self.shared.settings.region);
+        let query_deadline = self.route_queries.flush_queries(context, region_map, now);
         let has_progressed = self.handle_completions(context);
         self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);
@@ -347,6 +357,7 @@ impl Worker for FrontWorker {
             self.continuations.get_next_deadline(),
             self.admission.get_deadline(),
             session_deadline,
+            query_deadline,
             needs_control.then_some(self.next_control_time),
         ]
         .into_iter()

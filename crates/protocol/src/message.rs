@@ -10,6 +10,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::probe::{Probe, ProbeReply, TermClaim};
 use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
+use crate::route_query::{RouteQuery, RouteReply};
 use crate::session_registry::SessionMessage;
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
@@ -66,6 +67,8 @@ pub enum Message {
         delta: Box<RegionMapDelta>,
     },
     Session(SessionMessage),
+    RouteQuery(RouteQuery),
+    RouteReply(RouteReply),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

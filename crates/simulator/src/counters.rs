@@ -11,6 +11,7 @@ pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_log_write_errors_total",
     "hearthdb_repairs_total",
     "hearthdb_store_damaged_replicas_total",
+    "hearthdb_store_queried_routes_total",
     "hearthdb_store_snapshots_installed_total",
 ];
 

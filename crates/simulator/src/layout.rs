@@ -163,6 +163,7 @@ impl Layout {
             memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
+            route_view: Default::default(),
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),

@@ -50,6 +50,7 @@ pub(crate) enum JobOwner {
     Engine,
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
+    RouteServer,
     ViewCache,
     FoundingGuard,
 }

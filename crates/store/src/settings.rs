@@ -1,6 +1,7 @@
 //! The configuration of a store or catalog node.
 
 use crate::recovery::loss_declaration::LossDeclaration;
+use crate::route_server::SharedRouteView;
 use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
@@ -31,6 +32,7 @@ pub struct StoreSettings {
     pub unwritten_bytes: Arc<UnwrittenBytes>,
     /// Shared by the node's workers.
     pub link_meter: LinkMeter,
+    pub route_view: SharedRouteView,
     pub placement: PlacementSettings,
     pub log: LogSettings,
     /// Required on a catalog node.

@@ -17,6 +17,7 @@ use crate::placement_client::PlacementClient;
 use crate::recovery::quorum_override::QuorumOverride;
 use crate::recovery::rebuild::{Grant, RebuildArbiter};
 use crate::recovery::sole_voters::SoleVoterGuard;
+use crate::route_server::RouteServer;
 use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
 use crate::snapshot::sender::SnapshotSender;
@@ -43,6 +44,7 @@ pub struct StoreWorker {
     host: Host,
     leaders: Leaders,
     session_registry: SessionRegistry,
+    route_server: RouteServer,
     applier: Applier,
     bootstrap_member: BootstrapMember,
     founding_guard: FoundingGuard,
@@ -87,6 +89,7 @@ impl StoreWorker {
                 host.get_map().version > 0,
                 now,
             ),
+            route_server: RouteServer::new(host.settings.route_view.clone()),
             applier: Applier::new(),
             bootstrap_member: BootstrapMember::new(context, &host),
             founding_guard: FoundingGuard::load(&mut host, directory)?,
@@ -149,6 +152,7 @@ impl StoreWorker {
                     self.placement_client.request_heartbeat();
                 }
             }
+            Message::RouteQuery(query) => self.route_server.handle_query(context, host, from, query),
             Message::Store(message) => self.handle_store_message(context, from, message),
             answer => drop(host.router.handle_message(context, from, answer)),
         }
@@ -273,6 +277,7 @@ impl StoreWorker {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
             Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
+            Some(JobOwner::RouteServer) => self.route_server.handle_job(context, output),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
     }

@@ -12,6 +12,7 @@ use crate::quorum::should_adopt_topology;
 use hearthdb_base::ShardId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, History, HistoryTag, PerFeed, Route, Schema, User};
+use hearthdb_protocol::route_query::ReplicaRoutes;
 use hearthdb_protocol::topology::Topology;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
@@ -91,6 +92,27 @@ impl Caches {
     /// Caches `route` unless a newer one is cached, and returns the newer of the two.
     pub fn merge_route(&mut self, name: &str, route: Route) -> Route {
         self.routes.merge_route(name, route, self.history.get_number())
+    }
+
+    /// Caches the routes that a replica has returned for `names`, and replaces each with the newest known one. Discards those
+    /// of another history, and those that a fence may have outdated.
+    pub fn merge_replica_routes<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a str>,
+        ReplicaRoutes { history, sequences, mut routes }: ReplicaRoutes,
+    ) -> Vec<Option<Route>> {
+        if history.number != self.history.get_number()
+            || self.history.conflicts_with(&history)
+            || sequences.control < self.fence_sequence
+        {
+            return Vec::new();
+        }
+        self.highest_sequences.names = self.highest_sequences.names.max(sequences.names);
+        for (name, route) in names.zip(&mut routes) {
+            let unfenced_route = route.take().filter(|route| !self.fenced_shards.contains(&route.home.shard));
+            *route = unfenced_route.map(|route| self.merge_route(name, route));
+        }
+        routes
     }
 
     pub fn merge_schema(&mut self, name: &str, schema: Schema) {

@@ -85,8 +85,15 @@ impl FrontWorker {
     }
 
     pub(crate) fn route_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
-        let cached_route = self.directory.get_cached_route(&operation.database_name);
-        let ticket = match cached_route {
+        match self.directory.get_cached_route(&operation.database_name) {
+            None => self.route_queries.add_operation(operation),
+            route => self.follow_route(context, operation, route),
+        }
+    }
+
+    /// `route` is from the cache or from a directory replica, and so may be stale.
+    pub(crate) fn follow_route(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Option<Route>) {
+        let ticket = match route {
             Some(route) if operation.delivery.required_database.is_none_or(|database| database == route.database) => {
                 return self.admit_operation(context, operation, route);
             }

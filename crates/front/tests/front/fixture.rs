@@ -8,10 +8,11 @@ use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_client::Credentials;
 use hearthdb_client::scram::{KeyCache, ScramClient};
 use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
-use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DirectoryResponse, Entry, Query, Reply};
+use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DirectoryResponse, Entry, Query, Reply, Route};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
+use hearthdb_protocol::route_query::{ReplicaRoutes, RouteReply};
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment, Event, Worker};
@@ -146,6 +147,8 @@ pub struct Fixture {
     pub is_creation_pending: bool,
     /// Changes each entry that a lookup returns. `None` leaves the lookup without a response.
     pub change_entry: fn(Entry) -> Option<Entry>,
+    /// Returns the answer of a directory replica about this many names. `None` leaves the query without a reply.
+    pub answer_route_query: fn(usize) -> Option<ReplicaRoutes>,
     /// Jobs wait while this is set.
     pub are_jobs_paused: bool,
     /// The requests that this worker has sent to session registries, and the messages that have carried them.
@@ -244,6 +247,7 @@ impl Fixture {
             catalog: FakeCatalog::default(),
             is_creation_pending: false,
             change_entry: Some,
+            answer_route_query: |name_count| Some(build_replica_routes(vec![None; name_count])),
             are_jobs_paused: false,
             registration_count: 0,
             batch_count: 0,
@@ -434,6 +438,10 @@ impl Fixture {
                 );
                 None
             }
+            Message::RouteQuery(query) => {
+                let routes = (self.answer_route_query)(query.names.len())?;
+                Some(Message::RouteReply(RouteReply { id: query.id, routes: Some(Box::new(routes)) }))
+            }
             Message::Probe(probe) => {
                 let answer = Some(ProbeAnswer {
                     term: self.term,
@@ -491,6 +499,10 @@ pub fn await_reply(fronts: &mut [&mut Fixture], connection: ConnectionId, respon
         fronts.iter_mut().for_each(|front| front.advance_time(1));
     }
     panic!("the front has not replied within 5 s");
+}
+
+pub fn build_replica_routes(routes: Vec<Option<Route>>) -> ReplicaRoutes {
+    ReplicaRoutes { history: Default::default(), sequences: Default::default(), routes }
 }
 
 pub fn encode_message(opcode: u32, payload: &[u8]) -> Vec<u8> {

@@ -14,5 +14,6 @@ mod outdated_requests;
 mod quarantine;
 mod region_changes;
 mod registries;
+mod route_queries;
 mod scripted_catalog;
 mod sessions;

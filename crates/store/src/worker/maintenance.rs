@@ -81,6 +81,7 @@ impl StoreWorker {
         for (shard, snapshot_index) in self.snapshot_sender.iterate_transfers() {
             host.replication.hold_log(shard, snapshot_index);
         }
+        self.route_server.handle_tick(context, host, |shard| self.snapshot_receiver.is_installing(shard));
         self.view_cache.handle_tick(context, host, now);
         self.handover.announce_condition(context, host, condition);
         self.catalog_reachability.handle_tick(context, host, condition == Condition::Healthy, now);
