@@ -59,10 +59,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Cli::parse().command;
-    let is_store = matches!(command, Command::Store(_));
-    allocator::configure_allocator(if is_store { allocator::STORE_PURGE_DELAY_MS } else { allocator::PURGE_DELAY_MS });
-    let result = match command {
+    let result = match Cli::parse().command {
         Command::Demo(args) => run_async(demo::run_demo(args)),
         Command::Bench(args) => hearthdb_bench::run_bench(&args),
         Command::Cluster(command) => run_async(cluster::run_command(command)),

@@ -1,7 +1,7 @@
 //! Builds the state machine of each role from the configuration.
 
 use crate::address_cache::{AddressCache, CachingFrontWorker};
-use crate::allocator::enable_thread_cache;
+use crate::allocator::assign_private_arena;
 use crate::config::{KeyError, Membership, NodeConfig, require_value};
 use anyhow::anyhow;
 use hearthdb_catalog::CatalogSettings;
@@ -30,7 +30,7 @@ pub fn create_front_factory(
     let (limits, options) = (config.limits.clone(), config.front.clone());
     let shared = SharedState::new(FrontSettings { node_name: node.name, region, topology, limits, options });
     Arc::new(move |context| {
-        enable_thread_cache();
+        assign_private_arena();
         let worker = FrontWorker::new(shared.clone(), context);
         Ok(match cache_writer.clone().filter(|_| context.get_address().worker == 0) {
             Some(writer) => Box::new(CachingFrontWorker { worker, writer, sent_version: 0 }),
@@ -75,7 +75,7 @@ pub fn create_store_factory(
     // The first worker takes the declaration, so a start that fails earlier, as on a port in use, leaves it.
     let declaration = OnceLock::new();
     Ok(Arc::new(move |context| {
-        enable_thread_cache();
+        assign_private_arena();
         let loss_declaration = (declaration
             .get_or_init(|| LossDeclaration::take_stored(file_system.clone(), context.get_unix_time_ms()))
             .as_ref())

@@ -66,7 +66,6 @@ def create_journals(cluster: Cluster, count: int) -> list[Collection]:
 def judge_restart_after_index_entries(cluster: Cluster, text_bytes: int) -> Verdict:
     """Store 550 MB of index entries that have `text_bytes` each, let every store checkpoint them, and restart all."""
     cluster.cleanup.enter_context(mock.patch.object(cluster.options, "memory_cap_mib", 8192))
-    cluster.cleanup.enter_context(mock.patch.dict(os.environ, MIMALLOC_PURGE_DELAY="0"))
     stores = list_stores(cluster)
     restart_stores(stores)
     require_condition(wait_until_ready(stores), "the stores are ready")

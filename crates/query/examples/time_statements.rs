@@ -15,7 +15,7 @@ use support::{Database, Server};
 
 /// The server's allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const ROUND_COUNT: usize = 5;
 const ROUND_DURATION: Duration = Duration::from_millis(30);

@@ -15,7 +15,7 @@ pub struct RuntimeSettings {
     /// Unsent replies of one worker thread. Above this bound, the clients that stalled first are disconnected.
     pub max_client_output_bytes: usize,
     /// The maximum number of concurrent disk reads. Like all job threads, these start on demand.
-    /// `None` follows the memory budget, because the allocator keeps about 5 MiB per thread.
+    /// `None` follows the memory budget, because each thread keeps buffers and freed blocks.
     pub read_threads: Option<NonZeroU16>,
     pub query_threads: NonZeroU16,
     pub background_threads: NonZeroU16,

@@ -11,7 +11,7 @@ use hearthdb_storage::StorageSettings;
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Workload {
