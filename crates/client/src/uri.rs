@@ -23,6 +23,9 @@ pub struct ConnectionString {
     pub connect_timeout: Duration,
     /// How long a command waits for any host to accept a connection.
     pub server_selection_timeout: Duration,
+    /// The driver that the handshake names. A server selects its checks of sessions by it.
+    pub driver_name: String,
+    pub driver_version: String,
 }
 
 fn decode_component(text: &str) -> Result<String> {
@@ -66,6 +69,8 @@ impl FromStr for ConnectionString {
             tls_ca_file: None,
             connect_timeout: Duration::from_secs(10),
             server_selection_timeout: Duration::from_secs(30),
+            driver_name: env!("CARGO_PKG_NAME").into(),
+            driver_version: env!("CARGO_PKG_VERSION").into(),
         };
         let mut is_tls_requested = None;
         for option in query.split('&').filter(|option| !option.is_empty()) {
