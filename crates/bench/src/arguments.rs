@@ -39,6 +39,9 @@ pub struct CommonArguments {
     /// Generator threads [default: the available cores]
     #[arg(long, global = true, value_parser = parse_count(1024))]
     pub threads: Option<usize>,
+    /// Driver name in the handshake, by which a front selects its checks of sessions
+    #[arg(long, global = true, default_value = "nodejs")]
+    pub driver_name: String,
     /// Print the result as one line of JSON
     #[arg(long, global = true)]
     pub json: bool,

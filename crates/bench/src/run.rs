@@ -12,7 +12,6 @@ use crate::timer::Timer;
 use crate::verify::{open_model_table, reconcile_databases};
 use anyhow::{Context, Result, ensure};
 use futures_util::{TryStreamExt, stream::FuturesUnordered};
-use hearthdb_client::Client;
 use rand_distr::Zipf;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
@@ -71,7 +70,7 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
             wait_for_start(run, &barrier).await?;
             return monitor_run(run, failover.as_ref()).await;
         }
-        let client = Client::connect(&target.uri).await?;
+        let client = target.connect_client().await?;
         let context =
             ThreadContext { run, thread_index, client, timer: Timer::new()?, measurement: Default::default() };
         let mut tasks = FuturesUnordered::new();

@@ -2,8 +2,12 @@
 
 use crate::CommonArguments;
 use anyhow::{Context, Result};
+use hearthdb_client::{Client, ConnectionString};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
+
+/// The version in the handshake: that of a current Node.js driver.
+const DRIVER_VERSION: &str = "7.0.0";
 
 #[derive(Deserialize)]
 pub struct ClusterFile {
@@ -49,6 +53,7 @@ pub struct Target {
     pub cluster_directory: Option<PathBuf>,
     pub model_file: PathBuf,
     pub thread_count: usize,
+    driver_name: String,
 }
 
 impl Target {
@@ -71,6 +76,20 @@ impl Target {
             cluster_directory: arguments.dir.clone(),
             model_file: arguments.model_file.clone().unwrap_or(default_model_file),
             thread_count: arguments.threads.unwrap_or(std::thread::available_parallelism()?.get()),
+            driver_name: arguments.driver_name.clone(),
         })
+    }
+
+    /// Returns the options of `uri`, with the handshake of the driver that the generator imitates.
+    pub fn parse_uri(&self, uri: &str) -> hearthdb_client::Result<ConnectionString> {
+        Ok(ConnectionString {
+            driver_name: self.driver_name.clone(),
+            driver_version: DRIVER_VERSION.into(),
+            ..uri.parse()?
+        })
+    }
+
+    pub async fn connect_client(&self) -> hearthdb_client::Result<Client> {
+        Client::connect_with_options(self.parse_uri(&self.uri)?).await
     }
 }

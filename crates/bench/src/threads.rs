@@ -3,7 +3,7 @@
 use crate::target::Target;
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, stream::FuturesUnordered};
-use hearthdb_client::{Client, Session};
+use hearthdb_client::Session;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::sync::LazyLock;
@@ -56,7 +56,7 @@ pub async fn limit_poll_rate(interval: Duration) {
 
 /// Runs `task` on one session of the target.
 pub fn run_with_session<T: Send>(target: &Target, task: impl AsyncFn(&mut Session) -> Result<T> + Sync) -> Result<T> {
-    let run_task = async |_| task(&mut Client::connect(&target.uri).await?.start_session()).await;
+    let run_task = async |_| task(&mut target.connect_client().await?.start_session()).await;
     Ok(run_threads(1, run_task)?.remove(0))
 }
 
@@ -95,7 +95,7 @@ pub fn run_for_each(
     };
     let thread_count = target.thread_count.min(connection_count.min(count).div_ceil(4));
     run_threads(thread_count, async |thread_index| {
-        let client = Client::connect(&target.uri).await?;
+        let client = target.connect_client().await?;
         let sessions = (thread_index..connection_count).step_by(thread_count).map(|_| client.start_session());
         FuturesUnordered::from_iter(sessions.map(&run_session)).try_collect::<()>().await
     })?;

@@ -118,7 +118,8 @@ pub async fn create_tasks<'a>(
     let arguments = &context.run.arguments.expensive;
     let mut tasks: Vec<Task> = Vec::new();
     for (tenant_index, user) in tenants.users.iter().enumerate().skip(thread_index).step_by(count_threads(arguments)) {
-        let options = ConnectionString { credentials: Some(user.clone()), ..context.run.target.uri.parse()? };
+        let target = context.run.target;
+        let options = ConnectionString { credentials: Some(user.clone()), ..target.parse_uri(&target.uri)? };
         let client = Client::connect_with_options(options).await?;
         let names = list_database_names(user, arguments);
         for client_index in 0..arguments.client_count {

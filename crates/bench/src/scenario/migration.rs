@@ -69,7 +69,7 @@ pub async fn create_tasks<'a>(context: &'a ThreadContext<'a>) -> anyhow::Result<
         Some(directory) => ClusterFile::read_from(directory)?.get_uri(other_region)?,
         None => arguments.move_to_uri.clone().context("--move-to requires --move-to-uri or --dir")?,
     };
-    let other_client = Client::connect(&other_uri).await?;
+    let other_client = Client::connect_with_options(run.target.parse_uri(&other_uri)?).await?;
     let moving_count = count_moving_databases(arguments, run.table.dataset.database_count);
     let task_count = (moves_per_minute as usize * MAX_MEAN_MOVE_SECONDS / 60).max(MIN_TASK_COUNT).min(moving_count);
     let move_interval = Duration::from_secs(60) / moves_per_minute;
