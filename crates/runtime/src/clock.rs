@@ -17,6 +17,10 @@ pub fn get_process_cpu_time_us() -> u64 {
     read_clock_us(ClockId::ProcessCPUTime) as u64
 }
 
+pub fn get_thread_cpu_time() -> std::time::Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 fn read_clock_us(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000

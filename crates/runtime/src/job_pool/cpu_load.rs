@@ -23,16 +23,6 @@ pub fn has_spare_cpu_time() -> bool {
     HAS_SPARE_TIME.load(Ordering::Relaxed)
 }
 
-/// Moves the calling thread to the idle class, which an unprivileged thread can never leave.
-#[allow(unsafe_code)]
-pub fn enter_idle_class() -> std::io::Result<()> {
-    // SAFETY: All zeros is a valid `sched_param`, and the call only reads it. Id 0 is the calling thread.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } {
-        0 => Ok(()),
-        _ => Err(std::io::Error::last_os_error()),
-    }
-}
-
 fn sample_load() {
     let mut previous: Option<(u64, u64)> = None;
     loop {
