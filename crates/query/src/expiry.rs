@@ -25,8 +25,16 @@ pub struct ExpiryForecast {
 }
 
 impl ExpiryForecast {
-    pub(crate) const NEVER: Self =
-        Self { time_ms: None, schema_time_ms: None, own_time_ms: None, index_ranges: Vec::new() };
+    /// That of a database without a TTL index.
+    pub const NEVER: Self = Self { time_ms: None, schema_time_ms: None, own_time_ms: None, index_ranges: Vec::new() };
+
+    pub fn has_ttl_index(&self) -> bool {
+        !self.index_ranges.is_empty()
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        self.index_ranges.capacity() * size_of::<KeyRange>()
+    }
 
     pub fn is_due(&self, now_ms: i64) -> bool {
         self.time_ms.is_some_and(|time_ms| time_ms <= now_ms)
@@ -140,6 +148,7 @@ impl Statement<'_> {
             for time_ms in [&mut forecast.time_ms, owner_time_ms] {
                 *time_ms = time_ms.iter().copied().chain(expiry_ms).min();
             }
+            forecast.index_ranges.reserve_exact(1);
             forecast.index_ranges.push(build_date_range(index, oldest_date_ms.unwrap_or(i64::MAX)));
         }
         Ok(forecast)

@@ -8,4 +8,4 @@ mod usage;
 pub(crate) use disk_usage::DiskUsageScan;
 pub(crate) use operations::{KillRequest, KilledRequests, list_operations};
 pub(crate) use trace::RequestTimer;
-pub(crate) use usage::{CpuUsage, select_largest};
+pub(crate) use usage::{CpuUsage, MIN_RECORDED_TIME, select_largest};

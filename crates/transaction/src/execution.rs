@@ -28,9 +28,10 @@ const MAX_READ_JOB_DURATION: Duration = Duration::from_millis(2);
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(20);
 
 /// What all statements of one database have in common.
+#[derive(Clone)]
 pub(crate) struct DatabaseSettings {
-    pub name: String,
-    pub limits: Limits,
+    pub name: Arc<str>,
+    pub limits: Arc<Limits>,
 }
 
 #[derive(Clone)]
@@ -145,7 +146,7 @@ impl StatementControl {
 
 /// A statement that a job runs.
 pub(crate) struct Execution {
-    pub settings: Arc<DatabaseSettings>,
+    pub settings: DatabaseSettings,
     pub view: View,
     /// Describes `view`.
     pub known_definitions: KnownDefinitions,

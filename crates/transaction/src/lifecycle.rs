@@ -59,7 +59,15 @@ impl Database {
             DatabaseRecord::decode_record(snapshot.get(&key, mode)?.as_deref())
         })?;
         self.is_loaded = true;
-        self.replace_copy(shard);
+        match &self.copy {
+            Some(copy) => assert_eq!(
+                Some(copy.get_identity()),
+                self.record.get_serving_copy(),
+                "stale summary: database={}",
+                shard.database.0
+            ),
+            None => self.replace_copy(shard),
+        }
         Ok(())
     }
 
@@ -297,7 +305,8 @@ impl Database {
 
     /// Makes `copy` match the record. The previous copy's transactions and cursors end.
     fn replace_copy(&mut self, shard: &mut Shard<'_>) {
-        let copy = self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.clone()));
+        let copy =
+            self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
             self.handle_copy_replaced(shard, previous);
         }

@@ -4,6 +4,7 @@ mod commands;
 mod replies;
 mod snapshots;
 mod statements;
+mod summaries;
 
 use crate::scheduler::PartPacer;
 pub(crate) use commands::{CommandCharge, HeldCommands};
@@ -18,6 +19,7 @@ pub struct StoreMemory {
     pub(crate) snapshots: Arc<snapshots::SnapshotTotal>,
     pub(crate) replies: Arc<replies::ReplyTotals>,
     pub(crate) commands: Arc<commands::CommandTotal>,
+    pub(crate) summaries: Arc<summaries::SummaryTotal>,
     pub(crate) part_pacer: Arc<PartPacer>,
 }
 
@@ -28,6 +30,7 @@ impl StoreMemory {
             snapshots: Arc::new(snapshots::SnapshotTotal::new(memory_budget_bytes)),
             replies: Arc::new(replies::ReplyTotals::new(memory_budget_bytes)),
             commands: Arc::new(commands::CommandTotal::new(memory_budget_bytes)),
+            summaries: Arc::new(summaries::SummaryTotal::new(memory_budget_bytes)),
             part_pacer: Arc::default(),
         }
     }

@@ -97,6 +97,10 @@ impl Priorities {
         self.retries.is_empty() && self.holders.is_empty()
     }
 
+    pub fn has_deadlock_keys(&self) -> bool {
+        self.deadlock_keys.is_some()
+    }
+
     fn is_holder(&self, session: SessionKey) -> bool {
         self.find_holder(session).is_some()
     }

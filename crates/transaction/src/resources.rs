@@ -10,6 +10,7 @@ use hearthdb_query::QueryCache;
 use metrics::{Counter, Gauge, counter, gauge};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Above the memory limit, snapshots older than this are aborted first.
@@ -32,7 +33,10 @@ impl WorkerResources {
 
     pub fn with_store_memory(limits: Limits, store_memory: StoreMemory) -> Self {
         Self(Rc::new(Resources {
-            limits,
+            limits: Arc::new(limits),
+            summary_bytes: Account::new(gauge!("hearthdb_database_summary_bytes")),
+            reported_summary_bytes: Cell::new(0),
+            max_summary_bytes: Cell::new(store_memory.summaries.replace_part(0, 0)),
             store_memory,
             reported_bytes: Cell::new(0),
             other_worker_bytes: Cell::new(0),
@@ -63,7 +67,11 @@ impl WorkerResources {
 }
 
 pub(crate) struct Resources {
-    pub limits: Limits,
+    pub limits: Arc<Limits>,
+    pub summary_bytes: Rc<Account>,
+    /// This worker's part of the store's total of summaries, and its limit, at the latest `report_memory`.
+    reported_summary_bytes: Cell<usize>,
+    max_summary_bytes: Cell<usize>,
     pub store_memory: StoreMemory,
     /// This worker's part of the store's total of snapshot memory, and the rest, at the latest `report_memory`.
     reported_bytes: Cell<usize>,
@@ -103,6 +111,10 @@ impl Resources {
         index
     }
 
+    pub fn has_room_for_summary(&self) -> bool {
+        self.summary_bytes.get_total() < self.max_summary_bytes.get()
+    }
+
     fn get_memory_bytes(&self) -> usize {
         self.transaction_bytes.get_total() + self.version_bytes.get_total()
     }
@@ -137,11 +149,14 @@ impl Resources {
         }
     }
 
-    /// Updates this worker's part of the store's total.
+    /// Updates this worker's parts of the store's totals.
     pub fn report_memory(&self) {
         let memory_bytes = self.get_memory_bytes();
         let previous_bytes = self.reported_bytes.replace(memory_bytes);
         self.other_worker_bytes.set(self.store_memory.snapshots.replace_part(previous_bytes, memory_bytes));
+        let summary_bytes = self.summary_bytes.get_total();
+        let previous_bytes = self.reported_summary_bytes.replace(summary_bytes);
+        self.max_summary_bytes.set(self.store_memory.summaries.replace_part(previous_bytes, summary_bytes));
     }
 
     /// Returns the age above which large consumers must abort their snapshots, while memory use exceeds a limit.
@@ -172,6 +187,7 @@ impl Resources {
             &self.open_transactions,
             &self.open_cursors,
             &self.active_databases,
+            &self.summary_bytes,
         ];
         for account in move_accounts.iter().flat_map(|moves| [&moves.transfer_bytes, &moves.attempts]).chain(accounts) {
             // The workers of a node share each gauge, so each adds its own change.

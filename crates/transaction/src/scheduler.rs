@@ -15,6 +15,7 @@ mod part_pacer;
 pub(crate) use budget::{MAX_INLINE_DURATION, ThreadSharing};
 pub(crate) use part_pacer::{LastSmallCommit, PartPacer};
 
+use crate::activity::MIN_RECORDED_TIME;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Cancellation, Task, TaskId};
 use budget::CpuBudget;
@@ -87,8 +88,15 @@ pub(crate) struct TaskStatus<'a> {
     pub plan_summary: Option<String>,
 }
 
-/// Most databases have left the CPU's cache since their previous request, and have no task. The methods that each
-/// request calls then read only the first three fields, which `repr(C)` keeps adjacent.
+/// The state of a scheduler without tasks. A database that could drop it would renew its credit with each request.
+#[derive(Clone, Copy)]
+pub(crate) struct SchedulerSummary {
+    full_credit_at: Instant,
+    pub used_us: u32,
+}
+
+/// Most databases have no task. The methods that each request calls then read only the first three fields, which
+/// `repr(C)` keeps adjacent.
 #[repr(C)]
 pub(crate) struct TaskScheduler {
     tasks: BTreeMap<TaskId, Box<Entry>>,
@@ -119,6 +127,18 @@ impl TaskScheduler {
             budget: CpuBudget::new(now),
             used_time: Duration::ZERO,
         }
+    }
+
+    pub fn restore_summary(&mut self, summary: SchedulerSummary, now: Instant) {
+        self.budget = CpuBudget::from_full_credit_time(summary.full_credit_at, now);
+        self.used_time = Duration::from_micros(summary.used_us.into());
+    }
+
+    /// Returns `None` if there are tasks, or if the database has used enough time to appear in reports.
+    pub fn build_summary(&self) -> Option<SchedulerSummary> {
+        let is_unused = self.is_empty() && self.used_time < MIN_RECORDED_TIME;
+        let full_credit_at = is_unused.then(|| self.budget.get_full_credit_time())??;
+        Some(SchedulerSummary { full_credit_at, used_us: self.used_time.as_micros() as u32 })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Dispatches a data shard's events to its active databases, and evicts the idle ones.
+//! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
 use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::moves::TransferIntake;
@@ -6,6 +6,7 @@ use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::state::database::Database;
+use crate::summary::Summaries;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
@@ -21,18 +22,39 @@ use std::time::Duration;
 
 /// How often a shard with active databases checks the worker's memory and publishes its gauges.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// Well below the interval of a database's cleanups.
+const CLEANUP_SCHEDULING_INTERVAL: Duration = Duration::from_millis(250);
+/// Further due timers wait for the next iteration of the event loop.
+const MAX_FIRED_TIMER_COUNT: usize = 256;
+/// The table of active databases keeps this capacity after a burst.
+const MIN_ACTIVE_CAPACITY: usize = 1024;
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
 /// After a pass for `killOp`, the next one waits 1 ms for each this many operations and databases that it has examined.
 const KILL_PASS_ITEMS_PER_MS: usize = 1000;
+
+/// An entry is stale unless it equals its database's `scheduled_at`.
+type Timers = BinaryHeap<Reverse<(Instant, DatabaseId)>>;
+
+/// Makes the database's timer fire no later than `deadline` and its next cleanup.
+fn schedule_timer(timers: &mut Timers, id: DatabaseId, database: &mut Database, deadline: Instant) {
+    let deadline = deadline.min(database.get_cleanup_time());
+    if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
+        database.scheduled_at = Some(deadline);
+        timers.push(Reverse((deadline, id)));
+    }
+}
 
 /// The leader of one data shard, for one term.
 pub struct DataService {
     resources: WorkerResources,
     state: ShardState,
     databases: FxHashMap<DatabaseId, Box<Database>>,
-    /// An entry is stale unless it equals its database's `scheduled_at`.
-    timers: BinaryHeap<Reverse<(Instant, DatabaseId)>>,
+    timers: Timers,
+    /// The databases activated lately. Most are summarized by `next_scheduling_at`, and never need a timer.
+    activated_ids: Vec<DatabaseId>,
+    next_scheduling_at: Instant,
+    summaries: Summaries,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
     kill_requests: Vec<KillRequest>,
@@ -49,6 +71,9 @@ pub struct DataService {
 impl DataService {
     pub fn new(resources: WorkerResources) -> Self {
         Self {
+            summaries: Summaries::new(&resources.0),
+            activated_ids: Vec::new(),
+            next_scheduling_at: Instant::default(),
             resources,
             state: ShardState::default(),
             databases: FxHashMap::default(),
@@ -66,7 +91,7 @@ impl DataService {
         }
     }
 
-    /// Runs `handle` on the database, activating it if necessary, and then schedules its timer.
+    /// Runs `handle` on the database, activating it if necessary, and then summarizes it or schedules its timer.
     fn dispatch_event(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -74,14 +99,32 @@ impl DataService {
         handle: impl FnOnce(&mut Database, &mut Shard<'_>),
     ) {
         let mut shard = Shard::new(context, &self.resources.0, &mut self.state, id);
-        let database = self.databases.entry(id).or_insert_with(|| Box::new(Database::new(&shard)));
+        let database = self.databases.entry(id).or_insert_with(|| {
+            if self.activated_ids.is_empty() {
+                shard.context.set_timer(self.next_maintenance_at);
+            }
+            self.activated_ids.push(id);
+            let mut database = Box::new(Database::new(&shard));
+            if let Some(summary) = self.summaries.take_summary(id) {
+                database.restore_summary(&shard, summary);
+            }
+            database
+        });
         handle(database, &mut shard);
         database.run_ready_tasks(&mut shard);
-        let (now, deadline) = (shard.now, database.get_deadline(shard.now));
-        if database.scheduled_at.is_none_or(|scheduled_at| deadline < scheduled_at) {
-            database.scheduled_at = Some(deadline);
-            self.timers.push(Reverse((deadline, id)));
-            context.set_timer(deadline.min(now + MAINTENANCE_INTERVAL));
+        if let Some(summary) = database.take_summary(&mut shard, &mut self.sweep) {
+            self.databases.remove(&id);
+            self.summaries.insert_summary(id, summary);
+        } else if let Some(deadline) = database.get_deadline(shard.now) {
+            schedule_timer(&mut self.timers, id, database, deadline);
+            shard.context.set_timer(deadline.min(shard.now + MAINTENANCE_INTERVAL));
+        }
+    }
+
+    /// Does nothing if the database is not active.
+    fn schedule_cleanup(&mut self, id: DatabaseId) {
+        if let Some(database) = self.databases.get_mut(&id) {
+            schedule_timer(&mut self.timers, id, database, database.get_cleanup_time());
         }
     }
 
@@ -106,19 +149,22 @@ impl DataService {
     }
 
     fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
-        while let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
-        {
+        for _ in 0..MAX_FIRED_TIMER_COUNT {
+            let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
+            else {
+                return;
+            };
             self.timers.pop();
             match self.databases.get_mut(&id).filter(|database| database.scheduled_at == Some(deadline)) {
                 Some(database) if database.is_idle(now) => {
-                    if let Some(time_ms) = database.get_copy().and_then(ServingCopy::get_next_expiry_ms) {
-                        self.sweep.schedule_visit(context, id, time_ms, self.resources.0.limits.purge_period);
-                    }
+                    let mut shard = Shard::new(context, &self.resources.0, &mut self.state, id);
+                    database.copy.iter_mut().for_each(|copy| copy.schedule_expiry_visit(&mut shard, &mut self.sweep));
                     self.databases.remove(&id);
                 }
                 Some(database) => {
                     database.scheduled_at = None;
                     self.dispatch_event(context, id, Database::handle_timer);
+                    self.schedule_cleanup(id);
                 }
                 None => {}
             }
@@ -133,6 +179,15 @@ impl DataService {
 
     fn run_maintenance(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+        if now >= self.next_scheduling_at {
+            self.next_scheduling_at = now + CLEANUP_SCHEDULING_INTERVAL;
+            while let Some(id) = self.activated_ids.pop() {
+                self.schedule_cleanup(id);
+            }
+            if self.databases.len() <= MIN_ACTIVE_CAPACITY / 4 {
+                self.databases.shrink_to(MIN_ACTIVE_CAPACITY);
+            }
+        }
         let retention = Duration::from_millis(self.resources.0.limits.outcome_retention_ms);
         self.state.sample_applied_index(now, context.get_applied_index(), retention);
         if let Some(max_age) = self.resources.0.update_eviction_age(now) {
@@ -287,6 +342,9 @@ impl ShardService for DataService {
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
         self.fire_database_timers(context, now);
+        if let Some(time) = self.summaries.remove_expired(now) {
+            context.set_timer(time);
+        }
         if now >= self.next_maintenance_at || self.databases.is_empty() {
             self.run_maintenance(context, now);
         }
@@ -298,6 +356,8 @@ impl ShardService for DataService {
         }
         if let Some(Reverse((deadline, _))) = self.timers.peek() {
             context.set_timer(self.next_maintenance_at.min(*deadline));
+        } else if !self.activated_ids.is_empty() {
+            context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
         self.run_kill_pass(context);
@@ -322,7 +382,8 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, intake, disk_usage_scan, kill_requests, .. } = *self;
+        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, .. } = *self;
+        drop(summaries);
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
             AppliedAction::Respond(caller, ..) => Some(caller),

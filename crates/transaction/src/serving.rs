@@ -13,6 +13,7 @@ mod schema;
 mod staged_name;
 mod statement;
 mod stored_replies;
+mod summary;
 mod transaction;
 mod ttl;
 mod write;
@@ -21,6 +22,7 @@ mod write_priority;
 pub(crate) use expiry::build_version_limit_response;
 pub(crate) use inherited_sessions::{read_dropped_sessions, write_dropped_sessions};
 pub(crate) use schema::{SchemaCache, SchemaReporter};
+pub(crate) use summary::CopySummary;
 pub(crate) use transaction::Transaction;
 
 use crate::execution::DatabaseSettings;
@@ -115,7 +117,7 @@ fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
 }
 
 impl ServingCopy {
-    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: String) -> Self {
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: Arc<str>) -> Self {
         let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
         Self {
             identity,
@@ -147,6 +149,10 @@ impl ServingCopy {
 
     pub fn get_name(&self) -> &str {
         &self.executor.settings.name
+    }
+
+    pub fn get_identity(&self) -> ActivatedCopy {
+        self.identity
     }
 
     pub fn get_epoch(&self) -> u64 {

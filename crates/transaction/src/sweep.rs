@@ -67,19 +67,22 @@ pub(crate) struct Sweep {
 }
 
 impl Sweep {
-    /// The next pass makes up for a visit that is not scheduled.
+    /// Returns whether it has scheduled the visit. The next pass makes up for one that is not scheduled.
     pub fn schedule_visit(
         &mut self,
         context: &mut dyn LeaderContext,
         database: DatabaseId,
         unix_time_ms: i64,
         period: Duration,
-    ) {
+    ) -> bool {
         let delay = Duration::from_millis(unix_time_ms.saturating_sub(context.get_expiry_time_ms()).max(0) as u64);
-        if delay < period && self.scheduled_visits.len() < MAX_SCHEDULED_VISIT_COUNT {
+        let is_scheduled = delay < period && self.scheduled_visits.len() < MAX_SCHEDULED_VISIT_COUNT;
+        if is_scheduled {
             let time = (context.get_time() + delay).as_micros().next_multiple_of(VISIT_GRANULARITY_MICROS);
             self.scheduled_visits.insert((Instant::from_micros(time), database));
+            context.set_timer(Instant::from_micros(time));
         }
+        is_scheduled
     }
 
     /// Returns at most one database, so that visits that are due together do not delay requests.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 const TIME_CONSTANT: Duration = Duration::from_secs(10);
 /// Less time than this between two samples is not recorded, so that most databases have no entry.
-const MIN_RECORDED_TIME: Duration = Duration::from_micros(500);
+pub(crate) const MIN_RECORDED_TIME: Duration = Duration::from_micros(500);
 const RETENTION: Duration = Duration::from_secs(60);
 
 struct CpuRate {

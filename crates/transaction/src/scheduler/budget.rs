@@ -50,6 +50,17 @@ impl CpuBudget {
         Self { credit: MAX_INLINE_DURATION, refilled_at: now, overdraft: Duration::ZERO }
     }
 
+    /// Reverses `get_full_credit_time`.
+    pub fn from_full_credit_time(full_at: Instant, now: Instant) -> Self {
+        let credit = MAX_INLINE_DURATION.saturating_sub((full_at - now) / THREAD_SHARE_DIVISOR);
+        Self { credit, ..Self::new(now) }
+    }
+
+    /// Returns when the credit is full again, which describes the whole budget unless it has an overdraft.
+    pub fn get_full_credit_time(&self) -> Option<Instant> {
+        self.overdraft.is_zero().then(|| self.refilled_at + (MAX_INLINE_DURATION - self.credit) * THREAD_SHARE_DIVISOR)
+    }
+
     /// Returns the time limit of a task that starts at `now`, or `None` if it must wait for the next quantum.
     pub fn get_time_limit(&mut self, sharing: &ThreadSharing, now: Instant) -> Option<Duration> {
         let elapsed = (now - self.refilled_at).min(MAX_INLINE_DURATION * THREAD_SHARE_DIVISOR);

@@ -34,11 +34,6 @@ impl ServingCopy {
         self.executor.add_maintenance(Maintenance::Continue);
     }
 
-    /// Returns when the next document expires, if that is known, in milliseconds since the Unix epoch.
-    pub fn get_next_expiry_ms(&self) -> Option<i64> {
-        self.expiry.get_next_time_ms()
-    }
-
     pub(super) fn take_maintenance_task(&mut self) -> Option<Task> {
         let is_ready = self.unapplied_step.is_none() && !self.has_maintenance_task;
         let maintenance = self.executor.requested_maintenance.take_if(|_| is_ready)?;

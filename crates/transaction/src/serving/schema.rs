@@ -161,6 +161,26 @@ impl Failure {
 }
 
 impl SchemaAdoption {
+    /// Returns whether `get_adopted_version` describes the whole state.
+    pub fn is_settled(&self) -> bool {
+        let version = self.get_adopted_version();
+        matches!(self.stage, Stage::Idle)
+            && self.state.as_ref().is_none_or(|state| state.failure.is_none())
+            && self.newest_version <= version
+            && self.ttl_version == version
+    }
+
+    /// Returns 0 also until `load_schema_state` has run.
+    pub fn get_adopted_version(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.version)
+    }
+
+    /// `version` is a result of `get_adopted_version` in a settled state.
+    pub fn restore_version(&mut self, version: u64) {
+        self.state = (version > 0).then(|| SchemaState { version, ..SchemaState::default() });
+        self.ttl_version = version;
+    }
+
     /// Returns the adopted version, or else the first that has failed. Returns 0 also until `load_schema_state` has run.
     pub fn get_ttl_base_version(&self) -> u64 {
         self.state.as_ref().map_or(0, SchemaState::get_ttl_base_version)

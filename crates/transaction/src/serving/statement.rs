@@ -21,7 +21,7 @@ use std::sync::Arc;
 const PARSING_NS_PER_BYTE: u64 = 4;
 
 pub(super) struct Executor {
-    pub settings: Arc<DatabaseSettings>,
+    pub settings: DatabaseSettings,
     pub requested_maintenance: Option<Maintenance>,
     /// Fails every statement that may store a document, while the database lacks the validators of its schema.
     pub validator_error: Option<CommandError>,
@@ -67,7 +67,7 @@ pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<
 impl Executor {
     pub fn new(settings: DatabaseSettings) -> Self {
         Self {
-            settings: Arc::new(settings),
+            settings,
             requested_maintenance: None,
             validator_error: None,
             definitions_version: ProposalId::default(),

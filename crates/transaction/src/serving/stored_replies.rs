@@ -63,6 +63,21 @@ impl StoredReplies {
         }
     }
 
+    /// Returns whether the upper bound alone describes the state: taken as `base_bytes`, it triggers nothing.
+    pub fn is_far_below_limit(&self, shard: &Shard<'_>) -> bool {
+        self.measurement.is_none() && self.get_known_upper_bound() < get_limit_bytes(shard) / 2
+    }
+
+    /// Returns 0 before the first estimate.
+    pub fn get_known_upper_bound(&self) -> u64 {
+        self.base_bytes.map_or(0, |_| self.get_upper_bound())
+    }
+
+    /// `bound_bytes` is a result of `get_known_upper_bound`.
+    pub fn restore_upper_bound(&mut self, bound_bytes: u64) {
+        self.base_bytes = (bound_bytes > 0).then_some(bound_bytes);
+    }
+
     fn get_upper_bound(&self) -> u64 {
         self.base_bytes.unwrap_or(0) + self.added_bytes
     }

@@ -13,6 +13,7 @@
 use super::ServingCopy;
 use crate::shard::Shard;
 use crate::state::write_set::WriteSet;
+use crate::sweep::Sweep;
 use crate::task::{Blocked, ExpiryWait, Progress};
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::{DataOperation, DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
@@ -22,11 +23,27 @@ use std::time::Duration;
 
 /// A backlog that takes longer to delete stays visible meanwhile, so that the database stays available.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(1);
+/// The visits of the sweep are several seconds late, so a database whose next document expires sooner stays active.
+const MIN_SUMMARIZED_DELAY_MS: i64 = 5_000;
+
+/// The state of a `DocumentExpiry` that has a TTL index and no due document.
+pub(super) struct ForecastSummary {
+    forecast: ExpiryForecast,
+    visit_time_ms: Option<i64>,
+}
+
+impl ForecastSummary {
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.forecast.get_heap_bytes()
+    }
+}
 
 #[derive(Default)]
 pub(super) struct DocumentExpiry {
     /// Describes the newest state. `None` after a commit that may have changed it.
     forecast: Option<ExpiryForecast>,
+    /// The expiry time for which the shard's `Sweep` has scheduled a visit.
+    visit_time_ms: Option<i64>,
     /// The time up to which an unapplied maintenance step has deleted all expired documents, if it ends a backlog.
     unapplied_time_ms: Option<i64>,
     /// The same for the latest such step that is applied, and the number of those.
@@ -44,8 +61,22 @@ pub(super) struct DocumentExpiry {
 }
 
 impl DocumentExpiry {
-    pub fn get_next_time_ms(&self) -> Option<i64> {
-        self.forecast.as_ref()?.time_ms
+    pub fn from_summary(summary: Option<Box<ForecastSummary>>) -> Self {
+        let (forecast, visit_time_ms) =
+            summary.map_or((ExpiryForecast::NEVER, None), |summary| (summary.forecast, summary.visit_time_ms));
+        Self { forecast: Some(forecast), visit_time_ms, ..Self::default() }
+    }
+
+    /// Returns false while the database needs its own timer to delete documents on time.
+    pub fn can_summarize(&self, shard: &Shard<'_>) -> bool {
+        let is_distant = |time_ms| shard.context.get_expiry_time_ms() + MIN_SUMMARIZED_DELAY_MS < time_ms;
+        self.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none_or(is_distant))
+    }
+
+    /// Requires `can_summarize`. Returns `None` without a TTL index.
+    pub fn take_summary(&mut self) -> Option<Box<ForecastSummary>> {
+        let forecast = self.forecast.take().filter(ExpiryForecast::has_ttl_index)?;
+        Some(Box::new(ForecastSummary { forecast, visit_time_ms: self.visit_time_ms }))
     }
 
     pub fn record_commit(&mut self, writes: &WriteSet, proposal: ProposalId) {
@@ -71,6 +102,16 @@ impl DocumentExpiry {
 }
 
 impl ServingCopy {
+    /// Precedes the end of the database's own timer.
+    pub fn schedule_expiry_visit(&mut self, shard: &mut Shard<'_>, sweep: &mut Sweep) {
+        let next_time_ms = self.expiry.forecast.as_ref().and_then(|forecast| forecast.time_ms);
+        if let Some(time_ms) = next_time_ms.filter(|_| next_time_ms != self.expiry.visit_time_ms)
+            && sweep.schedule_visit(shard.context, shard.database, time_ms, shard.resources.limits.purge_period)
+        {
+            self.expiry.visit_time_ms = next_time_ms;
+        }
+    }
+
     /// Records that the schema had no unknown version at `time_ms`.
     pub(super) fn confirm_schema_ttls(&mut self, time_ms: i64) {
         self.expiry.confirmed_time_ms = self.expiry.confirmed_time_ms.max(Some(time_ms));
@@ -98,7 +139,8 @@ impl ServingCopy {
     /// Follows the proposal of a maintenance step that ran at `time_ms`.
     pub(super) fn record_expiry_step(&mut self, forecast: ExpiryForecast, time_ms: i64) {
         let covered_time_ms = forecast.time_ms.map_or(time_ms, |next_ms| time_ms.min(next_ms.saturating_sub(1)));
-        self.expiry.forecast = Some(forecast);
+        // This step may be the visit, which a clock that has been set back makes too early.
+        (self.expiry.forecast, self.expiry.visit_time_ms) = (Some(forecast), None);
         let has_work = self.has_expiry_work(time_ms);
         self.expiry.unapplied_time_ms = (!has_work).then_some(covered_time_ms);
         if has_work {

@@ -3,6 +3,8 @@
 //! # Invariants
 //! - No task runs while a change to the record is being replicated, so handlers see only an applied record.
 //! - `copy` exists exactly while that record says that the shard serves the database.
+//! - Before the record is loaded, `copy` can only come from a summary. The record then needs no ownership check and
+//!   has no incoming copy, so requests for the copy's epoch do without it.
 
 use super::record::{DatabaseRecord, Residence};
 use crate::activity::{KilledRequests, RequestTimer};
@@ -13,6 +15,8 @@ use crate::resources::Charge;
 use crate::scheduler::TaskScheduler;
 use crate::serving::{self, ServingCopy};
 use crate::shard::{JobContinuation, Shard, Validity};
+use crate::summary::Summary;
+use crate::sweep::Sweep;
 use crate::task::{Blocked, Cancellation, Progress, Task, TaskId, TaskKind};
 use hearthdb_base::{Instant, JobOutput};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
@@ -81,6 +85,33 @@ impl Database {
         }
     }
 
+    pub fn restore_summary(&mut self, shard: &Shard<'_>, summary: Summary) {
+        let Summary { copy, mut scheduler, next_cleanup_at } = summary;
+        if shard.now < next_cleanup_at {
+            self.next_cleanup_at = next_cleanup_at;
+        } else {
+            scheduler.used_us = 0;
+        }
+        self.scheduler.restore_summary(scheduler, shard.now);
+        let restored = self.copy.insert(ServingCopy::new(shard, copy.identity, copy.name.clone()));
+        restored.restore_summary(copy, shard.now < next_cleanup_at + IDLE_TIMEOUT);
+    }
+
+    /// Returns `None`, and changes nothing, if a summary would lose any state. Otherwise the caller must drop `self`.
+    pub fn take_summary(&mut self, shard: &mut Shard<'_>, sweep: &mut Sweep) -> Option<Summary> {
+        let is_summarizable = self.copy.as_ref()?.can_summarize(shard)
+            && self.record_proposal.is_none()
+            && self.outgoing.is_none()
+            && self.incoming.is_none()
+            && self.record.incoming.is_none()
+            && self.killed_requests.is_empty()
+            && !self.is_unchecked(shard)
+            && shard.resources.has_room_for_summary();
+        let scheduler = is_summarizable.then(|| self.scheduler.build_summary())??;
+        let copy = self.copy.as_mut()?.take_summary(shard, sweep);
+        Some(Summary { copy, scheduler, next_cleanup_at: self.next_cleanup_at })
+    }
+
     pub fn get_copy(&self) -> Option<&ServingCopy> {
         self.copy.as_ref()
     }
@@ -95,13 +126,18 @@ impl Database {
             && self.copy.as_ref().is_none_or(ServingCopy::is_idle)
     }
 
-    pub fn get_deadline(&self, now: Instant) -> Instant {
+    pub fn get_cleanup_time(&self) -> Instant {
+        self.next_cleanup_at
+    }
+
+    /// Returns when `handle_timer` must be called for any other reason than a cleanup.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let deadlines = [
             self.scheduler.get_deadline(now),
             self.copy.as_ref().and_then(|copy| copy.get_deadline(now)),
             self.outgoing.as_ref().map(|outgoing| outgoing.get_deadline()),
         ];
-        deadlines.into_iter().flatten().fold(self.next_cleanup_at, Instant::min)
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn list_callers(&self) -> Vec<Caller> {
@@ -283,7 +319,9 @@ impl Database {
         {
             return Ok(());
         }
-        if !self.is_loaded {
+        let is_for_copy =
+            |copy: &ServingCopy| matches!(&task.kind, TaskKind::Data(_, request) if request.epoch <= copy.get_epoch());
+        if !self.is_loaded && !self.copy.as_ref().is_some_and(is_for_copy) {
             self.load_record(shard)?;
         }
         if self.record_proposal.is_some() {

@@ -13,7 +13,7 @@ fn read_the_definitions_once_after_each_change() {
     for (seed, name) in [(1, "first"), (2, "second")] {
         Session::new(seed).run_write(&mut shard, &doc! {"create": name});
         assert_eq!(read_count(&mut shard, 0), 0);
-        shard.advance_time(Duration::from_secs(2));
+        shard.advance_time(Duration::from_secs(5));
         READ_KEYS.take();
         assert_eq!(read_count(&mut shard, 0), 0);
         assert!(!READ_KEYS.take().contains(hearthdb_query::METADATA_KEY));

@@ -23,6 +23,7 @@ mod scheduling;
 mod schemas;
 mod session;
 mod stored_replies;
+mod summaries;
 mod ttl;
 mod undecodable_values;
 mod waiting_requests;

@@ -1,6 +1,6 @@
 //! Expiry is a commit like any other, and erasure reaches idle databases and stored replies.
 
-use crate::harness::TestShard;
+use crate::harness::{READ_KEYS, TestShard};
 use crate::session::*;
 use bson::{DateTime, Document, doc};
 use hearthdb_protocol::data::{DataResponse, LeaderTime, SchemaConfirmation, SchemaHint};
@@ -284,4 +284,25 @@ fn follow_the_new_ttl_while_its_version_builds_an_index() {
         assert_eq!(decode_documents(&shard.get_response(caller).unwrap()).len(), 1, "the build must be unfinished");
         assert_eq!(shard.has_stored_bytes(b"secret"), is_kept);
     }
+}
+
+#[test]
+fn follow_the_expiry_times_of_a_summarized_database() {
+    let shard = &mut create_shard(Limits::default());
+    let mut session = Session::new(1);
+    for (id, lifetime_ms) in [(1, 50_000), (2, 20_000)] {
+        let insert = build_insert([build_expiring_habit(shard, id, lifetime_ms)]);
+        session.run_write(shard, &insert);
+        shard.advance_time(Duration::from_secs(5));
+    }
+    READ_KEYS.take();
+    assert_eq!(count_habits(shard), 3);
+    assert_eq!(READ_KEYS.take().len(), 0, "the count only scans, if the database has a summary");
+    // The documents expire 25 s and 50 s after the start, the second one without any request.
+    shard.advance_time(Duration::from_millis(14_999));
+    assert_eq!(count_habits(shard), 3);
+    shard.advance_time(Duration::from_millis(1));
+    assert_eq!(count_habits(shard), 2);
+    shard.advance_time(Duration::from_secs(31));
+    assert!(!shard.has_stored_bytes(b"secret"));
 }
