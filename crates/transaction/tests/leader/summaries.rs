@@ -3,7 +3,7 @@
 use crate::harness::{READ_KEYS, TestShard};
 use crate::session::*;
 use bson::doc;
-use hearthdb_protocol::data::DataResponse;
+use hearthdb_protocol::data::{DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::limits::Limits;
 use std::time::Duration;
@@ -56,4 +56,34 @@ fn expire_a_transaction_that_a_summarized_database_has_started() {
     shard.advance_time(Duration::from_millis(3100));
     assert!(shard.list_operations().is_empty());
     assert_eq!(session.commit_transaction(&mut shard), Some(251));
+}
+
+#[test]
+fn remember_the_adopted_schema_version_and_adopt_a_later_one() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 1), Session::new(1));
+    for (version, max_count) in [(1, 1), (2, 2)] {
+        let hint = SchemaHint { version, ..SchemaHint::default() };
+        let response = shard.run_operation(session.build_write(&build_increment(0), hint.clone()));
+        assert!(matches!(response, DataResponse::SchemaRequired), "version={version}: {response:?}");
+        let collections = doc! {"habits": {"validator": {"count": {"$lte": max_count}}}};
+        let full_hint = SchemaHint { collections: Some(collections.to_vec().unwrap().into()), ..hint.clone() };
+        assert_eq!(get_error_code(&shard.run_operation(session.build_write(&build_increment(0), full_hint))), None);
+
+        shard.advance_time(Duration::from_secs(5));
+        READ_KEYS.take();
+        assert_eq!(get_error_code(&shard.run_operation(session.build_write(&build_increment(0), hint))), Some(121));
+        assert!(!READ_KEYS.take().contains([0, 0].as_slice()), "version={version}: the schema's state was read again");
+    }
+}
+
+#[test]
+fn enforce_the_size_limit_across_summaries() {
+    let (shard, mut session) =
+        (&mut create_habits(Limits { max_database_bytes: 100_000, ..Limits::default() }, 1), Session::new(1));
+    let accepted_count = (1..200).position(|id| {
+        shard.advance_time(Duration::from_secs(5));
+        let insert = build_insert([doc! {"_id": id, "text": "x".repeat(1000)}]);
+        get_error_code(&session.run_write(shard, &insert)).is_some()
+    });
+    assert!(matches!(accepted_count, Some(90..100)), "accepted_count={accepted_count:?}");
 }
