@@ -289,7 +289,7 @@ impl Worker for FrontWorker {
                 coordinator.handle_message(&mut environment, from, message);
             }
             Event::Message { message: Message::RouteReply(reply), .. } => {
-                self.route_queries.handle_reply(&mut self.directory, reply, self.now);
+                self.route_queries.handle_reply(&mut self.directory, reply);
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),

@@ -14,10 +14,8 @@ use std::time::Duration;
 
 /// Bounds the time for which one query occupies a store's worker.
 const MAX_QUERY_NAME_COUNT: usize = 64;
-const QUERY_TIMEOUT: Duration = Duration::from_millis(50);
-/// After a timeout or a refusal, misses go to the leader for this long.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
-/// Another recipient is drawn after this time, so that an added or restarted replica gets its share.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(15);
+/// Another recipient is drawn after a timeout or a refusal, and after this time, so that a new replica gets its share.
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(10);
 
 struct SentQuery {
@@ -30,7 +28,6 @@ pub struct RouteQueries {
     last_id: u64,
     /// With the time until which it is used.
     recipient: Option<(Address, Instant)>,
-    suspension_end_time: Instant,
     unsent_operations: VecDeque<Box<Operation>>,
     /// By id, and so by deadline.
     sent_queries: BTreeMap<u64, SentQuery>,
@@ -51,7 +48,6 @@ impl RouteQueries {
             region,
             last_id: random >> 1,
             recipient: None,
-            suspension_end_time: Instant::default(),
             unsent_operations: VecDeque::new(),
             sent_queries: BTreeMap::new(),
             results: VecDeque::new(),
@@ -68,17 +64,12 @@ impl RouteQueries {
         self.results.pop_front()
     }
 
-    pub fn handle_reply(
-        &mut self,
-        directory: &mut DirectoryClient,
-        RouteReply { id, routes }: RouteReply,
-        now: Instant,
-    ) {
+    pub fn handle_reply(&mut self, directory: &mut DirectoryClient, RouteReply { id, routes }: RouteReply) {
         let Some(SentQuery { operations, .. }) = self.sent_queries.remove(&id) else { return };
         let names = operations.iter().map(|operation| &*operation.database_name);
         let routes = routes.map(|routes| directory.merge_replica_routes(names, *routes)).unwrap_or_default();
         if routes.is_empty() {
-            self.suspend_queries(now);
+            self.recipient = None;
         }
         let mut routes = routes.into_iter();
         self.results.extend(operations.into_iter().map(|operation| (operation, routes.next().flatten())));
@@ -93,7 +84,7 @@ impl RouteQueries {
     ) -> Option<Instant> {
         while let Some(entry) = self.sent_queries.first_entry().filter(|entry| entry.get().deadline <= now) {
             self.results.extend(entry.remove().operations.into_iter().map(|operation| (operation, None)));
-            self.suspend_queries(now);
+            self.recipient = None;
         }
         while !self.unsent_operations.is_empty() {
             let Some(address) = self.select_recipient(context, map, now) else {
@@ -119,14 +110,10 @@ impl RouteQueries {
         map: Option<&RegionMap>,
         now: Instant,
     ) -> Option<Address> {
-        if self.recipient.is_none_or(|(_, expiry_time)| expiry_time <= now) && now >= self.suspension_end_time {
+        if self.recipient.is_none_or(|(_, expiry_time)| expiry_time <= now) {
             self.recipient =
                 draw_recipient(context, map?, self.region).map(|address| (address, now + RECIPIENT_LIFETIME));
         }
         self.recipient.map(|(address, _)| address)
-    }
-
-    fn suspend_queries(&mut self, now: Instant) {
-        (self.recipient, self.suspension_end_time) = (None, now + SUSPENSION_DURATION);
     }
 }

@@ -14,12 +14,11 @@ fn build_remote_routes(name_count: usize) -> ReplicaRoutes {
     build_replica_routes(vec![Some(Route { database: DatabaseId(1), home: REMOTE_HOME, schema: None }); name_count])
 }
 
-/// Runs a read for up to `30 + delay_ms` milliseconds. Returns its home, and the number of lookups at the leader.
-fn run_read(front: &mut Fixture, connection: ConnectionId, database_name: &str, delay_ms: u64) -> (Home, usize) {
+/// Returns the home of a read, and the number of lookups at the leader.
+fn run_read(front: &mut Fixture, connection: ConnectionId, database_name: &str) -> (Home, usize) {
     let (initial_count, mut command) = (front.catalog.lookup_count, build_find());
     command.insert("$db", database_name);
     front.send_command(connection, command);
-    front.advance_time(delay_ms);
     let lookup_count = front.catalog.lookup_count - initial_count;
     let home = front.answer_call(build_closed()).home;
     assert_success(&front.poll_reply(connection).unwrap());
@@ -30,16 +29,16 @@ fn run_read(front: &mut Fixture, connection: ConnectionId, database_name: &str, 
 fn share_the_route_of_a_replica_with_the_other_workers() {
     let (mut front, connection) = start_front();
     front.answer_route_query = |name_count| Some(build_remote_routes(name_count));
-    assert_eq!(run_read(&mut front, connection, "alice_1", 0), (REMOTE_HOME, 0));
+    assert_eq!(run_read(&mut front, connection, "alice_1"), (REMOTE_HOME, 0));
     let mut sibling = front.start_sibling();
     let connection = sibling.connect_user("alice");
-    assert_eq!(run_read(&mut sibling, connection, "alice_1", 0), (REMOTE_HOME, 0));
+    assert_eq!(run_read(&mut sibling, connection, "alice_1"), (REMOTE_HOME, 0));
 }
 
 #[test]
 fn ask_the_leader_about_a_name_that_the_replica_lacks() {
     let (mut front, connection) = start_front();
-    assert_eq!(run_read(&mut front, connection, "alice_1", 0), (LOCAL_HOME, 1));
+    assert_eq!(run_read(&mut front, connection, "alice_1"), (LOCAL_HOME, 1));
 }
 
 #[test]
@@ -49,16 +48,14 @@ fn ignore_the_routes_of_another_history() {
         let history = HistoryTag { number: 1, nonce: 5, history: None };
         Some(ReplicaRoutes { history, ..build_remote_routes(name_count) })
     };
-    assert_eq!(run_read(&mut front, connection, "alice_1", 0), (LOCAL_HOME, 1));
+    assert_eq!(run_read(&mut front, connection, "alice_1"), (LOCAL_HOME, 1));
 }
 
 #[test]
-fn wait_only_once_for_a_silent_replica() {
+fn ask_the_leader_while_the_replica_is_silent() {
     let (mut front, connection) = start_front();
     front.answer_route_query = |_| None;
-    assert_eq!(run_read(&mut front, connection, "alice_1", 40), (LOCAL_HOME, 1));
-    assert_eq!(run_read(&mut front, connection, "alice_2", 0), (LOCAL_HOME, 1));
+    assert_eq!(run_read(&mut front, connection, "alice_1"), (LOCAL_HOME, 1));
     front.answer_route_query = |name_count| Some(build_remote_routes(name_count));
-    front.advance_time(1000);
-    assert_eq!(run_read(&mut front, connection, "alice_3", 0), (REMOTE_HOME, 0));
+    assert_eq!(run_read(&mut front, connection, "alice_2"), (REMOTE_HOME, 0));
 }
