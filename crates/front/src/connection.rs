@@ -221,6 +221,7 @@ impl FrontWorker {
             connection.last_progress_time = self.now;
         }
         connection.input.append_data(data);
+        self.buffering_connections.insert(id);
         self.process_buffered_input(context, id);
     }
 

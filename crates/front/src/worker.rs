@@ -34,7 +34,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use session_checks::SessionWaiter;
 use shutdown::Shutdown;
 use std::sync::atomic::AtomicI32;
@@ -119,6 +119,8 @@ pub struct FrontWorker {
     /// The idle sessions under which writes without a `txnNumber` are sent.
     pub(crate) internal_sessions: Vec<TransactionId>,
     pub(crate) connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// Connections that have had buffered input since the last maintenance.
+    pub(crate) buffering_connections: FxHashSet<ConnectionId>,
     /// Connections that have buffered input and no request in progress.
     pub(crate) resumable_connections: Vec<ConnectionId>,
     /// Connections whose next message waits for `request_memory`.
@@ -154,6 +156,7 @@ impl FrontWorker {
             copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
+            buffering_connections: FxHashSet::default(),
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
             logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
@@ -249,11 +252,14 @@ impl FrontWorker {
 
     fn run_maintenance(&mut self, context: &mut dyn Context) {
         let now = self.now;
+        self.buffering_connections
+            .retain(|id| self.connections.get(id).is_some_and(|connection| !connection.input.is_empty()));
         for (id, reason) in crate::connection::eviction::select_evicted_connections(
             now,
             &self.shared,
             self.logins.get_limit(),
             &self.connections,
+            &self.buffering_connections,
         ) {
             self.close_connection(context, id, reason);
         }

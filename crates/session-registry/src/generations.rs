@@ -62,6 +62,8 @@ impl<K: Copy + Eq + Hash, V> Generations<K, V> {
         if !self.previous.is_empty() {
             self.eviction_horizon = Some(self.current_start_time);
         }
-        (self.previous, self.current_start_time) = (std::mem::take(&mut self.current), now);
+        // A table that grows rehashes all its entries at once.
+        let next = FxHashMap::with_capacity_and_hasher(self.current.len(), Default::default());
+        (self.previous, self.current_start_time) = (std::mem::replace(&mut self.current, next), now);
     }
 }

@@ -5,7 +5,7 @@ use crate::fair_pool::{Account, Pressure};
 use crate::worker::SharedState;
 use hearthdb_base::Instant;
 use hearthdb_protocol::worker::ConnectionId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -19,12 +19,14 @@ const UNAUTHENTICATED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the connections to close, each with the value of the `reason` label of its metric.
+/// Returns the connections to close, each with the value of the `reason` label of its metric. `buffering_connections` has
+/// all those with buffered input. Unless memory or connections are scarce, no other one is visited.
 pub fn select_evicted_connections(
     now: Instant,
     shared: &SharedState,
     max_connection_count: usize,
     connections: &FxHashMap<ConnectionId, Box<Connection>>,
+    buffering_connections: &FxHashSet<ConnectionId>,
 ) -> Vec<(ConnectionId, &'static str)> {
     let message_timeout = Duration::from_millis(shared.settings.options.message_timeout_ms);
     let connection_count = shared.connection_quota.get_used_amount();
@@ -57,8 +59,11 @@ pub fn select_evicted_connections(
             _ => None,
         }
     };
-    let mut evictions: Vec<_> =
-        connections.iter().filter_map(|(id, connection)| Some((*id, find_reason(connection)?))).collect();
+    let find_eviction = |id: &ConnectionId| Some((*id, find_reason(connections.get(id)?)?));
+    let mut evictions: Vec<_> = match is_nearly_full || request_pressure.or(reply_pressure).is_some() {
+        true => connections.keys().filter_map(find_eviction).collect(),
+        false => buffering_connections.iter().filter_map(find_eviction).collect(),
+    };
     let excess_count = connection_count.saturating_sub(max_connection_count - max_connection_count / 16);
     if excess_count > 0 && evictions.is_empty() {
         let candidates = list_unauthenticated_connections(now, connections).into_iter().take(excess_count);
