@@ -178,7 +178,7 @@ impl<'a> Iterator for Elements<'a> {
 
 /// Tests eight bytes at a time. Field names are too short for a call to `memchr` to pay off.
 #[inline(always)]
-fn find_terminator(bytes: &[u8]) -> Option<usize> {
+pub(crate) fn find_terminator(bytes: &[u8]) -> Option<usize> {
     let (words, remainder) = bytes.as_chunks();
     for (index, word) in words.iter().enumerate() {
         let word = u64::from_le_bytes(*word);

@@ -4,6 +4,7 @@
 
 use smallvec::SmallVec;
 
+use crate::reader::find_terminator;
 use crate::{CommandError, ErrorCode};
 
 /// The default limit on the nesting depth of a stored document. The top-level document has depth 1.
@@ -97,14 +98,11 @@ fn read_length(bytes: &[u8]) -> Option<usize> {
 
 #[inline]
 fn measure_cstring(bytes: &[u8]) -> Option<usize> {
-    let mut all_bits = 0;
-    for (index, &byte) in bytes.iter().enumerate() {
-        if byte == 0 {
-            return (all_bits < 0x80 || str::from_utf8(&bytes[..index]).is_ok()).then_some(index + 1);
-        }
-        all_bits |= byte;
-    }
-    None
+    let name = &bytes[..find_terminator(bytes)?];
+    // The 8 bytes at the start cover most names, and need no loop. A high bit after the name only costs the full check.
+    let is_short_ascii = name.len() <= 8
+        && bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) & 0x8080_8080_8080_8080 == 0);
+    (is_short_ascii || name.is_ascii() || str::from_utf8(name).is_ok()).then_some(name.len() + 1)
 }
 
 #[inline]
