@@ -1,5 +1,6 @@
 //! Turns data commands into operations, delivers them to the leader of their database, and reports the outcome.
 
+pub mod change_stream;
 pub mod concerns;
 pub mod cursors;
 mod dump_writes;

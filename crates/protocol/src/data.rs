@@ -157,6 +157,9 @@ pub enum DataOperation {
     Recover { id: TransactionId, handle: TransactionHandle },
     /// Frees a transaction that was aborted, or that was read-only and committed at the front. Has no response.
     Release { id: TransactionId, handle: TransactionHandle },
+    /// Reads one batch of the change stream that `statement` opens, as `request` from `ChangeRequest::encode_request`
+    /// says. Without an event, the response waits for a commit for up to `wait_ms`. The leader keeps no other state.
+    ReadChanges { statement: Statement, request: Bytes, wait_ms: u32 },
     /// Has no response.
     KillCursor { cursor_id: i64 },
     /// Interrupts the statement of the sender's `call`, if a job runs it. Has no response.
@@ -178,6 +181,7 @@ impl DataOperation {
             | Self::GetMore { statement, .. }
             | Self::Write { statement, .. }
             | Self::Begin { statement, .. }
+            | Self::ReadChanges { statement, .. }
             | Self::Continue { statement, .. } => Some(statement),
             _ => None,
         }

@@ -38,6 +38,13 @@ pub struct Limits {
     pub purge_period: Duration,
 }
 
+impl Limits {
+    /// Returns the size limit of a database's change history, which does not count toward `max_database_bytes`.
+    pub fn get_max_history_bytes(&self) -> u64 {
+        self.max_database_bytes / 4
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

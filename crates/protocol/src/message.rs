@@ -13,7 +13,7 @@ use crate::replication::ReplicationMessage;
 use crate::session_registry::SessionMessage;
 use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
-use hearthdb_base::{NodeId, RegionId, ShardId};
+use hearthdb_base::{CommitTime, NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// The version of the message encoding. Nodes compare it when they connect.
@@ -92,8 +92,9 @@ pub enum Response {
     Placement(PlacementResponse),
     Contention(Vec<crate::data::DatabaseContention>),
     Activity(ActivityResponse),
-    /// Replaces `Data` for a request that spent at least `MIN_TRACED_DURATION` at the leader.
-    TracedData(DataResponse, Box<RequestTrace>),
+    /// Replaces `Data` for a request that has an `operationTime`, which is 0 otherwise, or that spent at least
+    /// `MIN_TRACED_DURATION` at the leader.
+    TimedData(DataResponse, CommitTime, Option<Box<RequestTrace>>),
     /// Not a response but an unreliable notice: the statement has used so much time or memory that it must not be
     /// sent to another leader if this one is lost. Repeated for each resend.
     LongRunning,

@@ -10,9 +10,14 @@ use crate::{Cursor, ExpiryForecast, SchemaContext};
 pub struct Interrupt;
 
 /// One database as an ordered keyspace. Reads see earlier writes. Keys that start with 0x00 belong to the caller,
-/// except `00 03`.
+/// except `00 03` to `00 07`.
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
+
+    /// Like `get`, but a concurrent commit that writes `key` causes no conflict.
+    fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.get(key)
+    }
 
     /// Appends up to `limit` rows of `start..end` to `rows`. Fewer than `limit` means that the range is exhausted.
     fn scan(
@@ -83,6 +88,8 @@ pub struct QueryLimits {
     pub max_step_bytes: usize,
     /// A database above this size keeps its stored statistics, once it has them.
     pub min_measured_bytes: u64,
+    /// Maintenance trims the change history to this size.
+    pub max_history_bytes: u64,
 }
 
 impl Default for QueryLimits {
@@ -93,6 +100,7 @@ impl Default for QueryLimits {
             max_memory_bytes: 100 << 20,
             max_step_bytes: 2 << 20,
             min_measured_bytes: u64::MAX,
+            max_history_bytes: u64::MAX,
         }
     }
 }
@@ -155,6 +163,8 @@ pub struct MaintenanceReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Maintenance {
     Continue,
+    /// Starts the change history, or keeps it from ending for lack of streams.
+    RecordWatch,
     CompactStatistics,
     StartStatistics,
     /// Follows a build step that the size limit has rejected, because the entries of earlier steps count toward that

@@ -58,8 +58,9 @@ impl Statement<'_> {
             definitions.collections.retain(|other| other.name != name);
             definitions.collections.push(record);
         })?;
-        let metadata = self.get_metadata();
-        let collection = metadata.require_collection(&name)?;
+        let current_metadata = self.get_metadata();
+        let collection = current_metadata.require_collection(&name)?;
+        self.capture_definition(metadata.find_collection(&name), collection)?;
         for index in collection.get_secondary_indexes().iter().filter(|index| !built_ids.contains(&index.id)) {
             CollectionWriter::new(self, collection).build_index(
                 index,

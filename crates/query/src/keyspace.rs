@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! | --- | --- |
 //! | `00 03` | the latest generated timestamp, as 8 big-endian bytes |
+//! | `00 04` to `00 07` | the change history |
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
@@ -136,6 +137,10 @@ impl<'a> Keyspace<'a> {
             }
             result
         })
+    }
+
+    pub fn get_without_validation(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.call_access(|access| access.get_without_validation(key))
     }
 
     /// Precedes the first pass over a command or a row.

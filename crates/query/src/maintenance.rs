@@ -37,6 +37,7 @@ impl Statement<'_> {
     pub fn run_maintenance_step(&self, maintenance: Maintenance) -> Result<StatementOutput> {
         match maintenance {
             Maintenance::Continue => {}
+            Maintenance::RecordWatch => self.record_watch()?,
             Maintenance::CompactStatistics => self.compact_statistics()?,
             Maintenance::StartStatistics => self.start_statistics()?,
             Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
@@ -44,7 +45,7 @@ impl Statement<'_> {
         self.advance_statistics()?;
         let index_damage = self.advance_index_check()?;
         let (time_ms, expiry_forecast) = (self.get_expiry_time_ms(), self.delete_obsolete_rows()?);
-        if self.has_expiry_backlog(&expiry_forecast) {
+        if self.trim_change_history(false)? || self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
         }
         // Reading the size conflicts with every concurrent write, so other steps do without it.
@@ -57,7 +58,8 @@ impl Statement<'_> {
     /// Runs one step of `compact`, which deletes all obsolete rows and then requests their erasure.
     pub fn run_compaction_step(&self) -> Result<StatementOutput> {
         let is_unfinished = self.has_expiry_backlog(&self.delete_obsolete_rows()?)
-            || !self.borrow_metadata().get_progress().dropped_ids.is_empty();
+            || !self.borrow_metadata().get_progress().dropped_ids.is_empty()
+            || self.trim_change_history(true)?;
         if !is_unfinished {
             self.advance_positions_past_deleted_keys()?;
         }

@@ -79,6 +79,8 @@ pub(crate) struct Definitions {
     pub restored_versions: Vec<(u16, u64)>,
     /// `None` once the indexes are known to be complete, as those of a new database are.
     pub index_check: Option<IndexCheck>,
+    /// Each commit adds its events to the change history.
+    pub records_changes: bool,
 }
 
 type Collections<'a> = Vec<Collection<'a>>;

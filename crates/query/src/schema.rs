@@ -9,6 +9,7 @@ use hearthdb_document::{
 };
 
 use crate::StatementOutput;
+use crate::change_stream::{STREAM_OPTIONS, check_stream_options};
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
     Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS, check_index_options,
@@ -249,11 +250,11 @@ fn apply_declaration(
     is_new_rule: NewRules<'_>,
 ) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
-    if let Some((name, _)) =
-        fields.iter_named().find(|(name, _)| *name != "indexes" && !VALIDATION_OPTIONS.contains(name))
-    {
-        fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {VALIDATION_OPTIONS:?}");
+    let option_names = [&VALIDATION_OPTIONS[..], &STREAM_OPTIONS].concat();
+    if let Some((name, _)) = fields.iter_named().find(|(name, _)| *name != "indexes" && !option_names.contains(name)) {
+        fail!(InvalidOptions, "schema field '{name}' is unknown; expected 'indexes' or one of {option_names:?}");
     }
+    check_stream_options(fields)?;
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
     let mut declared = parse_declared_indexes(&record, fields, is_new_rule)?;
     // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.

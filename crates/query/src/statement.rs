@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthdb_document::{Collation, Document, Environment, RegexCache, Result, Scope};
+use sha2::{Digest, Sha256};
 
 use crate::keyspace::{Keyspace, METADATA_KEY};
 use crate::metadata::{Definitions, Metadata, MetadataCache};
 use crate::statistics::Statistics;
 use crate::timestamp::generate_timestamp;
 use crate::{Interrupt, KeyValueAccess, Maintenance, StatementContext, StatementOutput};
+
+pub(crate) const UUID_SUBTYPE: u8 = 4;
 
 /// Parsed metadata and compiled regular expressions, in bounded memory. Keep one per thread.
 #[derive(Default)]
@@ -130,6 +133,11 @@ impl Statement<'_> {
 
     pub fn format_namespace(&self, collection_name: &str) -> String {
         [self.context.database_name, collection_name].join(".")
+    }
+
+    /// Deriving a collection's UUID from its namespace keeps the stored definitions equal across databases.
+    pub fn derive_uuid(&self, collection_name: &str) -> [u8; 16] {
+        *Sha256::digest(self.format_namespace(collection_name)).first_chunk().expect("a digest has 32 bytes")
     }
 
     pub fn describe_key(&self, key: &[u8]) -> Result<String> {

@@ -6,6 +6,7 @@ use hearthdb_document::path::split_path;
 use hearthdb_document::{Document, Element, MemoryReservation, Result, Value, measure_key_comparison, to_text};
 use smallvec::SmallVec;
 
+use crate::change_stream::UpdateKind;
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
 use crate::metadata::{Collection, Index, Position};
 use crate::statement::Statement;
@@ -68,6 +69,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
         let stored = if has_timestamp { self.replace_empty_timestamps(stored)? } else { stored };
         self.write_document(None, Some(&stored))?;
+        self.statement.capture_write(self.collection, None, Some(Document::new(&stored)))?;
         Ok(stored)
     }
 
@@ -79,13 +81,15 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     }
 
     /// `document` must have the `_id` of `previous`.
-    pub fn replace_document(&self, previous: Document<'_>, document: &Bytes) -> Result<()> {
-        self.write_document(Some(previous), Some(document))
+    pub fn replace_document(&self, previous: Document<'_>, document: &Bytes, update: UpdateKind<'_>) -> Result<()> {
+        self.write_document(Some(previous), Some(document))?;
+        self.statement.capture_update(self.collection, previous, Document::new(document), update)
     }
 
     /// It can fail between two indexes, and the caller must then roll back its writes.
     pub fn delete_document(&self, previous: Document<'_>) -> Result<()> {
-        self.write_document(Some(previous), None)
+        self.write_document(Some(previous), None)?;
+        self.statement.capture_write(self.collection, Some(previous), None)
     }
 
     fn write_document(&self, previous: Option<Document<'_>>, stored: Option<&Bytes>) -> Result<()> {

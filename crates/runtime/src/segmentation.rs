@@ -80,7 +80,7 @@ fn list_payloads(message: &mut Message) -> Vec<&mut Bytes> {
         Message::Response {
             response:
                 Response::Data(DataResponse::Executed { reply, .. })
-                | Response::TracedData(DataResponse::Executed { reply, .. }, _),
+                | Response::TimedData(DataResponse::Executed { reply, .. }, ..),
             ..
         } => vec![reply],
         Message::Replication(message) => {
@@ -198,7 +198,7 @@ impl SendQueue {
             Message::Response {
                 response:
                     Response::Data(DataResponse::Executed { reply, .. })
-                    | Response::TracedData(DataResponse::Executed { reply, .. }, _),
+                    | Response::TimedData(DataResponse::Executed { reply, .. }, ..),
                 ..
             } => reply.len(),
             Message::Request { request: Request::Transfer(request), .. } => {

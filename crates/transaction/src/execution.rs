@@ -37,6 +37,8 @@ pub(crate) struct DatabaseSettings {
 pub(crate) enum ProgramKind {
     Command,
     GetMore(Box<Cursor>),
+    /// Has the encoded `ChangeRequest`.
+    ReadChanges(Bytes),
     /// `Program::command` is a schema's `collections` document.
     ApplySchema,
     Maintain(MaintenanceStep),

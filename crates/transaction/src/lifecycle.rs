@@ -93,6 +93,7 @@ impl Database {
             }
         }));
         if previous.get_serving_copy() != self.record.get_serving_copy() {
+            shard.state.watchers.wake_when_applied(database, shard.state.last_proposal);
             self.replace_copy(shard);
         }
     }
@@ -107,6 +108,7 @@ impl Database {
             (_, Residence::Moved(home), Some(retired)) if epoch == home.epoch + 1 => retired.keyspace,
             _ => return Ok(()),
         };
+        shard.state.commit_clock.record_earlier_commits(shard.context.get_unix_time_ms());
         let start_index = shard.context.get_applied_index();
         self.update_record(shard, |record| record.activate_copy(keyspace, epoch, start_index))
     }

@@ -129,6 +129,11 @@ impl TaskScheduler {
         !self.is_empty() && (self.tasks.len() >= MAX_TASK_COUNT || self.jobs.is_full())
     }
 
+    /// Change streams get only half of the capacity, so that they cannot make the database reject other requests.
+    pub fn is_half_full(&self) -> bool {
+        self.tasks.len() >= MAX_TASK_COUNT / 2 || self.jobs.is_half_full()
+    }
+
     pub fn has_woken_tasks(&self) -> bool {
         !self.is_empty() && !self.woken.is_empty()
     }

@@ -105,6 +105,13 @@ impl DataService {
         }
     }
 
+    fn resume_watchers(&mut self, context: &mut dyn LeaderContext) {
+        for (caller, request) in self.state.watchers.take_ready_reads(context, self.state.applied_proposal) {
+            let (id, task) = (request.database, Task::new(TaskKind::Data(caller, request)));
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
+        }
+    }
+
     fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         while let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
         {
@@ -258,6 +265,8 @@ impl ShardService for DataService {
             }
         }
         self.store_queued_parts(context);
+        self.state.commit_clock.handle_applied(proposal);
+        self.resume_watchers(context);
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
@@ -286,6 +295,9 @@ impl ShardService for DataService {
 
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
+        if self.state.commit_clock.get_latest_time() == Default::default() {
+ self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
+}
         self.fire_database_timers(context, now);
         if now >= self.next_maintenance_at || self.databases.is_empty() {
             self.run_maintenance(context, now);
@@ -301,6 +313,7 @@ impl ShardService for DataService {
         }
         self.schema_reporter.handle_timer(context);
         self.run_kill_pass(context);
+        self.resume_watchers(context);
     }
 
     fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
@@ -328,6 +341,7 @@ impl ShardService for DataService {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
+        callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(intake.into_callers());

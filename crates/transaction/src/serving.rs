@@ -1,6 +1,7 @@
 //! The state of a database while this shard serves it, and the dispatch of its data operations.
 
 mod capacity;
+mod change_history;
 mod commit;
 mod drain;
 mod early_conflicts;
@@ -72,6 +73,7 @@ pub(crate) struct ServingCopy {
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
     stored_replies: stored_replies::StoredReplies,
+    change_history: change_history::ChangeHistory,
     should_resume: bool,
     /// A statement waits for a pending commit.
     is_apply_awaited: bool,
@@ -138,6 +140,7 @@ impl ServingCopy {
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
             stored_replies: Default::default(),
+            change_history: change_history::ChangeHistory::new(shard),
             should_resume: false,
             is_apply_awaited: false,
             conflict_count: 0,
@@ -185,7 +188,8 @@ impl ServingCopy {
         if self.unsent_replies.is_backlogged(front) && operation.get_statement().is_some() && !progress.has_executed {
             return Err(Blocked::UnsentReplies);
         }
-        let (mut response, validity, must_wait) = match self.run_operation(shard, operation, progress)? {
+        let previous_commit_time = self.change_history.get_commit_time();
+        let (mut response, validity, must_wait) = match self.run_operation(shard, caller, operation, progress)? {
             HandlerResult::NoResponse => return Ok(()),
             HandlerResult::Respond(response, validity) => (response, validity, false),
             HandlerResult::RespondWhenApplied(response, validity) => {
@@ -196,6 +200,9 @@ impl ServingCopy {
             self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
         }
         let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));
+        if self.change_history.get_commit_time() != previous_commit_time {
+ timer.operation_time = self.change_history.get_commit_time();
+}
         if must_wait && shard.state.applied_proposal < shard.state.last_proposal {
             timer.finish_execution(shard.now);
             let action = AppliedAction::Respond(caller, response, validity, Some(timer));
@@ -209,6 +216,7 @@ impl ServingCopy {
     fn run_operation(
         &mut self,
         shard: &mut Shard<'_>,
+        caller: Caller,
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
@@ -252,6 +260,9 @@ impl ServingCopy {
                 self.close_transaction(id, handle);
                 Ok(HandlerResult::NoResponse)
             }
+            DataOperation::ReadChanges { ref statement, ref request, wait_ms } => {
+ self.read_changes(shard, caller, (statement, request), wait_ms, progress)
+}
             DataOperation::KillCursor { cursor_id } => {
                 self.cursors.remove(&cursor_id);
                 Ok(HandlerResult::NoResponse)

@@ -1,10 +1,12 @@
 //! The state that the databases of one shard share, and their access to the log, jobs, calls and timers.
 
 use crate::activity::{CpuUsage, RequestTimer};
+use crate::commit_clock::CommitClock;
 use crate::resources::Resources;
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::serving::SchemaCache;
 use crate::task::TaskId;
+use crate::watchers::Watchers;
 use crate::work_meter::WorkMeter;
 use hearthdb_base::{DatabaseId, Instant, Job, JobId, WorkClock};
 use hearthdb_protocol::message::{CallId, Response};
@@ -51,6 +53,8 @@ pub(crate) struct ShardState {
     pub unapplied_parts: VecDeque<ProposalId>,
     pub cpu_usage: CpuUsage,
     pub schema_cache: SchemaCache,
+    pub commit_clock: CommitClock,
+    pub watchers: Watchers,
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,

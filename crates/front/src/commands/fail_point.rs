@@ -1,7 +1,7 @@
-//! The `failCommand` fail point of the drivers' test suites, available with `enable_test_commands`.
+//! The fail points of the drivers' test suites, available with `enable_test_commands`.
 
 use super::arguments::{Arguments, build_unsupported_error};
-use crate::failure::{RETRYABLE_WRITE_ERROR, RequestKind, TRANSIENT_TRANSACTION_ERROR};
+use crate::failure::{RESUMABLE_CHANGE_STREAM_ERROR, RETRYABLE_WRITE_ERROR, RequestKind, TRANSIENT_TRANSACTION_ERROR};
 use bson::raw::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
@@ -11,6 +11,10 @@ use std::time::Duration;
 const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
 /// The codes that MongoDB labels `TransientTransactionError` on any command of a transaction.
 const TRANSIENT_CODES: [i32; 9] = [24, 112, 239, 246, 249, 250, 251, 267, 272];
+/// Fails a `getMore` as if its cursor had, so the error of a change stream can have `ResumableChangeStreamError`.
+const GET_MORE_FAIL_POINT: &str = "failGetMoreAfterCursorCheckout";
+/// The codes that have that label besides `RETRYABLE_CODES`.
+const RESUMABLE_CODES: [i32; 5] = [63, 133, 150, 234, 13388];
 const DATA_FIELDS: [&str; 8] = [
     "failCommands",
     "appName",
@@ -48,7 +52,7 @@ impl FailPoint {
     pub fn parse(command: &RawDocument) -> Result<Self, CommandError> {
         let arguments = Arguments::from_command(command, &["mode", "data"])?;
         let name: &str = arguments.get_required("configureFailPoint")?;
-        if name != "failCommand" {
+        if name != "failCommand" && name != GET_MORE_FAIL_POINT {
             return Err(build_unsupported_error(&format!("configureFailPoint: {name}")));
         }
         let (skip_count, remaining_count) = match arguments.get_required("mode")? {
@@ -63,16 +67,21 @@ impl FailPoint {
         let copy_strings = |strings: Vec<&str>| strings.into_iter().map(String::from).collect();
         let is_blocking = data.get_optional("blockConnection")? == Some(true);
         let block_time_ms: u32 = if is_blocking { data.get_required("blockTimeMS")? } else { 0 };
-        Ok(Self {
+        let fail_point = Self {
             skip_count: skip_count.unwrap_or(0),
             remaining_count: remaining_count.unwrap_or(u32::MAX),
-            command_names: copy_strings(data.get_required("failCommands")?),
+            command_names: copy_strings(if name == GET_MORE_FAIL_POINT { vec!["getMore"] } else { data.get_required("failCommands")? }),
             application_name: data.get_optional::<&str>("appName")?.map(String::from),
             block_duration: Duration::from_millis(block_time_ms.into()),
             closes_connection: data.get_optional("closeConnection")? == Some(true),
             error_code: data.get_optional::<u32>("errorCode")?.map(|code| code as i32),
             error_labels: data.get_optional("errorLabels")?.map(copy_strings),
             write_concern_error: data.get_optional("writeConcernError")?.map(RawDocument::to_owned),
+        };
+        let is_resumable = |code: i32| RETRYABLE_CODES.contains(&code) || RESUMABLE_CODES.contains(&code);
+        Ok(match name == GET_MORE_FAIL_POINT && fail_point.error_code.is_some_and(is_resumable) {
+            true => Self { error_labels: Some(vec![RESUMABLE_CHANGE_STREAM_ERROR.into()]), ..fail_point },
+            false => fail_point,
         })
     }
 

@@ -97,7 +97,9 @@ impl FrontWorker {
         database_name: &str,
     ) -> bool {
         let Some(cursor) = self.shared.cursors.remove_cursor(user, cursor_id, database_name) else { return false };
-        self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
+        if cursor.stream.is_none() {
+ self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
+}
         true
     }
 
@@ -109,7 +111,7 @@ impl FrontWorker {
     ) {
         self.shared.clone().cursors.entries.retain_entries(keys, |&(_, cursor_id), cursor| {
             let is_killed = is_match(cursor);
-            if is_killed {
+            if is_killed && cursor.stream.is_none() {
                 self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
             }
             !is_killed

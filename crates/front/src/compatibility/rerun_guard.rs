@@ -53,6 +53,8 @@ pub struct SessionRequest {
     /// Set by `RerunGuard::check_statement`.
     pending_changes: PendingChanges,
     collection_hash: u64,
+    /// The time of the request's commit or snapshot, if a store has reported it. It has no mark.
+    pub store_time: Option<Timestamp>,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -143,7 +145,9 @@ impl SessionRequest {
         unix_time_ms: i64,
     ) -> Timestamp {
         let may_hide_mark = match (self.action, role.get_transaction()) {
-            (Action::Commit { .. }, _) if is_success => return convert_unix_time(unix_time_ms),
+            (Action::Commit { .. }, _) if is_success => {
+ return self.store_time.unwrap_or(convert_unix_time(unix_time_ms));
+}
             (action, Some(_)) => {
                 is_mapper || action == Action::Abort || !is_success && !matches!(role, TransactionRole::First(_))
             }
@@ -152,7 +156,8 @@ impl SessionRequest {
         if may_hide_mark || self.has_write_mark() {
             return MIN_TIME;
         }
-        Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 }.max(self.session_time.unwrap_or(MIN_TIME))
+        let clock_time = Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 };
+        self.store_time.unwrap_or(clock_time.max(self.session_time.unwrap_or(MIN_TIME)))
     }
 
     /// Returns the error for a request without a `RerunGuard`.
@@ -260,7 +265,7 @@ impl RerunGuard {
         };
         let mark = session_mark::build_write_mark(self.start_time, self.transaction);
         if removes_mark {
-            session_mark::build_next_time(mark).max(convert_unix_time(unix_time_ms))
+            session_mark::build_next_time(mark).max(request.store_time.unwrap_or(convert_unix_time(unix_time_ms)))
         } else if self.has_changed_objects {
             mark
         } else if self.is_interrupted && self.mapper == ObjectMapper::Mongoose {

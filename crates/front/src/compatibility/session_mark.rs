@@ -10,6 +10,7 @@
 use super::pending_changes::Amounts;
 use crate::commands::parser::SessionNumber;
 use bson::Timestamp;
+use hearthdb_base::CommitTime;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes no session's time. Some drivers take 0 seconds for a missing time.
@@ -25,8 +26,6 @@ const RERUN_KIND: u32 = 1;
 const AMOUNTS_KIND: u32 = 2;
 /// The transaction has an acknowledged write.
 const WRITE_KIND: u32 = 3;
-/// The increment of a clock reading is its milliseconds, shifted by this many bits.
-const MILLISECOND_SHIFT: u32 = 22;
 /// A mark that another session may have sent applies to this many later `txnNumber`s.
 pub const SHORT_MARK_RANGE: u32 = 8;
 /// Exceeds the attempts that `withTransaction` can lose to network errors within its 120 s.
@@ -36,12 +35,12 @@ pub fn convert_to_bits(time: Timestamp) -> u64 {
     u64::from(time.time) << u32::BITS | u64::from(time.increment)
 }
 
-fn convert_from_bits(bits: u64) -> Timestamp {
+pub fn convert_from_bits(bits: u64) -> Timestamp {
     Timestamp { time: (bits >> u32::BITS) as u32, increment: bits as u32 }
 }
 
 pub fn convert_unix_time(unix_time_ms: i64) -> Timestamp {
-    Timestamp { time: (unix_time_ms / 1000) as u32, increment: ((unix_time_ms % 1000) as u32) << MILLISECOND_SHIFT }
+    convert_from_bits(CommitTime::from_unix_ms(unix_time_ms).0)
 }
 
 fn get_kind(time: Timestamp) -> u32 {

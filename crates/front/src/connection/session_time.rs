@@ -4,9 +4,11 @@ use super::ActiveRequest;
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::Command;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
+use crate::compatibility::session_mark::convert_from_bits;
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use bson::Timestamp;
+use hearthdb_base::CommitTime;
 use hearthdb_document::Document;
 use hearthdb_protocol::worker::Context;
 
@@ -55,6 +57,13 @@ impl FrontWorker {
             (Some(failure), _) => failure,
             (None, Some(mapper)) => session_request.adjust_unguarded_failure(request.role, mapper, failure),
             (None, None) => failure,
+        }
+    }
+
+    /// `time` is from the store's response, or 0.
+    pub(crate) fn set_operation_time(&mut self, request: &ClientRequest, time: CommitTime) {
+        if let Some(active) = self.find_connection(request).and_then(|connection| connection.request.as_mut()) {
+            active.session_request.store_time = (time.0 > 0).then(|| convert_from_bits(time.0));
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A cursor is keyed by its user, so for every other user its id does not exist.
 
+use super::change_stream::StreamState;
 use crate::commands::parser::{Command, SessionId, SessionNumber};
 use crate::fair_pool::Charge;
 use crate::sharded_map::ShardedMap;
@@ -22,6 +23,8 @@ pub struct Cursor {
     pub position: CursorPosition,
     pub last_use_time: Instant,
     pub is_in_use: bool,
+    /// Set for a change stream, of which no store has any state.
+    pub stream: Option<Box<StreamState>>,
     /// Counts the cursor toward `max_cursors`.
     pub _charge: Arc<Charge>,
 }
@@ -71,6 +74,20 @@ impl CursorTable {
                 cursor.is_in_use = false;
             }
         });
+    }
+
+    pub fn finish_stream_batch(&self, user: UserId, cursor_id: i64, stream: StreamState, route: &Route, now: Instant) {
+        let key = (user, cursor_id);
+        self.entries.update_partition(&key, |entries| {
+            entries.entry(key).and_modify(|cursor| cursor.stream = Some(Box::new(stream)));
+        });
+        self.finish_batch(user, cursor_id, CursorPosition(0), route, now);
+    }
+
+    /// Restarts the cursor's idle timeout, and returns whether it exists.
+    pub fn renew_cursor(&self, user: UserId, cursor_id: i64, now: Instant) -> bool {
+        let key = (user, cursor_id);
+        self.entries.update_partition(&key, |entries| entries.get_mut(&key).map(|cursor| cursor.last_use_time = now)).is_some()
     }
 
     pub fn remove_cursor(&self, user: UserId, cursor_id: i64, database_name: &str) -> Option<Cursor> {

@@ -45,11 +45,18 @@ pub fn execute_on_empty_database(
     context: StatementContext<'_>,
     command: &[u8],
 ) -> Result<StatementOutput, CommandError> {
+    run_on_empty_database(StatementContext { cursor_id: 1, ..context }, |access, cache, context| hearthdb_query::execute_statement(access, cache, context, command))
+}
+
+pub fn run_on_empty_database(
+    context: StatementContext<'_>,
+    run: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache, &StatementContext<'_>) -> Result<StatementOutput, Interrupt>,
+) -> Result<StatementOutput, CommandError> {
     let limits = QueryLimits { max_memory_bytes: MAX_MEMORY_BYTES, ..context.limits };
-    let context = StatementContext { cursor_id: 1, limits, ..context };
+    let context = StatementContext { limits, ..context };
     let mut keyspace = EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
     let output =
-        catch_panic(|| hearthdb_query::execute_statement(&mut keyspace, &mut QueryCache::default(), &context, command))
+        catch_panic(|| run(&mut keyspace, &mut QueryCache::default(), &context))
             .map_err(|panic| CommandError::new(ErrorCode::InternalError, panic.to_string()))?;
     output.ok().filter(|output| output.cursor.is_none()).ok_or_else(|| {
         let message = format!("the command needs a stored database, and '{}' does not exist", context.database_name);

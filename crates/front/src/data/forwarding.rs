@@ -297,8 +297,9 @@ impl FrontWorker {
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
-            Response::TracedData(response, trace) => {
-                operation.trace = Some(trace);
+            Response::TimedData(response, time, trace) => {
+                self.set_operation_time(&operation.request, time);
+                operation.trace = trace.or(operation.trace.take());
                 Response::Data(response)
             }
             response => response,

@@ -245,6 +245,7 @@ impl FrontWorker {
                 position,
                 last_use_time: self.now,
                 is_in_use: false,
+                stream: None,
                 _charge: Arc::new(charge),
             };
             self.shared.cursors.insert_cursor(user, cursor_id, cursor);
@@ -272,7 +273,7 @@ impl FrontWorker {
         Ok(())
     }
 
-    fn build_home_region_field(&self, route: &Route) -> Option<RawDocumentBuf> {
+    pub(super) fn build_home_region_field(&self, route: &Route) -> Option<RawDocumentBuf> {
         let region = route.home.shard.region;
         (region != self.shared.settings.region).then(|| rawdoc! { "homeRegion": self.get_region_name(region) })
     }

@@ -1,5 +1,6 @@
 //! Authorizes data commands, commits and aborts, and turns them into operations for a store.
 
+use super::change_stream::{continue_stream, open_stream};
 use super::operation::{Operation, Stage};
 use super::recovery_token::RecoveryToken;
 use crate::authorization::{is_reserved_database, require_admin_database, require_role};
@@ -22,7 +23,7 @@ use hearthdb_protocol::catalog::{Role, STAGED_NAME_PREFIX, User, UserId};
 use hearthdb_protocol::data::{DataOperation, RetryIdentity, SchemaHint, SessionKey, Statement, TransactionId};
 use hearthdb_protocol::worker::Context;
 use hearthdb_protocol::write_inquiry::Numbering;
-use hearthdb_query::{CommandClass, classify_command};
+use hearthdb_query::{CommandClass, classify_command, is_change_stream};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -163,9 +164,17 @@ impl FrontWorker {
             }
             Some(transaction) => (transaction.database_name, transaction.store),
         };
+        if command.name == "aggregate" && is_change_stream(command.body.as_bytes()) {
+            return open_stream(self, context, request, user, command);
+        }
         let (cursor_id, cursor) = if command.name == "getMore" {
             let cursor_id = Arguments(&command.body).get_required("getMore")?;
-            (cursor_id, Some(self.shared.cursors.start_batch(&user, cursor_id, &command)?))
+            let mut cursor = self.shared.cursors.start_batch(&user, cursor_id, &command)?;
+            if let Some(state) = cursor.stream.take() {
+                continue_stream(self, context, request, user, &command, (cursor, *state));
+                return Ok(());
+            }
+            (cursor_id, Some(cursor))
         } else {
             ((context.generate_random() >> 1).max(1) as i64, None)
         };

@@ -1,22 +1,28 @@
 //! `create`, `collMod`, `drop`, `renameCollection` and `listCollections`.
 
-use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values};
-use sha2::{Digest, Sha256};
+use bytes::Bytes;
+use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values, to_text};
 
 use super::read::open_list_cursor;
 use super::{check_option_names, get_option, iter_options, parse_collection_name, parse_flag, refuse_option};
 use crate::StatementOutput;
+use crate::change_stream::STREAM_OPTIONS;
 use crate::definition::check_new_collection_name;
 use crate::metadata::{
     Collection, CollectionRecord, VALIDATION_OPTIONS, check_validation_options, merge_options,
     normalize_index_specification, select_collation,
 };
-use crate::statement::Statement;
-
-const UUID_SUBTYPE: u8 = 4;
+use crate::statement::{Statement, UUID_SUBTYPE};
 
 fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
     compare_values(Document::new(left).into(), Document::new(right).into(), None).is_eq()
+}
+
+/// Returns `options` with only the `STREAM_OPTIONS` of `command` applied.
+fn merge_stream_changes(options: &[u8], command: Document<'_>) -> Result<Bytes> {
+    let mut changes = Writer::default();
+    STREAM_OPTIONS.iter().for_each(|name| changes.append(name, command.get(name)));
+    merge_options(Document::new(options), changes.into_value().as_document())
 }
 
 /// Returns whether the collection has nothing but what the schema declares, and the collation in `options`.
@@ -34,6 +40,7 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
     for (option, value) in iter_options(command) {
         match option {
             b"validator" | b"validationLevel" | b"validationAction" | b"collation" => {}
+            _ if STREAM_OPTIONS.contains(&to_text(option)) => {}
             b"capped" if !value.is_truthy() => {}
             b"idIndex"
                 if normalize_index_specification(value.require_document(option)?, Document::new(&options), false)?
@@ -49,9 +56,11 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
         // The schema has created the collection, or kept it after `drop`, so for the client it does not exist yet.
         Some(existing) if is_only_declared(statement, existing.record, &options)? => {
             // The client's validator is probably one of the schema's versions, so it must not outlast the schema's.
-            if !existing.record.has_schema_validator() {
-                statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
-            }
+            let options = match existing.record.has_schema_validator() {
+                true => merge_stream_changes(&existing.record.options, command)?,
+                false => options,
+            };
+            statement.define_collection(CollectionRecord { options, ..existing.record.clone() })?
         }
         Some(existing) => {
             let (namespace, options) = (statement.format_namespace(name), existing.build_options()?);
@@ -66,7 +75,7 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
 }
 
 pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &[&VALIDATION_OPTIONS[..], &["index"]].concat())?;
+    check_option_names(command, &[&VALIDATION_OPTIONS[..], &STREAM_OPTIONS, &["index"]].concat())?;
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
     check_validation_options(command, statement.environment)?;
@@ -74,16 +83,21 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     let current_options = collection.build_options()?;
     let options = merge_options(Document::new(&current_options), command)?;
     let declared_options = record.schema_options.as_deref().map(Document::new).unwrap_or_default();
+    let is_changed = |name: &&str| Document::new(&options).get(name) != declared_options.get(name);
+    if let Some(name) = STREAM_OPTIONS.iter().filter(|name| !declared_options.get(name).is_missing()).copied().find(is_changed) {
+        fail!(IllegalOperation, "{name} of {:?} comes from the database's schema; use applySchema", record.name);
+    }
     let changes_declaration = match record.has_schema_validator() {
-        true => !are_equal_options(&options, &current_options),
+        true => !are_equal_options(&options, &merge_stream_changes(&current_options, command)?),
         false => declared_options.iter().any(|(name, value)| Document::new(&options).get(name) != value),
     };
     if changes_declaration {
         fail!(IllegalOperation, "the validator of {:?} comes from the database's schema; use applySchema", record.name);
     }
-    if !record.has_schema_validator() {
-        record.options = merge_options(Document::new(&record.options), command)?;
-    }
+    record.options = match record.has_schema_validator() {
+        true => merge_stream_changes(&record.options, command)?,
+        false => merge_options(Document::new(&record.options), command)?,
+    };
     let mut reply = Writer::default();
     if !get_option(command, "index").is_missing() {
         change_expiry(collection, command.get("index").require_document("index")?, &mut record, &mut reply)?;
@@ -130,6 +144,7 @@ pub(super) fn drop_collection(statement: &Statement<'_>, command: Document<'_>) 
     check_option_names(command, &[])?;
     let mut reply = Writer::default();
     if let Some(collection) = statement.get_metadata().find_collection(parse_collection_name(command)?) {
+        statement.capture_drop(&collection.record.name)?;
         statement.drop_collection(collection.record)?;
         reply.append("nIndexesWas", collection.indexes.len());
         reply.append("ns", statement.format_namespace(&collection.record.name).as_str());
@@ -179,6 +194,7 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
         Some(_) => fail!(NamespaceExists, "target namespace exists: {target_name:?}"),
         None => {}
     }
+    statement.capture_rename(source_name, target_name, target.is_some())?;
     statement.change_definitions(|definitions| {
         definitions
             .collections
@@ -206,9 +222,8 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
     for collection in metadata.get_collections() {
         let name = collection.record.name.as_str();
         statement.environment.charge_work(1500 + collection.record.options.len())?;
-        // Deriving the UUID from the namespace keeps the stored definitions equal across databases.
-        let digest = Sha256::digest(statement.format_namespace(name));
-        let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &digest[..16]) };
+        let uuid = statement.derive_uuid(name);
+        let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &uuid) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
         let options: &[u8] = if excludes_schema { &collection.record.options } else { &options };
         let description = build_document! {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hearthdb_document::{Document, Result, Selection, Update, Value};
 
 use super::iter_options;
+use crate::change_stream::UpdateKind;
 use crate::query::{Query, Source};
 use crate::writer::{Bypasses, CollectionWriter};
 
@@ -144,7 +145,8 @@ impl<'a> Modification<'a> {
                         current = writer.replace_empty_timestamps(current)?;
                     }
                     if updated.is_always_modified || current != previous {
-                        writer.replace_document(Document::new(&previous), &current)?;
+                        let kind = UpdateKind::from_specification(self.update);
+ writer.replace_document(Document::new(&previous), &current, kind)?;
                         outcome.modified_count += 1;
                     }
                     outcome.current = Some(current);

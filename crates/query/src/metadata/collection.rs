@@ -8,6 +8,7 @@ use hearthdb_document::{
 };
 
 use super::{CollectionRecord, Index, IndexBuild};
+use crate::change_stream::{check_stream_options, merge_stream_options};
 
 pub(crate) const VALIDATION_OPTIONS: [&str; 3] = ["validator", "validationLevel", "validationAction"];
 
@@ -35,6 +36,7 @@ pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Res
     {
         merged.append("collation", collation.get_specification());
     }
+    merge_stream_options(&mut merged, options, changes);
     Ok(merged.into_bytes().into())
 }
 
@@ -69,6 +71,7 @@ fn parse_validation_options<'a>(
 
 /// Checks the validation options of a command. `Collection::parse` accepts more, because it reads stored ones.
 pub(crate) fn check_validation_options(command: Document<'_>, environment: &Environment<'_>) -> Result<()> {
+    check_stream_options(command)?;
     parse_validation_options([Document::EMPTY, command], &Scope::new(environment, None, &[])).map(drop)
 }
 
@@ -133,9 +136,11 @@ impl<'a> Collection<'a> {
 
     /// Returns the options in effect, including those from the schema.
     pub fn build_options(&self) -> Result<Bytes> {
-        let collation = build_document! { "collation" => Document::new(&self.record.options).get("collation") };
         let [own_options, schema_options] = get_validation_options(self.record);
-        merge_options(Document::new(&merge_options(own_options, schema_options)?), collation.as_document())
+        let mut other_options = Writer::default();
+        other_options.append("collation", Document::new(&self.record.options).get("collation"));
+        merge_stream_options(&mut other_options, Document::new(&self.record.options), schema_options);
+        merge_options(Document::new(&merge_options(own_options, schema_options)?), other_options.into_value().as_document())
     }
 
     /// Checks `document`, which replaces `previous`, against the validator.

@@ -74,7 +74,8 @@ pub fn is_unaffected_by_progress(
                 && has_only_new_indexes()
                 && !has_write(&documents.start, documents.end.as_deref().unwrap_or(END_POSITION)))
     };
-    previous.collections.len() == current.collections.len()
+    previous.records_changes == current.records_changes
+        && previous.collections.len() == current.collections.len()
         && previous.collections.iter().zip(&current.collections).all(is_equivalent)
         && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes)
         && !has_write_between(counted_positions, &encode_prefix(ID_RANGE.start), END_POSITION)

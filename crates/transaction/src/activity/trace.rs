@@ -1,6 +1,6 @@
 //! Measures the stages of one request. A request that never waits costs no allocation.
 
-use hearthdb_base::Instant;
+use hearthdb_base::{CommitTime, Instant};
 use hearthdb_protocol::activity::{MIN_TRACED_DURATION, OperationState, RequestTrace};
 use hearthdb_protocol::message::Response;
 use std::time::Duration;
@@ -12,6 +12,8 @@ pub(crate) struct RequestTimer {
     pub last_delivered_at: Instant,
     /// Set if the response then waits for replication.
     executed_at: Option<Instant>,
+    /// That of the request's commit, or for a read a time above no commit that it has missed. Otherwise 0.
+    pub operation_time: CommitTime,
     has_run: bool,
     trace: Option<Box<RequestTrace>>,
 }
@@ -51,7 +53,7 @@ impl RequestTimer {
         self.executed_at = Some(now);
     }
 
-    /// Adds the trace to the data response of a slow request.
+    /// Adds `operation_time` to a data response, and the trace to that of a slow request.
     pub fn attach_trace(self, response: Response, now: Instant) -> Response {
         match response {
             Response::Data(response) if now - self.received_at >= MIN_TRACED_DURATION => {
@@ -59,8 +61,11 @@ impl RequestTimer {
                 let blocked_us = trace.queue_us + trace.wait_us + trace.read_us;
                 trace.execution_us = to_micros(executed_at - self.received_at).saturating_sub(blocked_us);
                 trace.completion_us = to_micros(now - executed_at);
-                Response::TracedData(response, trace)
+                Response::TimedData(response, self.operation_time, Some(trace))
             }
+            Response::Data(response) if self.operation_time != CommitTime::default() => {
+ Response::TimedData(response, self.operation_time, None)
+}
             response => response,
         }
     }

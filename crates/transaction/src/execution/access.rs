@@ -106,6 +106,7 @@ impl<'a> Access<'a> {
                 max_document_depth: limits.max_document_depth,
                 max_step_bytes: QueryLimits::default().max_step_bytes.min(limits.max_transaction_write_bytes / 2),
                 min_measured_bytes: limits.max_database_bytes / 4,
+                max_history_bytes: limits.get_max_history_bytes(),
                 ..QueryLimits::default()
             },
         };
@@ -119,6 +120,7 @@ impl<'a> Access<'a> {
                 self.request_erasure(output.requests_erasure.then_some(LogPosition::MAX)).map(|()| output)
             }
             ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
+            ProgramKind::ReadChanges(request) => hearthdb_query::read_changes(self, cache, &context, command, request),
             ProgramKind::ApplySchema => hearthdb_query::apply_schema(self, cache, &context, command),
             ProgramKind::Maintain(step) => {
                 let output = hearthdb_query::run_maintenance(self, cache, &context, step.maintenance)?;
@@ -310,6 +312,12 @@ impl KeyValueAccess for Access<'_> {
         value.iter().for_each(|value| self.record_value_size(key, value));
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
+    }
+
+    fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.charge_work_ns(LOOKUP_NS)?;
+        let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
+        result.map_err(|error| self.record_read_error(&error))
     }
 
     fn scan(

@@ -120,6 +120,10 @@ impl JobQueues {
         self.query_queue.len() >= MAX_QUEUED_QUERY_COUNT
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.query_queue.len() >= MAX_QUEUED_QUERY_COUNT / 2
+    }
+
     pub fn remove_queued(&mut self, id: TaskId) {
         self.read_queue.retain(|other| *other != id);
         self.query_queue.retain(|other| *other != id);

@@ -132,7 +132,7 @@ impl ServingCopy {
         outcome.write_record(id.number, reply, written_at, self.get_outcome_expiry(shard), &mut writes);
         shard.resources.commits.increment(1);
         self.priorities.remove_session(id.session);
-        self.propose_writes(shard, writes);
+        self.propose_commit(shard, writes, reply.is_none().then_some(id));
     }
 
     /// Returns the position before which outcome records have expired.
@@ -144,8 +144,16 @@ impl ServingCopy {
         }
     }
 
-    pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, mut writes: WriteSet) -> ProposalId {
+    pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, writes: WriteSet) -> ProposalId {
+        self.propose_commit(shard, writes, None)
+    }
+
+    /// `transaction` is set for a multi-statement transaction.
+    fn propose_commit(&mut self, shard: &mut Shard<'_>, mut writes: WriteSet, transaction: Option<TransactionId>) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
+        if self.change_history.stamp_commit(shard, &mut writes, transaction) {
+ self.executor.add_maintenance(hearthdb_query::Maintenance::Continue);
+}
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);

@@ -123,7 +123,10 @@ impl Database {
         if let TaskKind::Data(caller, request) = &task.kind {
             if self.killed_requests.contains_request(*caller) {
                 task.progress.cancellation = Some(Cancellation::Killed);
-            } else if self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some() {
+            } else if match request.operation {
+ DataOperation::ReadChanges { .. } => self.scheduler.is_half_full(),
+ _ => self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some(),
+} {
                 return shard.send_response(*caller, Response::Data(DataResponse::Overloaded), Validity::Permanent);
             } else if let Some(statement) = request.operation.get_statement() {
                 match self.held_commands.charge_command(&shard.resources.store_memory.commands, statement.command.len())

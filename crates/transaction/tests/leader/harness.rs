@@ -337,7 +337,7 @@ impl TestShard {
 
     pub fn get_response(&self, caller: Caller) -> Option<DataResponse> {
         self.context.responses.get(&caller).map(|(response, _)| match response {
-            Response::Data(response) | Response::TracedData(response, _) => response.clone(),
+            Response::Data(response) | Response::TimedData(response, ..) => response.clone(),
             other => panic!("expected a data response: {other:?}"),
         })
     }

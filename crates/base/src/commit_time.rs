@@ -1,0 +1,50 @@
+//! The hybrid clock reading that identifies a commit within its database.
+
+use serde::{Deserialize, Serialize};
+
+const COUNTER_BITS: u32 = 18;
+/// The counter, and the two bits in which a front marks the `operationTime` of an object mapper's session.
+const LOW_BITS: u32 = COUNTER_BITS + 2;
+const MILLISECOND_SHIFT: u32 = 22;
+
+/// The bits of a BSON timestamp: 32 for the seconds, 10 for the milliseconds, and a counter whose bits 18 and 19 are 0.
+/// The default, 0, stands for an unknown time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitTime(pub u64);
+
+impl CommitTime {
+    /// Returns the first time of the millisecond.
+    pub fn from_unix_ms(unix_time_ms: i64) -> Self {
+        let time_ms = unix_time_ms.clamp(0, i64::from(u32::MAX) * 1000) as u64;
+        Self((time_ms / 1000) << u32::BITS | (time_ms % 1000) << MILLISECOND_SHIFT)
+    }
+
+    pub fn to_unix_ms(self) -> i64 {
+        (self.0 >> u32::BITS) as i64 * 1000 + i64::from(self.0 as u32 >> MILLISECOND_SHIFT).min(999)
+    }
+
+    /// Returns the least time above this one.
+    pub fn get_successor(self) -> Self {
+        let next = self.0.saturating_add(1);
+        let has_mark = (next >> COUNTER_BITS) % 4 != 0;
+        Self(if has_mark { (next | ((1 << LOW_BITS) - 1)).saturating_add(1) } else { next })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skip_mark_bits_and_carry_into_the_next_millisecond() {
+        let start = CommitTime::from_unix_ms(1_800_000_000_123);
+        let mut time = start;
+        for _ in 0..4 << COUNTER_BITS {
+            assert_eq!(time.to_unix_ms(), 1_800_000_000_123);
+            let next = time.get_successor();
+            assert!(next > time && next.0 & (3 << COUNTER_BITS) == 0, "time={time:?}");
+            time = next;
+        }
+        assert_eq!(time, CommitTime::from_unix_ms(1_800_000_000_124));
+    }
+}

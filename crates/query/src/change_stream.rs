@@ -1,0 +1,34 @@
+//! The change history of a database, and the change streams that read it.
+//!
+//! The history is a set of `rows` in the database's own keyspace, so it replicates, fails over and moves with the
+//! documents. A statement `capture`s its events as ordinary writes, which savepoints, repairs and staging therefore
+//! cover. Their keys name a batch, not a time. The leader adds the row that orders the batch when it proposes the commit.
+//! A `reader` keeps no state: its position is a resume `token`.
+//!
+//! # Invariants
+//! - While `Definitions::records_changes` is set, each change of a document or a definition has an event in its commit.
+//!   Every statement reads the definitions, so a transaction that overlaps the start of recording is repaired or aborted.
+//! - The times of the commit rows increase strictly in commit order, across terms and moves.
+//! - `retention` deletes commits oldest first, and keeps the row of the last one that it has trimmed. A position is valid
+//!   only while its commit has a row, so a reader detects every gap.
+
+mod capture;
+mod event;
+mod options;
+mod reader;
+mod retention;
+mod rows;
+mod token;
+mod update_description;
+
+pub(crate) use capture::{UpdateKind, check_stream_options, merge_stream_options};
+pub use options::{find_resumed_database, is_change_stream};
+pub(crate) use reader::read_batch;
+pub use reader::{ChangeBatch, ChangeRequest, CollectionNames};
+pub use rows::{HISTORY_HEAD_KEY, HistoryHead, SealedCommit, UnsealedCommit};
+pub use token::ResumeToken;
+
+/// The options of a collection, which `create`, `collMod` and a schema can set.
+pub(crate) const STREAM_OPTIONS: [&str; 2] = [IMAGES_OPTION, RETENTION_OPTION];
+const IMAGES_OPTION: &str = "changeStreamPreAndPostImages";
+const RETENTION_OPTION: &str = "changeStreamRetentionSeconds";

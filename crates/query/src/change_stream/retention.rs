@@ -1,0 +1,96 @@
+//! Trims the change history to its retention and its size limit, and stops recording for a database that nobody watches.
+
+use bytes::Bytes;
+use hearthdb_base::CommitTime;
+use hearthdb_document::Result;
+
+use super::RETENTION_OPTION;
+use super::rows::{
+    CommitRow, HistoryHead, WATCH_TIME_KEY, build_commit_range, build_event_range, decode_commit_key, decode_row,
+    encode_row,
+};
+use crate::Maintenance;
+use crate::keyspace::StepBudget;
+use crate::statement::Statement;
+
+const DEFAULT_RETENTION_MS: i64 = 3_600_000;
+/// A stream stores the time of its read if the stored one is this old.
+const WATCH_TIME_PRECISION_MS: i64 = DEFAULT_RETENTION_MS / 4;
+/// The commits of a database request a trim once per this interval, and per this fraction of the size limit.
+const TRIM_INTERVAL_MS: i64 = 300_000;
+const TRIM_SIZE_DIVISOR: u64 = 16;
+
+/// Depends on no state, because a database leaves its leader's memory between most commits.
+pub(super) fn is_trim_due(previous: &HistoryHead, head: &HistoryHead, max_history_bytes: u64) -> bool {
+    let size_interval = (max_history_bytes / TRIM_SIZE_DIVISOR).max(1);
+    let get_period =
+        |head: &HistoryHead| (head.time.to_unix_ms() / TRIM_INTERVAL_MS, head.commit.get_total_bytes() / size_interval);
+    get_period(previous) != get_period(head)
+}
+
+impl Statement<'_> {
+    /// The collections share one history, so the longest retention applies to all of them.
+    pub(super) fn get_retention_ms(&self) -> i64 {
+        let metadata = self.borrow_metadata();
+        let seconds = metadata.get_records().iter().map(|record| record.get_stream_option(RETENTION_OPTION).as_integer());
+        seconds.max().flatten().map_or(DEFAULT_RETENTION_MS, |seconds| seconds.saturating_mul(1000))
+    }
+
+    fn read_watch_time_ms(&self) -> Result<Option<i64>> {
+        self.keyspace.get(WATCH_TIME_KEY)?.map(|row| decode_row(&row)).transpose()
+    }
+
+    /// Requests `Maintenance::RecordWatch` if recording has not started, or could otherwise stop.
+    pub(super) fn request_recording(&self) -> Result<()> {
+        let is_recent = |time_ms: i64| self.context.now_ms.abs_diff(time_ms) < WATCH_TIME_PRECISION_MS as u64;
+        if !self.is_recording_changes() || !self.read_watch_time_ms()?.is_some_and(is_recent) {
+            self.maintenance.set(Some(Maintenance::RecordWatch));
+        }
+        Ok(())
+    }
+
+    pub fn record_watch(&self) -> Result<()> {
+        self.start_recording()?;
+        self.keyspace.put(Bytes::from_static(WATCH_TIME_KEY), encode_row(&self.context.now_ms))
+    }
+
+    /// Deletes one step's share of the expired commits, or with `erases_all` of all commits. Returns whether some remain.
+    pub fn trim_change_history(&self, erases_all: bool) -> Result<bool> {
+        let row = self.read_head_row()?;
+        if row.head.time == CommitTime::default() {
+            return Ok(erases_all && row.draft.is_some());
+        }
+        let time_ms = self.get_expiry_time_ms();
+        if self.is_recording_changes()
+            && !self.borrow_metadata().get_records().iter().any(|record| record.requires_recording())
+            && self.read_watch_time_ms()? < Some(time_ms - DEFAULT_RETENTION_MS - WATCH_TIME_PRECISION_MS)
+        {
+            self.change_definitions(|definitions| definitions.records_changes = false)?;
+        }
+        let (erases_all, min_time_ms) = (erases_all || !self.is_recording_changes(), time_ms - self.get_retention_ms());
+        let min_total_bytes = row.head.commit.get_total_bytes().saturating_sub(self.context.limits.max_history_bytes);
+        let (budget, mut trimmed_key) = (StepBudget::new(self.context.limits.max_step_bytes), None);
+        // The range excludes later commits, which must not conflict with this step.
+        let mut range = build_commit_range(CommitTime::default(), row.head.time.get_successor());
+        self.keyspace.visit_rows(&mut range, false, 2, |key, value| {
+            let (time, commit) = (decode_commit_key(key), decode_row::<CommitRow>(&value)?);
+            // A commit that exceeds the limit by itself stays until the next one, so that a waiting stream can read it.
+            let is_above_limit = commit.previous_bytes < min_total_bytes && time < row.head.time;
+            if !erases_all && !is_above_limit && time.to_unix_ms() >= min_time_ms {
+                return Ok(false);
+            }
+            if let Some(key) = trimmed_key.replace(Bytes::copy_from_slice(key)) {
+                budget.charge_write(key.len());
+                self.keyspace.delete(key)?;
+            }
+            self.keyspace.visit_rows(&mut build_event_range(&commit, 0), false, usize::MAX, |key, value| {
+                budget.charge_read(value.len());
+                budget.charge_write(key.len());
+                self.keyspace.delete(Bytes::copy_from_slice(key)).map(|()| !budget.is_exhausted())
+            })?;
+            Ok(!budget.is_exhausted())
+        })?;
+        // The step's own deletions of expired documents have events, which only the next step can erase.
+        Ok((budget.is_exhausted() && trimmed_key.is_some()) || (erases_all && row.draft.is_some()))
+    }
+}

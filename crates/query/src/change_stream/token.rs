@@ -1,0 +1,127 @@
+//! Resume tokens: `{_data: HEX}`, whose digits sort in the order of a stream's events.
+
+use hearthdb_base::{CommitTime, DatabaseId};
+use hearthdb_document::{OwnedValue, Result, Value};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+const FORMAT_VERSION: u8 = 1;
+const TOKEN_BYTES: usize = 32;
+const HEX_DIGITS: &[u8; 16] = b"0123456789ABCDEF";
+
+/// How far a stream has come toward its end. The order of the variants is part of the format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Phase {
+    #[default]
+    Active,
+    /// The event has dropped or renamed the stream's collection, and `invalidate` follows.
+    CollectionRemoved,
+    CollectionInvalidated,
+    /// The database no longer exists, and `ResumeToken::ordinal` counts the `drop` events so far.
+    DroppingDatabase,
+    DatabaseDropped,
+    DatabaseInvalidated,
+}
+
+const PHASES: [Phase; 6] = [
+    Phase::Active,
+    Phase::CollectionRemoved,
+    Phase::CollectionInvalidated,
+    Phase::DroppingDatabase,
+    Phase::DatabaseDropped,
+    Phase::DatabaseInvalidated,
+];
+
+/// A position in the history of one database. It names no node, shard or term, so it is valid on any front.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumeToken {
+    pub(super) time: CommitTime,
+    /// The end of the last consumed event of the commit at `time`.
+    pub(super) offset: u32,
+    pub(super) phase: Phase,
+    /// While `Phase::Active`, the number of consumed fragments of the next event.
+    pub(super) ordinal: u16,
+    /// That of the commit. It is 0 for the position before `time`, at which there need not be a commit.
+    pub(super) nonce: u32,
+    pub(super) database: u64,
+    /// Distinguishes another database from a dropped one of the same name.
+    pub(super) name_hash: u32,
+}
+
+pub(super) fn hash_database_name(name: &str) -> u32 {
+    u32::from_be_bytes(*Sha256::digest(name).first_chunk().expect("a digest has 32 bytes"))
+}
+
+impl ResumeToken {
+    /// Returns the position before all commits at or after `time`.
+    pub(super) fn from_time(time: CommitTime, database: DatabaseId, database_name: &str) -> Self {
+        Self { time, database: database.0, name_hash: hash_database_name(database_name), ..Self::default() }
+    }
+
+    pub fn get_database(&self) -> DatabaseId {
+        DatabaseId(self.database)
+    }
+
+    pub(super) fn encode_token(&self) -> OwnedValue {
+        let fields: [&[u8]; 8] = [
+            &[FORMAT_VERSION],
+            &self.time.0.to_be_bytes(),
+            &self.offset.to_be_bytes(),
+            &[self.phase as u8],
+            &self.ordinal.to_be_bytes(),
+            &self.nonce.to_be_bytes(),
+            &self.database.to_be_bytes(),
+            &self.name_hash.to_be_bytes(),
+        ];
+        let mut digits = [0; 2 * TOKEN_BYTES];
+        for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(fields.into_iter().flatten()) {
+            *pair = [byte >> 4, byte & 15].map(|digit| HEX_DIGITS[usize::from(digit)]);
+        }
+        build_document! { "_data" => Value::String(&digits) }
+    }
+
+    /// `option_name` names the token in errors.
+    pub(super) fn decode_token(token: Value<'_>, option_name: &str) -> Result<Self> {
+        let Value::String(digits) = token.require_document(option_name)?.get("_data") else {
+            fail!(40647, "'{option_name}' must be a resume token, with a string in '_data', but is {token}");
+        };
+        Self::decode_digits(digits)
+            .ok_or_else(|| build_error!(FailedToParse, "'{option_name}' is not a resume token of this server: {token}"))
+    }
+
+    fn decode_digits(digits: &[u8]) -> Option<Self> {
+        let digits: &[u8; 2 * TOKEN_BYTES] = digits.try_into().ok()?;
+        let mut digits = digits.iter().map(|digit| HEX_DIGITS.iter().position(|other| other == digit));
+        let mut read_number =
+            |size_bytes: usize| digits.by_ref().take(2 * size_bytes).try_fold(0, |number, digit| Some(number << 4 | digit? as u64));
+        if read_number(1)? != u64::from(FORMAT_VERSION) {
+            return None;
+        }
+        Some(Self {
+            time: CommitTime(read_number(8)?),
+            offset: read_number(4)? as u32,
+            phase: *PHASES.get(read_number(1)? as usize)?,
+            ordinal: read_number(2)? as u16,
+            nonce: read_number(4)? as u32,
+            database: read_number(8)?,
+            name_hash: read_number(4)? as u32,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_resume_tokens() {
+        let get_digits = |token: ResumeToken| token.encode_token().as_document().get("_data").as_str().unwrap().to_owned();
+        let first = ResumeToken::from_time(CommitTime::from_unix_ms(1_800_000_000_000), DatabaseId(7), "user_42");
+        let second = ResumeToken { offset: 300, phase: Phase::DroppingDatabase, ordinal: 2, nonce: 9, ..first };
+        assert!(get_digits(first) < get_digits(second));
+        hearthdb_fuzz::run_target([first, second].map(|token| get_digits(token).into_bytes()), |digits| {
+            let token = ResumeToken::decode_digits(digits);
+            token.inspect(|token| assert_eq!(get_digits(*token).as_bytes(), digits)).is_some()
+        });
+    }
+}
