@@ -3,7 +3,12 @@
 use bytes::Bytes;
 use hearthdb_document::{CommandError, OwnedValue, Writer};
 
+use crate::metadata::Metadata;
 use crate::{Cursor, ExpiryForecast, SchemaContext};
+
+/// Refers to an entry of a `QueryCache`, and does not keep it alive. The default refers to none.
+#[derive(Clone, Default)]
+pub struct KnownDefinitions(pub(crate) std::sync::Weak<Metadata>);
 
 /// The caller stopped the statement, and remembers why. It must discard the statement's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +22,12 @@ pub trait KeyValueAccess {
     /// Like `get`, but a concurrent commit that writes `key` causes no conflict.
     fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         self.get(key)
+    }
+
+    /// Returns where statements remember the parsed value of `METADATA_KEY`, if the caller can tell that the row is
+    /// the same for all that use it. `Some` counts as a read of that row.
+    fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {
+        None
     }
 
     /// Appends up to `limit` rows of `start..end` to `rows`. Fewer than `limit` means that the range is exhausted.
