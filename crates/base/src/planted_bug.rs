@@ -22,6 +22,8 @@ define_planted_bugs! {
     NoFsync,
     /// A front accepts a leader's response without a quorum's confirmation of its term.
     NoTermProbe,
+    /// A change stream reads the commits that are still being replicated.
+    StreamOfPendingCommits,
     /// A scan records the keys that it read instead of its range.
     NoRangeCheck,
     /// The source of a move accepts writes after it has sent the last changes.

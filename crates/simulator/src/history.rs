@@ -3,6 +3,7 @@
 //! Each key holds a list to which transactions append unique values. The final list therefore gives the order of the
 //! key's versions, and each read names the version that it saw.
 
+use crate::change_stream::StreamRecord;
 use crate::network::MILLISECOND;
 use crate::node::compute_unix_time_ms;
 use std::collections::BTreeMap;
@@ -94,6 +95,7 @@ pub struct MoveRequest {
 #[derive(Default)]
 pub struct DatabaseHistory {
     pub attempts: Vec<Attempt>,
+    pub streams: Vec<StreamRecord>,
     pub last_value: Value,
     pub first_region: &'static str,
     pub move_requests: Vec<MoveRequest>,

@@ -1,6 +1,7 @@
 //! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
 
 use crate::Random;
+use crate::change_stream::watch_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
 use crate::driver::{Driver, list_documents};
@@ -176,6 +177,12 @@ fn start_data_clients(simulation: &Rc<Simulation>, names: &[String], end_time: u
         let region = if is_local { choose_home_region(simulation) } else { simulation.choose_value(&REGION_NAMES) };
         let client = Client::new(Driver::new(simulation, region, ROOT_USER), profile);
         simulation.spawn_task(client.run_until(names.to_vec(), end_time));
+    }
+    for name in names.iter().filter(|_| simulation.draw_bool(0.5)) {
+        for _ in 0..simulation.draw_number(1..3) {
+            let driver = Driver::new(simulation, simulation.choose_value(&REGION_NAMES), ROOT_USER);
+            simulation.spawn_task(watch_database(driver, name.clone(), end_time));
+        }
     }
 }
 

@@ -19,6 +19,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "ErasureChecked",
     "LateRetryAnswered",
     "SplitTransaction",
+    "StreamVerified",
     "Revoked",
     "Error462",
     "Error14031",
@@ -63,7 +64,7 @@ fn replay_a_seed_exactly() {
 fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
     match bug {
         PlantedBug::NoFsync => vec![Fault::CrashGroup],
-        PlantedBug::NoTermProbe => vec![Fault::SplitGroup],
+        PlantedBug::NoTermProbe | PlantedBug::StreamOfPendingCommits => vec![Fault::SplitGroup],
         PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
         PlantedBug::NoRangeCheck | PlantedBug::NoMoveFence | PlantedBug::NoOutcomeRecord => vec![Fault::Pause],
         PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],

@@ -296,8 +296,8 @@ impl ShardService for DataService {
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
         if self.state.commit_clock.get_latest_time() == Default::default() {
- self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
-}
+            self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
+        }
         self.fire_database_timers(context, now);
         if now >= self.next_maintenance_at || self.databases.is_empty() {
             self.run_maintenance(context, now);

@@ -201,8 +201,8 @@ impl ServingCopy {
         }
         let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));
         if self.change_history.get_commit_time() != previous_commit_time {
- timer.operation_time = self.change_history.get_commit_time();
-}
+            timer.operation_time = self.change_history.get_commit_time();
+        }
         if must_wait && shard.state.applied_proposal < shard.state.last_proposal {
             timer.finish_execution(shard.now);
             let action = AppliedAction::Respond(caller, response, validity, Some(timer));
@@ -261,8 +261,8 @@ impl ServingCopy {
                 Ok(HandlerResult::NoResponse)
             }
             DataOperation::ReadChanges { ref statement, ref request, wait_ms } => {
- self.read_changes(shard, caller, (statement, request), wait_ms, progress)
-}
+                self.read_changes(shard, caller, (statement, request), wait_ms, progress)
+            }
             DataOperation::KillCursor { cursor_id } => {
                 self.cursors.remove(&cursor_id);
                 Ok(HandlerResult::NoResponse)

@@ -33,7 +33,13 @@ pub(crate) struct Watchers {
 
 impl Watchers {
     /// A resend keeps the deadline of the first delivery.
-    pub fn add_watcher(&mut self, context: &mut dyn LeaderContext, database: DatabaseId, caller: Caller, watcher: Watcher) {
+    pub fn add_watcher(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: DatabaseId,
+        caller: Caller,
+        watcher: Watcher,
+    ) {
         let deadline = self.waiting.entry((database, caller)).or_insert(watcher).deadline;
         self.deadlines.insert((deadline, database, caller));
         context.set_timer(deadline);
@@ -46,7 +52,11 @@ impl Watchers {
     }
 
     /// Responds to the reads that have timed out, and returns those that must run again.
-    pub fn take_ready_reads(&mut self, context: &mut dyn LeaderContext, applied: ProposalId) -> Vec<(Caller, DataRequest)> {
+    pub fn take_ready_reads(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        applied: ProposalId,
+    ) -> Vec<(Caller, DataRequest)> {
         let mut reads = Vec::new();
         if self.waiting.is_empty() && self.wakeups.is_empty() {
             return reads;
@@ -63,7 +73,9 @@ impl Watchers {
             self.deadlines.remove(&(watcher.deadline, database, caller));
             match watcher.request.filter(|_| woken.is_some()) {
                 Some(request) => reads.push((caller, request)),
-                None => context.send_unconfirmed_response(caller, Response::Data(build_batch_response(watcher.empty_batch))),
+                None => {
+                    context.send_unconfirmed_response(caller, Response::Data(build_batch_response(watcher.empty_batch)))
+                }
             }
         }
         context.set_timer(now);

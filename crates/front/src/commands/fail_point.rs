@@ -70,7 +70,11 @@ impl FailPoint {
         let fail_point = Self {
             skip_count: skip_count.unwrap_or(0),
             remaining_count: remaining_count.unwrap_or(u32::MAX),
-            command_names: copy_strings(if name == GET_MORE_FAIL_POINT { vec!["getMore"] } else { data.get_required("failCommands")? }),
+            command_names: copy_strings(if name == GET_MORE_FAIL_POINT {
+                vec!["getMore"]
+            } else {
+                data.get_required("failCommands")?
+            }),
             application_name: data.get_optional::<&str>("appName")?.map(String::from),
             block_duration: Duration::from_millis(block_time_ms.into()),
             closes_connection: data.get_optional("closeConnection")? == Some(true),

@@ -98,8 +98,8 @@ impl FrontWorker {
     ) -> bool {
         let Some(cursor) = self.shared.cursors.remove_cursor(user, cursor_id, database_name) else { return false };
         if cursor.stream.is_none() {
- self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
-}
+            self.send_one_way(context, &cursor.route, DataOperation::KillCursor { cursor_id });
+        }
         true
     }
 

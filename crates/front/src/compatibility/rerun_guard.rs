@@ -146,8 +146,8 @@ impl SessionRequest {
     ) -> Timestamp {
         let may_hide_mark = match (self.action, role.get_transaction()) {
             (Action::Commit { .. }, _) if is_success => {
- return self.store_time.unwrap_or(convert_unix_time(unix_time_ms));
-}
+                return self.store_time.unwrap_or(convert_unix_time(unix_time_ms));
+            }
             (action, Some(_)) => {
                 is_mapper || action == Action::Abort || !is_success && !matches!(role, TransactionRole::First(_))
             }

@@ -79,7 +79,10 @@ pub struct StreamRequest {
 
 /// Drivers resume a stream after an error with this label, on any front.
 fn build_resumable_failure(message: String) -> Failure {
-    Failure { labels: &[RESUMABLE_CHANGE_STREAM_ERROR], ..Failure::new(ErrorCode::FailedToSatisfyReadPreference, message) }
+    Failure {
+        labels: &[RESUMABLE_CHANGE_STREAM_ERROR],
+        ..Failure::new(ErrorCode::FailedToSatisfyReadPreference, message)
+    }
 }
 
 fn build_stream_failure(error: CommandError) -> Failure {
@@ -96,13 +99,20 @@ pub fn open_stream(
     Command { database: database_name, body, generic, .. }: Command<'_>,
 ) -> Result<(), Failure> {
     if request.transaction.is_some() {
-        return Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, "$changeStream cannot run in a transaction"));
+        return Err(Failure::new(
+            ErrorCode::OperationNotSupportedInTransaction,
+            "$changeStream cannot run in a transaction",
+        ));
     }
     if body.as_bytes().len() > MAX_COMMAND_BYTES {
-        let message = format!("the change stream's command has {} bytes; the limit is {MAX_COMMAND_BYTES}", body.as_bytes().len());
+        let message = format!(
+            "the change stream's command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
+            body.as_bytes().len()
+        );
         return Err(Failure::new(ErrorCode::InvalidLength, message));
     }
-    let database = hearthdb_query::find_resumed_database(body.as_bytes(), database_name).map_err(build_stream_failure)?;
+    let database =
+        hearthdb_query::find_resumed_database(body.as_bytes(), database_name).map_err(build_stream_failure)?;
     if is_reserved_database(database_name) || database_name.starts_with(STAGED_NAME_PREFIX) {
         let message = format!("$changeStream may not be opened on the internal database '{database_name}'");
         return Err(Failure::new(ErrorCode::InvalidNamespace, message));
@@ -151,7 +161,8 @@ pub fn continue_stream(
     // For a change stream, `maxTimeMS` only limits the wait for an event.
     let active = worker.find_connection(&request).and_then(|connection| connection.request.as_mut());
     active.and_then(|active| active.max_time_timer.take()).inspect(|timer| worker.continuations.cancel_timer(*timer));
-    let await_time_ms = Some(command.generic.max_time_ms).filter(|time_ms| *time_ms > 0).unwrap_or(DEFAULT_AWAIT_TIME_MS);
+    let await_time_ms =
+        Some(command.generic.max_time_ms).filter(|time_ms| *time_ms > 0).unwrap_or(DEFAULT_AWAIT_TIME_MS);
     let batch_size = Arguments(&command.body).get_optional::<u32>("batchSize");
     let stream = Box::new(StreamRequest {
         request,
@@ -224,7 +235,8 @@ impl StreamRequest {
     /// A stream needs a database that records the writes which follow.
     fn create_database(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context) {
         let name = self.database_name.to_string();
-        let region = self.user.auto_create_region.clone().filter(|_| self.user.get_role(&name) >= Some(Role::ReadWrite));
+        let region =
+            self.user.auto_create_region.clone().filter(|_| self.user.get_role(&name) >= Some(Role::ReadWrite));
         let Some(region) = region else {
             let message = format!("the database '{name}' does not exist; create it with createDatabase");
             return self.fail_request(worker, context, Failure::new(ErrorCode::NamespaceNotFound, message));
@@ -242,7 +254,8 @@ impl StreamRequest {
 
     /// The deadline is that of a request whose last wait has ended, so an election fits in it.
     fn retry_read(mut self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, cause: &str) {
-        let (timeout, retry_time) = (worker.get_request_deadline(&self.request) - self.request.arrival_time, worker.now + RETRY_DELAY);
+        let (timeout, retry_time) =
+            (worker.get_request_deadline(&self.request) - self.request.arrival_time, worker.now + RETRY_DELAY);
         if retry_time >= self.await_deadline + timeout || !worker.is_client_waiting(&self.request) {
             let message = format!("the database '{}' is unavailable: {cause}", self.database_name);
             return self.fail_request(worker, context, build_resumable_failure(message));
@@ -258,7 +271,9 @@ impl StreamRequest {
             _ => build_resumable_failure(failure.error.message),
         })?;
         let cursor_id = self.state.statement.cursor_id;
-        if !worker.is_client_waiting(&self.request) || !(self.is_first || worker.shared.cursors.renew_cursor(self.user.id, cursor_id, worker.now)) {
+        if !worker.is_client_waiting(&self.request)
+            || !(self.is_first || worker.shared.cursors.renew_cursor(self.user.id, cursor_id, worker.now))
+        {
             return Err(Failure::new(ErrorCode::CursorKilled, format!("cursor id {cursor_id} was killed")));
         }
         Ok(())
@@ -266,7 +281,8 @@ impl StreamRequest {
 
     fn encode_request(&self, database: DatabaseId, dropped_collections: Option<Vec<String>>) -> Bytes {
         let (position, collections_hash) = (self.state.position, self.state.collections.0.hash);
-        ChangeRequest { database, position, batch_size: self.batch_size, collections_hash, dropped_collections }.encode_request()
+        ChangeRequest { database, position, batch_size: self.batch_size, collections_hash, dropped_collections }
+            .encode_request()
     }
 
     fn send_read(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, route: Route) {
@@ -284,8 +300,11 @@ impl StreamRequest {
         let (request, wait_ms) = (self.encode_request(route.database, None), wait.as_micros().div_ceil(1000) as u32);
         let operation = DataOperation::ReadChanges { statement, request, wait_ms };
         let request = Request::Data(DataRequest { database: route.database, epoch: route.home.epoch, operation });
-        let (shard, options) = (route.home.shard, CallOptions { timeout: wait + self.response_timeout, expects_claim: true });
-        let owner = CallOwner::Continuation(Box::new(|worker, context, result| self.handle_response(worker, context, route, result)));
+        let (shard, options) =
+            (route.home.shard, CallOptions { timeout: wait + self.response_timeout, expects_claim: true });
+        let owner = CallOwner::Continuation(Box::new(|worker, context, result| {
+            self.handle_response(worker, context, route, result)
+        }));
         worker.router.start_call(context, shard, request, options, owner);
     }
 
@@ -329,8 +348,11 @@ impl StreamRequest {
         let (Statement { command, cursor_id, .. }, name) = (self.state.statement.clone(), self.database_name.clone());
         let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
         let read_changes = move || {
-            let context = StatementContext { database_name: &name, now_ms, random_seed, cursor_id, ..Default::default() };
-            run_on_empty_database(context, |access, cache, context| hearthdb_query::read_changes(access, cache, context, &command, &request))
+            let context =
+                StatementContext { database_name: &name, now_ms, random_seed, cursor_id, ..Default::default() };
+            run_on_empty_database(context, |access, cache, context| {
+                hearthdb_query::read_changes(access, cache, context, &command, &request)
+            })
         };
         worker.await_request_job(context, self.request, read_changes, |worker, context, result| match result {
             Ok(output) => self.handle_batch(worker, context, None, output.reply.into()),
@@ -339,11 +361,20 @@ impl StreamRequest {
     }
 
     /// `route` is `None` once the database is dropped.
-    fn handle_batch(mut self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, route: Option<Route>, output: Bytes) {
+    fn handle_batch(
+        mut self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        route: Option<Route>,
+        output: Bytes,
+    ) {
         if worker.should_await_proof() {
-            return worker.continuations.await_proof(|worker, context| self.handle_batch(worker, context, route, output));
+            return worker
+                .continuations
+                .await_proof(|worker, context| self.handle_batch(worker, context, route, output));
         }
-        let result = self.check_request(worker).and_then(|()| ChangeBatch::decode_output(&output).map_err(build_stream_failure));
+        let result =
+            self.check_request(worker).and_then(|()| ChangeBatch::decode_output(&output).map_err(build_stream_failure));
         let (mut batch, reply) = match result {
             Ok((batch, reply)) => (batch, output.slice_ref(reply)),
             Err(failure) => return self.fail_request(worker, context, failure),
@@ -352,9 +383,14 @@ impl StreamRequest {
             return self.retry_read(worker, context, "it cannot start to record its changes");
         };
         let account = Account::Database(self.user.id, position.get_database());
-        let charge = (reply.len() >= MIN_CHARGED_REPLY_BYTES).then(|| worker.shared.reply_memory.try_reserve(worker.now, account, reply.len()));
+        let charge = (reply.len() >= MIN_CHARGED_REPLY_BYTES)
+            .then(|| worker.shared.reply_memory.try_reserve(worker.now, account, reply.len()));
         if let Some(None) = charge {
-            return self.retry_read(worker, context, "its clients' unread replies exceed their share of max_reply_memory_bytes");
+            return self.retry_read(
+                worker,
+                context,
+                "its clients' unread replies exceed their share of max_reply_memory_bytes",
+            );
         }
         (self.database, self.state.position) = (Some(position.get_database()), Some(position));
         let min_wait = if batch.awaits_commit() { MIN_FURTHER_WAIT } else { Duration::ZERO };
@@ -363,7 +399,9 @@ impl StreamRequest {
         }
         let has_time = worker.now + min_wait < self.await_deadline;
         match &route {
-            Some(route) if batch.event_count == 0 && !batch.is_closed && has_time => self.send_read(worker, context, route.clone()),
+            Some(route) if batch.event_count == 0 && !batch.is_closed && has_time => {
+                self.send_read(worker, context, route.clone())
+            }
             _ => self.send_batch(worker, context, route, (reply, charge.flatten()), batch.is_closed),
         }
     }
@@ -397,7 +435,8 @@ impl StreamRequest {
             return Ok(());
         }
         let Some(charge) = shared.cursor_pool.try_reserve(worker.now, Account::Database(user, database), 1) else {
-            let message = format!("the database has reached its share of max_cursors of {}", shared.cursor_pool.get_limit());
+            let message =
+                format!("the database has reached its share of max_cursors of {}", shared.cursor_pool.get_limit());
             return Err(Failure::new(ErrorCode::ExceededMemoryLimit, message));
         };
         let cursor = Cursor {
@@ -424,13 +463,18 @@ impl StreamRequest {
     fn fail_request(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, failure: Failure) {
         worker.shared.cursors.remove_cursor(self.user.id, self.state.statement.cursor_id, &self.database_name);
         // A store's error message may quote a document.
-        let revocation = worker.recheck_credential(&self.request).err().filter(|other| other.error.code == ErrorCode::Unauthorized);
+        let revocation =
+            worker.recheck_credential(&self.request).err().filter(|other| other.error.code == ErrorCode::Unauthorized);
         worker.send_failure(context, &self.exclude_wait(worker.now), revocation.unwrap_or(failure));
     }
 }
 
 /// Without memory for the names, the drop of the database will have only its `dropDatabase` event.
-fn charge_names(worker: &FrontWorker, account: Account, collections: CollectionNames) -> (CollectionNames, Option<Charge>) {
+fn charge_names(
+    worker: &FrontWorker,
+    account: Account,
+    collections: CollectionNames,
+) -> (CollectionNames, Option<Charge>) {
     let size_bytes = collections.names.iter().map(|name| size_of::<String>() + name.len()).sum();
     if size_bytes <= MAX_UNCHARGED_NAME_BYTES {
         return (collections, None);

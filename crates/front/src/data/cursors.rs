@@ -87,7 +87,9 @@ impl CursorTable {
     /// Restarts the cursor's idle timeout, and returns whether it exists.
     pub fn renew_cursor(&self, user: UserId, cursor_id: i64, now: Instant) -> bool {
         let key = (user, cursor_id);
-        self.entries.update_partition(&key, |entries| entries.get_mut(&key).map(|cursor| cursor.last_use_time = now)).is_some()
+        self.entries
+            .update_partition(&key, |entries| entries.get_mut(&key).map(|cursor| cursor.last_use_time = now))
+            .is_some()
     }
 
     pub fn remove_cursor(&self, user: UserId, cursor_id: i64, database_name: &str) -> Option<Cursor> {

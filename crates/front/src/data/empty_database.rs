@@ -45,7 +45,9 @@ pub fn execute_on_empty_database(
     context: StatementContext<'_>,
     command: &[u8],
 ) -> Result<StatementOutput, CommandError> {
-    run_on_empty_database(StatementContext { cursor_id: 1, ..context }, |access, cache, context| hearthdb_query::execute_statement(access, cache, context, command))
+    run_on_empty_database(StatementContext { cursor_id: 1, ..context }, |access, cache, context| {
+        hearthdb_query::execute_statement(access, cache, context, command)
+    })
 }
 
 pub fn run_on_empty_database(
@@ -55,9 +57,8 @@ pub fn run_on_empty_database(
     let limits = QueryLimits { max_memory_bytes: MAX_MEMORY_BYTES, ..context.limits };
     let context = StatementContext { limits, ..context };
     let mut keyspace = EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
-    let output =
-        catch_panic(|| run(&mut keyspace, &mut QueryCache::default(), &context))
-            .map_err(|panic| CommandError::new(ErrorCode::InternalError, panic.to_string()))?;
+    let output = catch_panic(|| run(&mut keyspace, &mut QueryCache::default(), &context))
+        .map_err(|panic| CommandError::new(ErrorCode::InternalError, panic.to_string()))?;
     output.ok().filter(|output| output.cursor.is_none()).ok_or_else(|| {
         let message = format!("the command needs a stored database, and '{}' does not exist", context.database_name);
         CommandError::new(ErrorCode::NamespaceNotFound, message)

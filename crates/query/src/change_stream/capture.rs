@@ -10,7 +10,7 @@ use super::rows::{
 use super::update_description::describe_update;
 use super::{IMAGES_OPTION, RETENTION_OPTION, STREAM_OPTIONS};
 use crate::metadata::{Collection, CollectionRecord, IndexRecord};
-use crate::statement::Statement;
+use crate::statement::{Statement, UUID_SUBTYPE};
 
 const MAX_RETENTION_SECONDS: i64 = 7 * 24 * 3600;
 
@@ -43,7 +43,10 @@ pub(crate) fn check_stream_options(options: Document<'_>) -> Result<()> {
         }
     }
     if !retention.is_nullish() && !matches!(retention.to_exact_integer(), Some(0..=MAX_RETENTION_SECONDS)) {
-        fail!(InvalidOptions, "{RETENTION_OPTION} must be an integer from 0 to {MAX_RETENTION_SECONDS}, but is {retention}");
+        fail!(
+            InvalidOptions,
+            "{RETENTION_OPTION} must be an integer from 0 to {MAX_RETENTION_SECONDS}, but is {retention}"
+        );
     }
     Ok(())
 }
@@ -63,7 +66,8 @@ pub(crate) fn merge_stream_options(merged: &mut Writer, options: Document<'_>, c
 impl CollectionRecord {
     /// Returns the value of one of `STREAM_OPTIONS`. The schema's takes precedence.
     pub(super) fn get_stream_option(&self, name: &str) -> Value<'_> {
-        let declared = self.schema_options.as_deref().map_or(Value::Missing, |options| Document::new(options).get(name));
+        let declared =
+            self.schema_options.as_deref().map_or(Value::Missing, |options| Document::new(options).get(name));
         declared.replace_missing(Document::new(&self.options).get(name))
     }
 
@@ -93,7 +97,11 @@ impl Statement<'_> {
         document: Option<Document<'_>>,
     ) -> Result<()> {
         let kind = if document.is_some() { EventKind::Insert } else { EventKind::Delete };
-        if self.is_recording_changes() { self.append_document_event(kind, collection, previous, document, &[]) } else { Ok(()) }
+        if self.is_recording_changes() {
+            self.append_document_event(kind, collection, previous, document, &[])
+        } else {
+            Ok(())
+        }
     }
 
     #[inline]
@@ -137,7 +145,10 @@ impl Statement<'_> {
 
     pub fn capture_rename(&self, source_name: &str, target_name: &str, drops_target: bool) -> Result<()> {
         let subject = build_document! { "to" => target_name, "dropTarget" => drops_target };
-        self.append_event(Event { subject: subject.as_document().as_bytes(), ..Event::new(EventKind::Rename, source_name) })
+        self.append_event(Event {
+            subject: subject.as_document().as_bytes(),
+            ..Event::new(EventKind::Rename, source_name)
+        })
     }
 
     /// Records the difference between two definitions of a collection, and starts recording if `current` requires it.
@@ -155,12 +166,17 @@ impl Statement<'_> {
         let (options, mut subject) = (current.build_options()?, Writer::default());
         let previous_options = previous.map(Collection::build_options).transpose()?.unwrap_or_default();
         let (options, previous_options) = (Document::new(&options), previous.map(|_| Document::new(&previous_options)));
-        for (name, value) in options.iter().filter(|(name, value)| previous_options.unwrap_or_default().get(name) != *value) {
+        for (name, value) in
+            options.iter().filter(|(name, value)| previous_options.unwrap_or_default().get(name) != *value)
+        {
             subject.append(name, value);
         }
         let append_modification = |subject: &OwnedValue, index_options: Value<'_>| {
+            let mut collection_options = Writer::default();
+            collection_options.append("uuid", Value::Binary(UUID_SUBTYPE, &self.derive_uuid(&current.record.name)));
+            collection_options.append_fields(previous_options.unwrap_or_default());
             let state = build_document! {
-                "collectionOptions" => previous_options.unwrap_or_default(), "indexOptions" => index_options,
+                "collectionOptions" => collection_options.into_value().as_value(), "indexOptions" => index_options,
             };
             append_event(EventKind::Modify, subject, state.as_document().as_bytes())
         };
@@ -170,8 +186,10 @@ impl Statement<'_> {
         } else if previous_options.map(Document::as_bytes) != Some(options.as_bytes()) {
             append_modification(&subject.into_value(), Value::Missing)?;
         }
-        let (previous_indexes, indexes) = (previous.map_or(&[][..], |previous| &previous.record.indexes), &current.record.indexes);
-        let is_same = |left: &IndexRecord, right: &IndexRecord| left.id == right.id && left.get_name() == right.get_name();
+        let (previous_indexes, indexes) =
+            (previous.map_or(&[][..], |previous| &previous.record.indexes), &current.record.indexes);
+        let is_same =
+            |left: &IndexRecord, right: &IndexRecord| left.id == right.id && left.get_name() == right.get_name();
         for index in previous_indexes {
             match indexes.iter().find(|other| is_same(index, other)) {
                 None => append_event(EventKind::DropIndexes, &list_specifications([index].into_iter()), &[])?,

@@ -45,7 +45,9 @@ impl Event<'_> {
 
     pub fn is_visible(&self, options: &StreamOptions<'_>) -> bool {
         (options.shows_expanded_events || !self.kind.is_expanded())
-            && options.collection_name.is_none_or(|name| name == self.collection_name || Some(name) == self.find_new_name())
+            && options
+                .collection_name
+                .is_none_or(|name| name == self.collection_name || Some(name) == self.find_new_name())
     }
 }
 
@@ -79,7 +81,10 @@ impl EventFormatter<'_, '_> {
         writer.append("operationType", event.kind.get_name());
         writer.append("clusterTime", Value::Timestamp(origin.time.0));
         if is_expanded && !event.collection_name.is_empty() {
-            writer.append("collectionUUID", Value::Binary(UUID_SUBTYPE, &self.statement.derive_uuid(event.collection_name)));
+            writer.append(
+                "collectionUUID",
+                Value::Binary(UUID_SUBTYPE, &self.statement.derive_uuid(event.collection_name)),
+            );
         }
         writer.append("wallTime", Value::Date(origin.time.to_unix_ms()));
         match (event.kind, self.options.full_document) {
@@ -88,7 +93,9 @@ impl EventFormatter<'_, '_> {
                 environment.prepare_copy(current.as_ref().map_or(0, Bytes::len))?;
                 writer.append("fullDocument", current.as_deref().map_or(Value::Null, find_document));
             }
-            (EventKind::Update, mode) => writer.append("fullDocument", select_image(event, event.document, mode, "post")?),
+            (EventKind::Update, mode) => {
+                writer.append("fullDocument", select_image(event, event.document, mode, "post")?)
+            }
             _ => writer.append("fullDocument", find_document(event.document)),
         }
         if event.kind != EventKind::Invalidate {
@@ -119,7 +126,10 @@ impl EventFormatter<'_, '_> {
         if let Value::Document(description) = find_document(event.description) {
             let start = writer.begin_document("updateDescription");
             let is_shown = |name: &[u8]| self.options.shows_expanded_events || name != b"disambiguatedPaths";
-            description.iter_elements().filter(|field| is_shown(field.name)).for_each(|field| writer.append_element(field));
+            description
+                .iter_elements()
+                .filter(|field| is_shown(field.name))
+                .for_each(|field| writer.append_element(field));
             writer.end_container(start);
         }
         if event.kind != EventKind::Insert {
@@ -147,7 +157,9 @@ impl EventFormatter<'_, '_> {
         let Some(collection) = metadata.find_collection(event.collection_name) else { return Ok(None) };
         let (primary, id) = (collection.get_primary_index(), Document::new(event.subject).get("_id"));
         let mut key = KeyBuffer::from_slice(&primary.prefix);
-        statement.environment.encode_stored_keys(|| statement.create_scope(&primary.collation).append_key(&mut key, id, false))?;
+        statement
+            .environment
+            .encode_stored_keys(|| statement.create_scope(&primary.collation).append_key(&mut key, id, false))?;
         statement.keyspace.get(&key)
     }
 }

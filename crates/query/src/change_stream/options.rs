@@ -77,7 +77,10 @@ fn parse_image_mode(name: &str, value: Value<'_>) -> Result<ImageMode> {
 fn parse_token_start(name: &str, value: Value<'_>, database_name: &str) -> Result<StreamStart> {
     let token = ResumeToken::decode_token(value, name)?;
     if token.name_hash != hash_database_name(database_name) {
-        fail!(ChangeStreamFatalError, "the resume token in '{name}' belongs to another database than {database_name:?}");
+        fail!(
+            ChangeStreamFatalError,
+            "the resume token in '{name}' belongs to another database than {database_name:?}"
+        );
     }
     Ok(match token.phase {
         Phase::CollectionInvalidated | Phase::DatabaseInvalidated if name == "resumeAfter" => {
@@ -117,13 +120,16 @@ impl<'a> StreamOptions<'a> {
         let Some((_, fields)) = first_stage.get_only_field() else {
             fail!(40323, "a pipeline stage must have exactly one field, but is {first_stage:?}");
         };
-        self.parse_stream_fields(fields.require_document("$changeStream")?, database_name)?;
+        let Value::Document(fields) = fields else { fail!(6188500, "$changeStream needs an object, but got {fields}") };
+        self.parse_stream_fields(fields, database_name)?;
         for stage in stages {
             match get_stage_name(stage) {
                 _ if self.splits_large_events => fail!(7182802, "{SPLIT_STAGE} must be the last stage of the pipeline"),
                 b"$changeStream" => fail!(40602, "$changeStream is only valid as the first stage of a pipeline"),
                 name if name == SPLIT_STAGE.as_bytes() => {
-                    if stage.as_document().and_then(Document::get_only_field) != Some((SPLIT_STAGE, Document::EMPTY.into())) {
+                    if stage.as_document().and_then(Document::get_only_field)
+                        != Some((SPLIT_STAGE, Document::EMPTY.into()))
+                    {
                         fail!(7182800, "{SPLIT_STAGE} takes an empty object, but the stage is {stage}");
                     }
                     self.splits_large_events = true;
@@ -144,7 +150,9 @@ impl<'a> StreamOptions<'a> {
                 ("allChangesForCluster", _) => {
                     fail!(NotImplemented, "'allChangesForCluster' is not supported; watch a database or a collection")
                 }
-                ("resumeAfter" | "startAfter", StreamStart::Now) => self.start = parse_token_start(name, value, database_name)?,
+                ("resumeAfter" | "startAfter", StreamStart::Now) => {
+                    self.start = parse_token_start(name, value, database_name)?
+                }
                 ("startAtOperationTime", StreamStart::Now) => match value {
                     // 0 would be the position of `StreamStart::Creation`.
                     Value::Timestamp(time) => self.start = StreamStart::Time(CommitTime(time.max(1))),
@@ -165,7 +173,11 @@ impl<'a> StreamOptions<'a> {
         self.stages.iter().try_for_each(|stage| match get_stage_name(*stage) {
             b"$match" | b"$project" | b"$addFields" | b"$set" | b"$unset" | b"$replaceRoot" | b"$replaceWith"
             | b"$redact" => Ok(()),
-            name => fail!(IllegalOperation, "{} is not permitted in a $changeStream pipeline", hearthdb_document::to_text(name)),
+            name => fail!(
+                IllegalOperation,
+                "{} is not permitted in a $changeStream pipeline",
+                hearthdb_document::to_text(name)
+            ),
         })
     }
 }

@@ -146,7 +146,9 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
             None if !statement.is_recording_changes() && reader.position.nonce != 0 => Err(build_unrecorded_error()),
             None if !statement.is_recording_changes() => {
                 statement.request_recording()?;
-                return Ok(ChangeBatch { is_caught_up: true, ..ChangeBatch::default() }.finish_output(build_empty_reply()));
+                return Ok(
+                    ChangeBatch { is_caught_up: true, ..ChangeBatch::default() }.finish_output(build_empty_reply())
+                );
             }
             None => reader.read_history(position.is_none(), request.collections_hash),
         };
@@ -224,9 +226,9 @@ impl Reader<'_, '_> {
         } else {
             let mut earlier_commits = build_commit_range(CommitTime::default(), time);
             keyspace.visit_rows(&mut earlier_commits, true, 1, |_, _| {
- is_contiguous = true;
- Ok(false)
-})?;
+                is_contiguous = true;
+                Ok(false)
+            })?;
         }
         let mut range = build_commit_range(if nonce == 0 { time } else { time.get_successor() }, CommitTime(u64::MAX));
         let mut is_complete = true;
@@ -255,7 +257,8 @@ impl Reader<'_, '_> {
         let names = metadata.get_records().iter().map(|record| &record.name);
         self.statement.environment.charge_work(50 * names.len())?;
         let hash = names.clone().fold(0, |hash, name| FxBuildHasher.hash_one((hash, name)));
-        self.batch.collections = (hash != known_hash).then(|| CollectionNames { hash, names: names.cloned().collect() });
+        self.batch.collections =
+            (hash != known_hash).then(|| CollectionNames { hash, names: names.cloned().collect() });
         Ok(())
     }
 
@@ -269,7 +272,8 @@ impl Reader<'_, '_> {
             return Ok(false);
         }
         // A position inside another commit ends with a whole event, so its `ordinal` is 0.
-        let build_token = |position, offset| ResumeToken { time, offset, nonce, phase: Phase::Active, ordinal: 0, ..position };
+        let build_token =
+            |position, offset| ResumeToken { time, offset, nonce, phase: Phase::Active, ordinal: 0, ..position };
         if commit.size_bytes == 0 {
             self.position = build_token(self.position, 0);
         }
@@ -325,17 +329,18 @@ impl Reader<'_, '_> {
             }
             let position = self.position;
             let drop_count = if position.phase == Phase::DroppingDatabase { position.ordinal } else { 0 };
-            let (kind, name, phase) = match (self.options.collection_name, collection_names.get(usize::from(drop_count))) {
-                _ if position.phase >= Phase::DatabaseDropped => {
-                    return self.append_invalidation(time, Phase::DatabaseInvalidated);
-                }
-                (Some(_), _) if position.phase == Phase::CollectionRemoved => {
-                    return self.append_invalidation(time, Phase::DatabaseInvalidated);
-                }
-                (Some(name), _) => (EventKind::Drop, name, Phase::DatabaseDropped),
-                (None, Some(name)) => (EventKind::Drop, name.as_str(), Phase::DroppingDatabase),
-                (None, None) => (EventKind::DropDatabase, "", Phase::DatabaseDropped),
-            };
+            let (kind, name, phase) =
+                match (self.options.collection_name, collection_names.get(usize::from(drop_count))) {
+                    _ if position.phase >= Phase::DatabaseDropped => {
+                        return self.append_invalidation(time, Phase::DatabaseInvalidated);
+                    }
+                    (Some(_), _) if position.phase == Phase::CollectionRemoved => {
+                        return self.append_invalidation(time, Phase::DatabaseInvalidated);
+                    }
+                    (Some(name), _) => (EventKind::Drop, name, Phase::DatabaseDropped),
+                    (None, Some(name)) => (EventKind::Drop, name.as_str(), Phase::DroppingDatabase),
+                    (None, None) => (EventKind::DropDatabase, "", Phase::DatabaseDropped),
+                };
             let token = ResumeToken { phase, ordinal: drop_count.saturating_add(1), ..position };
             self.append_event(&Event::new(kind, name), EventOrigin { time, transaction: None }, token, token)?;
         }
@@ -343,7 +348,13 @@ impl Reader<'_, '_> {
     }
 
     /// Passes the event between `start` and `end` through the pipeline. Returns whether the position has reached `end`.
-    fn append_event(&mut self, event: &Event<'_>, origin: EventOrigin, start: ResumeToken, end: ResumeToken) -> Result<bool> {
+    fn append_event(
+        &mut self,
+        event: &Event<'_>,
+        origin: EventOrigin,
+        start: ResumeToken,
+        end: ResumeToken,
+    ) -> Result<bool> {
         let (statement, token) = (self.statement, end.encode_token());
         let document = EventFormatter { statement, options: self.options }.format_event(event, origin, &token)?;
         self.examined_bytes += document.len().saturating_sub(event.document.len() + event.previous.len());
@@ -359,7 +370,10 @@ impl Reader<'_, '_> {
             return Ok(true);
         };
         if Document::new(&result).get("_id") != token.as_value() {
-            fail!(ChangeStreamFatalError, "the pipeline has changed or removed an event's _id, which is its resume token");
+            fail!(
+                ChangeStreamFatalError,
+                "the pipeline has changed or removed an event's _id, which is its resume token"
+            );
         }
         if result.len() <= MAX_RESULT_BYTES || !self.options.splits_large_events {
             return self.try_append_document(&result, end);

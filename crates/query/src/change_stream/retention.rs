@@ -32,7 +32,8 @@ impl Statement<'_> {
     /// The collections share one history, so the longest retention applies to all of them.
     pub(super) fn get_retention_ms(&self) -> i64 {
         let metadata = self.borrow_metadata();
-        let seconds = metadata.get_records().iter().map(|record| record.get_stream_option(RETENTION_OPTION).as_integer());
+        let seconds =
+            metadata.get_records().iter().map(|record| record.get_stream_option(RETENTION_OPTION).as_integer());
         seconds.max().flatten().map_or(DEFAULT_RETENTION_MS, |seconds| seconds.saturating_mul(1000))
     }
 

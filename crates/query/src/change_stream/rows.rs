@@ -141,9 +141,14 @@ pub(super) fn encode_row(value: &impl Serialize) -> Bytes {
 
 pub(super) fn decode_row<'a, T: Deserialize<'a>>(encoded: &'a [u8]) -> Result<T> {
     let [FORMAT_VERSION, fields @ ..] = encoded else {
-        fail!(InternalError, "a row of the change history has format version {:?}, not {FORMAT_VERSION}", encoded.first());
+        fail!(
+            InternalError,
+            "a row of the change history has format version {:?}, not {FORMAT_VERSION}",
+            encoded.first()
+        );
     };
-    postcard::from_bytes(fields).map_err(|error| build_error!(InternalError, "cannot decode the change history: {error}"))
+    postcard::from_bytes(fields)
+        .map_err(|error| build_error!(InternalError, "cannot decode the change history: {error}"))
 }
 
 pub(super) fn measure_event(encoded: &[u8]) -> usize {
@@ -170,7 +175,12 @@ pub(super) fn build_commit_range(start: CommitTime, end: CommitTime) -> KeyRange
 }
 
 pub(super) fn build_event_key(batch: BatchId, end_offset: u32) -> KeyBuffer {
-    concatenate_key(&[EVENT_PREFIX, &batch.time_ms.to_be_bytes(), &batch.random.to_be_bytes(), &end_offset.to_be_bytes()])
+    concatenate_key(&[
+        EVENT_PREFIX,
+        &batch.time_ms.to_be_bytes(),
+        &batch.random.to_be_bytes(),
+        &end_offset.to_be_bytes(),
+    ])
 }
 
 pub(super) fn decode_event_key(key: &[u8]) -> u32 {
@@ -259,7 +269,8 @@ mod tests {
             event.inspect(|event| assert_eq!(decode_row(&event.encode_event()), Ok(*event)));
             let commit = decode_row::<CommitRow>(encoded).ok();
             commit.inspect(|commit| assert_eq!(decode_row(&encode_row(commit)), Ok(*commit)));
-            let sealed = UnsealedCommit::decode_write(encoded).map(|commit| commit.seal_commit(None, CommitTime(1), 1000));
+            let sealed =
+                UnsealedCommit::decode_write(encoded).map(|commit| commit.seal_commit(None, CommitTime(1), 1000));
             sealed.as_ref().inspect(|sealed| assert_eq!(decode_row(&sealed.rows[1].1), Ok(sealed.head.commit)));
             event.is_some() || commit.is_some() || sealed.is_some()
         });

@@ -92,8 +92,9 @@ impl ResumeToken {
     fn decode_digits(digits: &[u8]) -> Option<Self> {
         let digits: &[u8; 2 * TOKEN_BYTES] = digits.try_into().ok()?;
         let mut digits = digits.iter().map(|digit| HEX_DIGITS.iter().position(|other| other == digit));
-        let mut read_number =
-            |size_bytes: usize| digits.by_ref().take(2 * size_bytes).try_fold(0, |number, digit| Some(number << 4 | digit? as u64));
+        let mut read_number = |size_bytes: usize| {
+            digits.by_ref().take(2 * size_bytes).try_fold(0, |number, digit| Some(number << 4 | digit? as u64))
+        };
         if read_number(1)? != u64::from(FORMAT_VERSION) {
             return None;
         }
@@ -115,7 +116,8 @@ mod tests {
 
     #[test]
     fn fuzz_resume_tokens() {
-        let get_digits = |token: ResumeToken| token.encode_token().as_document().get("_data").as_str().unwrap().to_owned();
+        let get_digits =
+            |token: ResumeToken| token.encode_token().as_document().get("_data").as_str().unwrap().to_owned();
         let first = ResumeToken::from_time(CommitTime::from_unix_ms(1_800_000_000_000), DatabaseId(7), "user_42");
         let second = ResumeToken { offset: 300, phase: Phase::DroppingDatabase, ordinal: 2, nonce: 9, ..first };
         assert!(get_digits(first) < get_digits(second));

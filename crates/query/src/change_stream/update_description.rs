@@ -43,7 +43,8 @@ impl<'a> PathTree<'a> {
 
     fn insert_path(&mut self, path: &'a [u8], target: Target) {
         let get_name = |name: &'a [u8]| if name.starts_with(b"$[") { b"$" } else { name };
-        iter_components(path).fold(self, |tree, name| tree.children.entry(get_name(name)).or_default()).target = Some(target);
+        iter_components(path).fold(self, |tree, name| tree.children.entry(get_name(name)).or_default()).target =
+            Some(target);
     }
 }
 
@@ -100,28 +101,40 @@ pub(super) fn describe_update(
 
 impl<'a> Differ<'a> {
     fn get_size_bytes(&self) -> usize {
-        self.updated_fields.get_size_bytes() + self.removed_fields.get_size_bytes() + self.truncated_arrays.get_size_bytes()
+        self.updated_fields.get_size_bytes()
+            + self.removed_fields.get_size_bytes()
+            + self.truncated_arrays.get_size_bytes()
     }
 
-    fn compare_documents(&mut self, previous: Document<'a>, document: Document<'a>, trees: &[&PathTree<'_>]) -> Result<()> {
-        let (mut previous_elements, mut elements) = (previous.iter_elements().peekable(), document.iter_elements().peekable());
-        while let Some(element) = elements.next_if(|element| previous_elements.peek().is_some_and(|other| other.name == element.name)) {
-            self.compare_elements(previous_elements.next(), element, Component::Field(element.name), trees)?;
-        }
-        let (mut remaining, mut memory) = (FxHashMap::default(), self.environment.create_reservation());
-        for element in previous_elements.clone() {
-            self.environment.charge_work(50 + element.name.len())?;
-            memory.grow(2 * size_of::<(&[u8], Element<'_>)>())?;
-            remaining.insert(element.name, element);
-        }
-        for element in elements {
-            self.compare_elements(remaining.remove(element.name), element, Component::Field(element.name), trees)?;
-        }
-        for element in previous_elements.filter(|element| remaining.contains_key(element.name)) {
+    fn compare_documents(
+        &mut self,
+        previous: Document<'a>,
+        document: Document<'a>,
+        trees: &[&PathTree<'_>],
+    ) -> Result<()> {
+        let pairs = previous.iter_elements().zip(document.iter_elements());
+        let common_count = pairs.clone().take_while(|(left, right)| left.name == right.name).count();
+        let mut memory = self.environment.create_reservation();
+        let mut index_elements = |document: Document<'a>| {
+            let index_element = |element: Element<'a>| {
+                self.environment.charge_work(50 + element.name.len())?;
+                memory.grow(2 * size_of::<(&[u8], Element<'_>)>()).map(|()| (element.name, element))
+            };
+            document.iter_elements().skip(common_count).map(index_element).collect::<Result<FxHashMap<_, _>>>()
+        };
+        let (previous_elements, elements) = (index_elements(previous)?, index_elements(document)?);
+        for element in
+            previous.iter_elements().skip(common_count).filter(|element| !elements.contains_key(element.name))
+        {
             self.path.push(Component::Field(element.name));
             let path = self.format_path(0)?;
             self.removed_fields.push(Value::String(&path));
             self.path.pop();
+        }
+        let remaining = document.iter_elements().skip(common_count);
+        let remaining = remaining.map(|element| (previous_elements.get(element.name).copied(), element));
+        for (previous, element) in pairs.take(common_count).map(|(left, right)| (Some(left), right)).chain(remaining) {
+            self.compare_elements(previous, element, Component::Field(element.name), trees)?;
         }
         Ok(())
     }
@@ -134,7 +147,8 @@ impl<'a> Differ<'a> {
         }
         if previous_elements.next().is_some() {
             let path = self.format_path(0)?;
-            let truncation = build_document! { "field" => Value::String(&path), "newSize" => Value::Int32(element_count) };
+            let truncation =
+                build_document! { "field" => Value::String(&path), "newSize" => Value::Int32(element_count) };
             self.truncated_arrays.push(truncation.as_value());
         }
         Ok(())
@@ -152,18 +166,27 @@ impl<'a> Differ<'a> {
         if previous.is_some_and(|previous| previous.bytes == element.bytes) {
             return Ok(());
         }
-        let names = [Some(element.name), matches!(component, Component::Index(_)).then_some(b"$")];
+        let (is_element, has_parent_paths) = (matches!(component, Component::Index(_)), !trees.is_empty());
+        let names = [Some(element.name), is_element.then_some(b"$")];
         let trees = trees.iter().flat_map(|tree| names.iter().flatten().filter_map(|name| tree.children.get(name)));
         let trees: Vec<_> = trees.collect();
         self.environment.charge_work(50 * trees.len())?;
+        // Setting an element past the end of an array does not report the nulls before it.
+        if is_element && has_parent_paths && trees.is_empty() && previous.is_none() {
+            return Ok(());
+        }
         let target = trees.iter().filter_map(|tree| tree.target).min_by_key(|target| *target != Target::Value);
         self.path.push(component);
         match (previous.map(Element::get_value), element.get_value(), target) {
             (Some(Value::Document(previous)), Value::Document(document), None) => {
                 self.compare_documents(previous, document, &trees)?
             }
-            (Some(Value::Array(previous)), Value::Array(array), None) => self.compare_arrays(previous, array, &trees)?,
-            (Some(Value::Array(previous)), Value::Array(array), Some(Target::Append)) if is_extension(previous, array) => {
+            (Some(Value::Array(previous)), Value::Array(array), None) => {
+                self.compare_arrays(previous, array, &trees)?
+            }
+            (Some(Value::Array(previous)), Value::Array(array), Some(Target::Append))
+                if is_extension(previous, array) =>
+            {
                 self.compare_arrays(previous, array, &[])?
             }
             (_, value, _) => {
@@ -181,10 +204,9 @@ impl<'a> Differ<'a> {
         let path = names.join(&b'.');
         // Each entry repeats its whole path, so a description can be much larger than its document.
         self.environment.prepare_copy(3 * path.len() + value_bytes)?;
-        self.environment.check_memory(2 * (self.get_size_bytes() + self.disambiguated_paths.get_size_bytes() + value_bytes))?;
-        let is_ambiguous = |(depth, component): (usize, &Component<'_>)| {
-            matches!(component, Component::Field(name) if name.contains(&b'.') || (depth > 0 && parse_index(name).is_some()))
-        };
+        self.environment
+            .check_memory(2 * (self.get_size_bytes() + self.disambiguated_paths.get_size_bytes() + value_bytes))?;
+        let is_ambiguous = |(depth, component): (usize, &Component<'_>)| matches!(component, Component::Field(name) if name.contains(&b'.') || (depth > 0 && parse_index(name).is_some()));
         if self.path.iter().enumerate().any(is_ambiguous) {
             let components = self.path.iter().map(|component| match *component {
                 Component::Index(name) if let Some(index) = parse_index(name) => Value::Int32(index),
@@ -200,7 +222,15 @@ fn parse_index(name: &[u8]) -> Option<i32> {
     hearthdb_document::path::parse_array_index(name)?.try_into().ok()
 }
 
+/// A positional operator that changes several elements reports the whole array.
+fn has_several_matches(previous: Document<'_>, array: Document<'_>, trees: &[&PathTree<'_>]) -> bool {
+    let mut changes =
+        previous.iter_elements().zip(array.iter_elements()).filter(|(left, right)| left.bytes != right.bytes);
+    trees.iter().any(|tree| tree.children.contains_key(&b"$"[..])) && changes.nth(1).is_some()
+}
+
 fn is_extension(previous: Document<'_>, array: Document<'_>) -> bool {
     let get_elements = |array: Document<'_>| 4..array.as_bytes().len() - 1;
-    !previous.is_empty() && array.as_bytes()[get_elements(array)].starts_with(&previous.as_bytes()[get_elements(previous)])
+    !previous.is_empty()
+        && array.as_bytes()[get_elements(array)].starts_with(&previous.as_bytes()[get_elements(previous)])
 }

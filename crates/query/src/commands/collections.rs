@@ -84,7 +84,9 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     let options = merge_options(Document::new(&current_options), command)?;
     let declared_options = record.schema_options.as_deref().map(Document::new).unwrap_or_default();
     let is_changed = |name: &&str| Document::new(&options).get(name) != declared_options.get(name);
-    if let Some(name) = STREAM_OPTIONS.iter().filter(|name| !declared_options.get(name).is_missing()).copied().find(is_changed) {
+    if let Some(name) =
+        STREAM_OPTIONS.iter().filter(|name| !declared_options.get(name).is_missing()).copied().find(is_changed)
+    {
         fail!(IllegalOperation, "{name} of {:?} comes from the database's schema; use applySchema", record.name);
     }
     let changes_declaration = match record.has_schema_validator() {

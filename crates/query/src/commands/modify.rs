@@ -146,7 +146,7 @@ impl<'a> Modification<'a> {
                     }
                     if updated.is_always_modified || current != previous {
                         let kind = UpdateKind::from_specification(self.update);
- writer.replace_document(Document::new(&previous), &current, kind)?;
+                        writer.replace_document(Document::new(&previous), &current, kind)?;
                         outcome.modified_count += 1;
                     }
                     outcome.current = Some(current);

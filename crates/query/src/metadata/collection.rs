@@ -140,7 +140,10 @@ impl<'a> Collection<'a> {
         let mut other_options = Writer::default();
         other_options.append("collation", Document::new(&self.record.options).get("collation"));
         merge_stream_options(&mut other_options, Document::new(&self.record.options), schema_options);
-        merge_options(Document::new(&merge_options(own_options, schema_options)?), other_options.into_value().as_document())
+        merge_options(
+            Document::new(&merge_options(own_options, schema_options)?),
+            other_options.into_value().as_document(),
+        )
     }
 
     /// Checks `document`, which replaces `previous`, against the validator.

@@ -75,8 +75,8 @@ impl Definitions {
         let encoded =
             match *progress == Progress::default() && self.restored_versions.is_empty() && index_check.is_none() {
                 _ if self.records_changes => {
- postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check, true))
-}
+                    postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check, true))
+                }
                 true => postcard::to_stdvec(&required),
                 false => postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check)),
             };

@@ -283,6 +283,11 @@ impl NameClient {
     async fn erase_documents(&mut self, end_time: u64) -> StepResult {
         let name = self.name.clone();
         self.create_database().await?;
+        if self.simulation.draw_bool(0.5) {
+            // The change history then has a copy of each marker.
+            let create = doc! {"create": "recorded", "changeStreamRetentionSeconds": 3600};
+            self.run_until_decided(&name, create, &[NAMESPACE_NOT_FOUND]).await?;
+        }
         while self.simulation.get_time() < end_time {
             let unknown_count = self.unknown_count;
             self.add_document().await?;

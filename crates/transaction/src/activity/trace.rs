@@ -64,8 +64,8 @@ impl RequestTimer {
                 Response::TimedData(response, self.operation_time, Some(trace))
             }
             Response::Data(response) if self.operation_time != CommitTime::default() => {
- Response::TimedData(response, self.operation_time, None)
-}
+                Response::TimedData(response, self.operation_time, None)
+            }
             response => response,
         }
     }

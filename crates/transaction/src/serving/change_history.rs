@@ -9,6 +9,7 @@ use crate::task::{Blocked, Progress, Reservation};
 use crate::watchers::{Watcher, build_batch_response};
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
+use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::data::{DataOperation, DataRequest, Statement, TransactionId};
 use hearthdb_protocol::service::Caller;
 use hearthdb_query::{ChangeBatch, HISTORY_HEAD_KEY, HistoryHead, UnsealedCommit};
@@ -37,9 +38,15 @@ impl ChangeHistory {
     }
 
     /// Must directly precede the proposal of `writes`. Returns whether the history needs a maintenance step.
-    pub fn stamp_commit(&mut self, shard: &mut Shard<'_>, writes: &mut WriteSet, transaction: Option<TransactionId>) -> bool {
+    pub fn stamp_commit(
+        &mut self,
+        shard: &mut Shard<'_>,
+        writes: &mut WriteSet,
+        transaction: Option<TransactionId>,
+    ) -> bool {
         let (now_ms, proposal) = (shard.context.get_unix_time_ms(), shard.context.extend_proposal().0);
-        let time = shard.state.commit_clock.allocate_commit_time(now_ms, proposal).max(self.commit_time.get_successor());
+        let time =
+            shard.state.commit_clock.allocate_commit_time(now_ms, proposal).max(self.commit_time.get_successor());
         let previous_time = std::mem::replace(&mut self.commit_time, time);
         let Some(Some(draft)) = writes.get(HISTORY_HEAD_KEY) else { return false };
         let mut commit = UnsealedCommit::decode_write(draft).expect("a statement writes the head only with a draft");
@@ -66,7 +73,11 @@ impl ServingCopy {
         let (output, may_have_missed_commit) = match take_finished_statement(progress)? {
             Some(finished) => (finished.output, self.versions.has_commits_after(&finished.reservation.pin)),
             None => {
-                let (view, kind) = (self.get_applied_view(shard), ProgramKind::ReadChanges(request.clone()));
+                let view = match is_planted(PlantedBug::StreamOfPendingCommits) {
+                    true => self.get_newest_view(shard),
+                    false => self.get_applied_view(shard),
+                };
+                let kind = ProgramKind::ReadChanges(request.clone());
                 let program = build_program(shard, kind, &statement.command, statement.cursor_id);
                 progress.timer.operation_time = shard.state.commit_clock.get_read_time(program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
@@ -86,7 +97,8 @@ impl ServingCopy {
         let is_retained = statement.command.len() <= MAX_RETAINED_COMMAND_BYTES;
         let request = is_retained.then(|| {
             // A slice would keep the whole buffer of its connection.
-            let [command, origin, request] = [&statement.command, &statement.origin, request].map(|bytes| Bytes::copy_from_slice(bytes));
+            let [command, origin, request] =
+                [&statement.command, &statement.origin, request].map(|bytes| Bytes::copy_from_slice(bytes));
             let statement = Statement { command, origin, ..statement.clone() };
             let operation = DataOperation::ReadChanges { statement, request, wait_ms: 0 };
             DataRequest { database: shard.database, epoch: self.identity.epoch, operation }

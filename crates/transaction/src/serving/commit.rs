@@ -149,11 +149,16 @@ impl ServingCopy {
     }
 
     /// `transaction` is set for a multi-statement transaction.
-    fn propose_commit(&mut self, shard: &mut Shard<'_>, mut writes: WriteSet, transaction: Option<TransactionId>) -> ProposalId {
+    fn propose_commit(
+        &mut self,
+        shard: &mut Shard<'_>,
+        mut writes: WriteSet,
+        transaction: Option<TransactionId>,
+    ) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
         if self.change_history.stamp_commit(shard, &mut writes, transaction) {
- self.executor.add_maintenance(hearthdb_query::Maintenance::Continue);
-}
+            self.executor.add_maintenance(hearthdb_query::Maintenance::Continue);
+        }
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);

@@ -124,9 +124,9 @@ impl Database {
             if self.killed_requests.contains_request(*caller) {
                 task.progress.cancellation = Some(Cancellation::Killed);
             } else if match request.operation {
- DataOperation::ReadChanges { .. } => self.scheduler.is_half_full(),
- _ => self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some(),
-} {
+                DataOperation::ReadChanges { .. } => self.scheduler.is_half_full(),
+                _ => self.scheduler.is_full() && serving::get_schema_hint(&request.operation).is_some(),
+            } {
                 return shard.send_response(*caller, Response::Data(DataResponse::Overloaded), Validity::Permanent);
             } else if let Some(statement) = request.operation.get_statement() {
                 match self.held_commands.charge_command(&shard.resources.store_memory.commands, statement.command.len())

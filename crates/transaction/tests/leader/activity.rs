@@ -99,7 +99,9 @@ fn trace_the_stages_of_a_slow_request_only() {
     shard.run_next_job();
     pass_time(shard, 7);
     shard.apply_proposals();
-    let (Response::TimedData(_, _, Some(trace)), _) = &shard.context.responses[&caller] else { panic!("expected a trace") };
+    let (Response::TimedData(_, _, Some(trace)), _) = &shard.context.responses[&caller] else {
+        panic!("expected a trace")
+    };
     assert_eq!(
         (trace.plan_summary.as_deref(), trace.execution_us, trace.completion_us),
         (Some("COLLSCAN"), 300_000, 7000)
