@@ -22,6 +22,7 @@ PAGES = {
 # machines or takes minutes has the language `bash`, and only its flags are checked.
 RUNNABLE_PAGES = (
     "README.md",
+    "docs/guide/change-streams.md",
     "docs/guide/drivers.md",
     "docs/guide/regions.md",
     "docs/guide/schemas.md",

@@ -20,7 +20,8 @@ def run_unified_tests(checkout_directory: str, pytest_arguments: list[str]) -> i
         (host, port), second_address = sorted(admin.client.topology_description.server_descriptions())
         assert port and second_address == (host, port + 1)
         environment = {"DB_IP": host, "DB_PORT": str(port), "DB_USER": "tester", "DB_PASSWORD": password}
-        command = [sys.executable, "-m", "pytest", *(f"test/test_{suite}_unified.py" for suite in SUITES)]
+        paths = [*(f"test/test_{suite}_unified.py" for suite in SUITES), "test/test_change_stream.py"]
+        command = [sys.executable, "-m", "pytest", *paths]
         return subprocess.call([*command, *pytest_arguments], cwd=checkout_directory, env=os.environ | environment)
 
 

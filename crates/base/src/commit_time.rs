@@ -26,7 +26,7 @@ impl CommitTime {
     /// Returns the least time above this one.
     pub fn get_successor(self) -> Self {
         let next = self.0.saturating_add(1);
-        let has_mark = (next >> COUNTER_BITS) % 4 != 0;
+        let has_mark = (next >> COUNTER_BITS) & 3 != 0;
         Self(if has_mark { (next | ((1 << LOW_BITS) - 1)).saturating_add(1) } else { next })
     }
 }

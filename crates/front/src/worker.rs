@@ -11,6 +11,7 @@ use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
 use crate::connection::reply::ReplyEncoder;
 use crate::connection::wire::MAX_MESSAGE_BYTES;
+use crate::data::change_stream::StreamRequest;
 use crate::data::cursors::CursorTable;
 use crate::data::forwarding::CallOutcome;
 use crate::data::operation::Operation;
@@ -97,6 +98,7 @@ impl SharedState {
 pub enum CallOwner {
     Directory,
     Operation(Box<Operation>),
+    Stream(Box<StreamRequest>),
     Continuation(Continuation<Result<Response, CallError>>),
 }
 
@@ -182,6 +184,9 @@ impl FrontWorker {
                             was_withheld: completion.was_withheld,
                         };
                         self.handle_call_result(context, operation, outcome)
+                    }
+                    CallOwner::Stream(stream) => {
+                        stream.handle_response(self, context, completion.result, completion.was_withheld)
                     }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }

@@ -6,7 +6,7 @@
 //! A `reader` keeps no state: its position is a resume `token`.
 //!
 //! # Invariants
-//! - While `Definitions::records_changes` is set, each change of a document or a definition has an event in its commit.
+//! - In `HistoryState::Recording`, each change of a document or a definition has an event in its commit.
 //!   Every statement reads the definitions, so a transaction that overlaps the start of recording is repaired or aborted.
 //! - The times of the commit rows increase strictly in commit order, across terms and moves.
 //! - `retention` deletes commits oldest first, and keeps the row of the last one that it has trimmed. A position is valid
@@ -26,7 +26,18 @@ pub use options::{find_resumed_database, is_change_stream};
 pub(crate) use reader::read_batch;
 pub use reader::{ChangeBatch, ChangeRequest, CollectionNames};
 pub use rows::{HISTORY_HEAD_KEY, HistoryHead, SealedCommit, UnsealedCommit};
+use serde::{Deserialize, Serialize};
 pub use token::ResumeToken;
+
+/// Part of the definitions, so a database without a history reads none of its rows. The order of the variants is stored.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum HistoryState {
+    #[default]
+    Absent,
+    Recording,
+    /// Recording has stopped, and events remain to be deleted.
+    Deleting,
+}
 
 /// The options of a collection, which `create`, `collMod` and a schema can set.
 pub(crate) const STREAM_OPTIONS: [&str; 2] = [IMAGES_OPTION, RETENTION_OPTION];

@@ -21,6 +21,7 @@ pub(crate) use progress::{END_POSITION, IndexBuild, Position, Progress, Statisti
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::change_stream::HistoryState;
 use crate::index_check::IndexCheck;
 use crate::keyspace::ID_RANGE;
 
@@ -79,8 +80,7 @@ pub(crate) struct Definitions {
     pub restored_versions: Vec<(u16, u64)>,
     /// `None` once the indexes are known to be complete, as those of a new database are.
     pub index_check: Option<IndexCheck>,
-    /// Each commit adds its events to the change history.
-    pub records_changes: bool,
+    pub history_state: HistoryState,
 }
 
 type Collections<'a> = Vec<Collection<'a>>;

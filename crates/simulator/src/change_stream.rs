@@ -29,7 +29,7 @@ pub struct StreamRecord {
     /// The highest token of an event or a batch.
     token: String,
     events: Vec<AppendEvent>,
-    /// A quorum override has ended the stream.
+    /// A quorum override or `compact` has ended the stream.
     is_lost: bool,
 }
 
@@ -86,6 +86,7 @@ impl Watcher<'_> {
         let (command, simulation) = (self.build_command(), self.driver.simulation.clone());
         let result = self.driver.run_command(self.database, &command).await;
         let has_loss = simulation.history.borrow().may_have_lost_commit(0);
+        let may_be_compacted = simulation.history.borrow().databases[self.database].may_be_compacted;
         let cursor = match &result {
             Ok(reply) => reply.get_document("cursor").unwrap(),
             Err(failure) => {
@@ -93,7 +94,7 @@ impl Watcher<'_> {
                     || matches!(failure, Failure::NoReply | Failure::NotSent)
                     || failure.get_code() == Some(CURSOR_NOT_FOUND)
                     || (failure.is_transient() && self.cursor_id.is_none());
-                self.record.is_lost = has_loss && failure.get_code() == Some(HISTORY_LOST);
+                self.record.is_lost = (has_loss || may_be_compacted) && failure.get_code() == Some(HISTORY_LOST);
                 assert!(is_resumable || self.record.is_lost, "a change stream has failed with {failure:?}: {command}");
                 self.cursor_id = None;
                 simulation.sleep_up_to(200 * MILLISECOND).await;
@@ -162,8 +163,8 @@ pub async fn verify_streams(driver: &mut Driver, database: &str, final_lists: &L
             previous_token = token;
             assert!(simulation.get_time() < deadline, "no recovery: a change stream of {database} does not catch up");
         }
-        if record.is_lost {
-            simulation.count_event("StreamLost");
+        // The stream may have returned commits that the override has lost.
+        if record.is_lost && simulation.history.borrow().may_have_lost_commit(0) {
             continue;
         }
         if let Err(problem) =
@@ -171,7 +172,7 @@ pub async fn verify_streams(driver: &mut Driver, database: &str, final_lists: &L
         {
             panic!("change stream of {database}: {problem}");
         }
-        simulation.count_event("StreamVerified");
+        simulation.count_event(if record.is_lost { "StreamErased" } else { "StreamVerified" });
     }
 }
 
@@ -186,7 +187,9 @@ fn check_events(record: &StreamRecord, attempts: &[Attempt], final_lists: &Lists
         }
         positions.entry((event.key, event.value)).or_default().push(position);
     }
-    if let Some((key, _)) = next_indexes.iter().find(|(key, index)| final_lists[key].len() != **index) {
+    if let Some((key, _)) =
+        next_indexes.iter().find(|(key, index)| !record.is_lost && final_lists[key].len() != **index)
+    {
         return Err(format!("the last events of key={key} are missing"));
     }
     let mut commits = Vec::new();
@@ -196,7 +199,8 @@ fn check_events(record: &StreamRecord, attempts: &[Attempt], final_lists: &Lists
         // A retry after the expiry of its outcome record is a commit of its own.
         let appends = Vec::from_iter(attempt.list_appends().filter(|append| count_applications(*append) == 1));
         let found = Vec::from_iter(appends.iter().filter_map(|append| positions.get(append)).flatten().copied());
-        if appends.is_empty() || (found.is_empty() && Some(attempt.start_time) < record.open_time) {
+        let is_erased = record.is_lost && found.last().is_none_or(|position| position + 1 == record.events.len());
+        if appends.is_empty() || is_erased || (found.is_empty() && Some(attempt.start_time) < record.open_time) {
             continue;
         }
         let is_adjacent =

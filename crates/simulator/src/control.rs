@@ -68,6 +68,10 @@ pub async fn move_database(simulation: Rc<Simulation>, name: String, end_time: u
             0 => build_apply_schema(&simulation),
             1 => doc! {"cancelMove": &name},
             2 => {
+                if simulation.history.borrow().databases[&name].forbids_compaction {
+                    continue;
+                }
+                simulation.history.borrow_mut().databases.get_mut(&name).unwrap().may_be_compacted = true;
                 if driver.run_command(&name, &doc! {"compact": COLLECTION}).await.is_ok() {
                     simulation.count_event("Compacted");
                 }

@@ -95,6 +95,9 @@ pub struct MoveRequest {
 #[derive(Default)]
 pub struct DatabaseHistory {
     pub attempts: Vec<Attempt>,
+    /// Keeps the change history whole, which `compact` deletes.
+    pub forbids_compaction: bool,
+    pub may_be_compacted: bool,
     pub streams: Vec<StreamRecord>,
     pub last_value: Value,
     pub first_region: &'static str,

@@ -179,6 +179,8 @@ fn start_data_clients(simulation: &Rc<Simulation>, names: &[String], end_time: u
         simulation.spawn_task(client.run_until(names.to_vec(), end_time));
     }
     for name in names.iter().filter(|_| simulation.draw_bool(0.5)) {
+        let forbids_compaction = simulation.draw_bool(0.7);
+        simulation.history.borrow_mut().databases.get_mut(name).unwrap().forbids_compaction = forbids_compaction;
         for _ in 0..simulation.draw_number(1..3) {
             let driver = Driver::new(simulation, simulation.choose_value(&REGION_NAMES), ROOT_USER);
             simulation.spawn_task(watch_database(driver, name.clone(), end_time));

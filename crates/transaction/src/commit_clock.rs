@@ -18,13 +18,16 @@ pub(crate) struct CommitClock {
 }
 
 impl CommitClock {
-    pub fn allocate_commit_time(&mut self, unix_time_ms: i64, proposal: ProposalId) -> CommitTime {
+    pub fn allocate_commit_time(&mut self, unix_time_ms: i64) -> CommitTime {
         let time = self.next_time.max(CommitTime::from_unix_ms(unix_time_ms));
         (self.latest_time, self.next_time) = (time, time.get_successor());
+        time
+    }
+
+    pub fn record_proposal(&mut self, proposal: ProposalId, time: CommitTime) {
         if self.unapplied_times.back().is_none_or(|(last_proposal, _)| *last_proposal != proposal) {
             self.unapplied_times.push_back((proposal, time));
         }
-        time
     }
 
     /// Accounts for the commits of earlier leaders and homes, as far as their clocks agree with this one.

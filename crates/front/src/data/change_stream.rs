@@ -11,6 +11,7 @@
 
 use super::cursors::Cursor;
 use super::empty_database::run_on_empty_database;
+use super::quarantine::Verdict;
 use crate::authorization::is_reserved_database;
 use crate::commands::arguments::Arguments;
 use crate::commands::parser::{Command, SessionId};
@@ -285,7 +286,7 @@ impl StreamRequest {
             .encode_request()
     }
 
-    fn send_read(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, route: Route) {
+    fn send_read(mut self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, route: Route) {
         if worker.should_await_proof() {
             return worker.continuations.await_proof(|worker, context| self.send_read(worker, context, route));
         }
@@ -296,25 +297,33 @@ impl StreamRequest {
         if worker.shutdown.is_some() && !self.is_first {
             return self.fail_request(worker, context, build_resumable_failure("the front is shutting down".into()));
         }
+        let verdict =
+            worker.shared.quarantine.judge_statement(worker.now, route.database, &self.state.statement.command);
+        let Verdict::Send { max_lost_leader_count } = verdict else {
+            return self.retry_read(worker, context, "an identical stream was being read when its leader failed");
+        };
         let (statement, wait) = (self.state.statement.clone(), (self.await_deadline - worker.now).min(MAX_WAIT));
         let (request, wait_ms) = (self.encode_request(route.database, None), wait.as_micros().div_ceil(1000) as u32);
         let operation = DataOperation::ReadChanges { statement, request, wait_ms };
         let request = Request::Data(DataRequest { database: route.database, epoch: route.home.epoch, operation });
         let (shard, options) =
             (route.home.shard, CallOptions { timeout: wait + self.response_timeout, expects_claim: true });
-        let owner = CallOwner::Continuation(Box::new(|worker, context, result| {
-            self.handle_response(worker, context, route, result)
-        }));
-        worker.router.start_call(context, shard, request, options, owner);
+        self.route = Some(route);
+        let call = worker.router.start_call(context, shard, request, options, CallOwner::Stream(self));
+        worker.router.limit_leader_losses(call, max_lost_leader_count);
     }
 
-    fn handle_response(
+    pub fn handle_response(
         mut self: Box<Self>,
         worker: &mut FrontWorker,
         context: &mut dyn Context,
-        route: Route,
         result: Result<Response, CallError>,
+        was_withheld: bool,
     ) {
+        let route = self.route.take().expect("a sent read has a route");
+        if was_withheld {
+            worker.shared.quarantine.convict_statement(worker.now, route.database, &self.state.statement.command);
+        }
         let (response, time) = match result {
             Ok(Response::Data(response)) => (response, CommitTime::default()),
             Ok(Response::TimedData(response, time, _)) => (response, time),
@@ -327,6 +336,7 @@ impl StreamRequest {
         };
         match response {
             DataResponse::Executed { reply, .. } => {
+                worker.shared.quarantine.record_execution(route.database, &self.state.statement.command);
                 worker.set_operation_time(&self.request, time);
                 self.handle_batch(worker, context, Some(route), reply)
             }

@@ -8,7 +8,7 @@ use super::rows::{
     encode_row, measure_event,
 };
 use super::update_description::describe_update;
-use super::{IMAGES_OPTION, RETENTION_OPTION, STREAM_OPTIONS};
+use super::{HistoryState, IMAGES_OPTION, RETENTION_OPTION, STREAM_OPTIONS};
 use crate::metadata::{Collection, CollectionRecord, IndexRecord};
 use crate::statement::{Statement, UUID_SUBTYPE};
 
@@ -85,7 +85,7 @@ fn list_specifications<'a>(indexes: impl Iterator<Item = &'a IndexRecord>) -> Ow
 impl Statement<'_> {
     #[inline]
     pub fn is_recording_changes(&self) -> bool {
-        self.borrow_metadata().borrow_owner().records_changes
+        self.borrow_metadata().borrow_owner().history_state == HistoryState::Recording
     }
 
     /// Records an insertion or a deletion.
@@ -219,7 +219,7 @@ impl Statement<'_> {
         for record in self.get_metadata().get_records() {
             was_empty = was_empty && !self.keyspace.has_rows(record.id)?;
         }
-        self.change_definitions(|definitions| definitions.records_changes = true)?;
+        self.change_definitions(|definitions| definitions.history_state = HistoryState::Recording)?;
         self.update_draft(|draft| {
             draft.start = Some(RecordingStart { previous_time: Default::default(), was_empty });
             Ok(())

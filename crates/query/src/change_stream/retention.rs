@@ -4,11 +4,11 @@ use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_document::Result;
 
-use super::RETENTION_OPTION;
 use super::rows::{
     CommitRow, HistoryHead, WATCH_TIME_KEY, build_commit_range, build_event_range, decode_commit_key, decode_row,
     encode_row,
 };
+use super::{HistoryState, RETENTION_OPTION};
 use crate::Maintenance;
 use crate::keyspace::StepBudget;
 use crate::statement::Statement;
@@ -57,16 +57,15 @@ impl Statement<'_> {
 
     /// Deletes one step's share of the expired commits, or with `erases_all` of all commits. Returns whether some remain.
     pub fn trim_change_history(&self, erases_all: bool) -> Result<bool> {
-        let row = self.read_head_row()?;
-        if row.head.time == CommitTime::default() {
-            return Ok(erases_all && row.draft.is_some());
+        if self.borrow_metadata().borrow_owner().history_state == HistoryState::Absent {
+            return Ok(false);
         }
-        let time_ms = self.get_expiry_time_ms();
+        let (row, time_ms) = (self.read_head_row()?, self.get_expiry_time_ms());
         if self.is_recording_changes()
             && !self.borrow_metadata().get_records().iter().any(|record| record.requires_recording())
             && self.read_watch_time_ms()? < Some(time_ms - DEFAULT_RETENTION_MS - WATCH_TIME_PRECISION_MS)
         {
-            self.change_definitions(|definitions| definitions.records_changes = false)?;
+            self.change_definitions(|definitions| definitions.history_state = HistoryState::Deleting)?;
         }
         let (erases_all, min_time_ms) = (erases_all || !self.is_recording_changes(), time_ms - self.get_retention_ms());
         let min_total_bytes = row.head.commit.get_total_bytes().saturating_sub(self.context.limits.max_history_bytes);
@@ -92,6 +91,10 @@ impl Statement<'_> {
             Ok(!budget.is_exhausted())
         })?;
         // The step's own deletions of expired documents have events, which only the next step can erase.
-        Ok((budget.is_exhausted() && trimmed_key.is_some()) || (erases_all && row.draft.is_some()))
+        let is_unfinished = budget.is_exhausted() || (erases_all && row.draft.is_some());
+        if !is_unfinished && !self.is_recording_changes() {
+            self.change_definitions(|definitions| definitions.history_state = HistoryState::Absent)?;
+        }
+        Ok(is_unfinished)
     }
 }

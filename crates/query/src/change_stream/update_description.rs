@@ -181,7 +181,9 @@ impl<'a> Differ<'a> {
             (Some(Value::Document(previous)), Value::Document(document), None) => {
                 self.compare_documents(previous, document, &trees)?
             }
-            (Some(Value::Array(previous)), Value::Array(array), None) => {
+            (Some(Value::Array(previous)), Value::Array(array), None)
+                if !has_several_matches(previous, array, &trees) =>
+            {
                 self.compare_arrays(previous, array, &trees)?
             }
             (Some(Value::Array(previous)), Value::Array(array), Some(Target::Append))

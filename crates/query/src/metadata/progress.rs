@@ -74,7 +74,7 @@ pub fn is_unaffected_by_progress(
                 && has_only_new_indexes()
                 && !has_write(&documents.start, documents.end.as_deref().unwrap_or(END_POSITION)))
     };
-    previous.records_changes == current.records_changes
+    previous.history_state == current.history_state
         && previous.collections.len() == current.collections.len()
         && previous.collections.iter().zip(&current.collections).all(is_equivalent)
         && !states.iter().flat_map(|state| &state.index_builds).any(affects_writes)

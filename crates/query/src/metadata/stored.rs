@@ -2,7 +2,7 @@
 //!
 //! | Version | Values | Optional values, each only after the previous one |
 //! | --- | --- | --- |
-//! | 3 | The records, sorted by name | `Progress`, `restored_versions` and `index_check` together; `records_changes` |
+//! | 3 | The records, sorted by name | `Progress`, `restored_versions` and `index_check` together; `history_state` |
 //! | 2 | The records, `Progress`, the expiry holds, `restored_versions`, the ids of the timed-out holds | The origins of the indexes' collations; their suspensions; their refusals of dumped documents |
 //! | 1 | The records | `Progress` |
 //!
@@ -14,6 +14,7 @@ use hearthdb_document::{Result, UNLIMITED_TTL_SECONDS};
 use serde::Deserialize;
 
 use super::{CollectionRecord, Definitions, Position, Progress};
+use crate::change_stream::HistoryState;
 use crate::index_check::IndexCheck;
 
 const FORMAT_VERSION: u8 = 3;
@@ -74,8 +75,8 @@ impl Definitions {
         let required = (FORMAT_VERSION, &self.collections);
         let encoded =
             match *progress == Progress::default() && self.restored_versions.is_empty() && index_check.is_none() {
-                _ if self.records_changes => {
-                    postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check, true))
+                _ if self.history_state != HistoryState::Absent => {
+                    postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check, self.history_state))
                 }
                 true => postcard::to_stdvec(&required),
                 false => postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check)),
@@ -92,15 +93,15 @@ impl Definitions {
         let mut collections: Vec<CollectionRecord> = reader.read_value()?;
         if version == FORMAT_VERSION {
             let (progress, restored_versions, index_check) = reader.read_optional_value()?;
-            let records_changes = reader.read_optional_value()?;
-            return Ok(Self { collections, progress, restored_versions, index_check, records_changes });
+            let history_state = reader.read_optional_value()?;
+            return Ok(Self { collections, progress, restored_versions, index_check, history_state });
         }
         let progress = reader.read_optional_value()?;
         let restored_versions =
             if version == 2 { decode_version_2(&mut reader, &mut collections)? } else { Vec::new() };
         let has_index = collections.iter().any(|record| !record.indexes.is_empty());
         let index_check = has_index.then(|| IndexCheck::Pending(Position::new()));
-        Ok(Self { collections, progress, restored_versions, index_check, records_changes: false })
+        Ok(Self { collections, progress, restored_versions, index_check, history_state: HistoryState::Absent })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Gives each commit its time and its position in the change history, and serves the reads of change streams.
 
-use super::statement::{build_program, take_finished_statement};
+use super::statement::{Executor, build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy};
 use crate::execution::{ProgramKind, ReadWriteSet};
 use crate::shard::{Shard, Validity};
@@ -11,8 +11,8 @@ use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::data::{DataOperation, DataRequest, Statement, TransactionId};
-use hearthdb_protocol::service::Caller;
-use hearthdb_query::{ChangeBatch, HISTORY_HEAD_KEY, HistoryHead, UnsealedCommit};
+use hearthdb_protocol::service::{Caller, ProposalId};
+use hearthdb_query::{ChangeBatch, HISTORY_HEAD_KEY, HistoryHead, Maintenance, UnsealedCommit};
 use std::time::Duration;
 
 /// A waiting read does not keep a larger command.
@@ -37,26 +37,46 @@ impl ChangeHistory {
         self.commit_time
     }
 
-    /// Must directly precede the proposal of `writes`. Returns whether the history needs a maintenance step.
+    /// Must directly precede the proposal of `writes`.
     pub fn stamp_commit(
         &mut self,
         shard: &mut Shard<'_>,
         writes: &mut WriteSet,
         transaction: Option<TransactionId>,
-    ) -> bool {
-        let (now_ms, proposal) = (shard.context.get_unix_time_ms(), shard.context.extend_proposal().0);
-        let time =
-            shard.state.commit_clock.allocate_commit_time(now_ms, proposal).max(self.commit_time.get_successor());
+    ) -> CommitStamp {
+        let clock_time = shard.state.commit_clock.allocate_commit_time(shard.context.get_unix_time_ms());
+        let time = clock_time.max(self.commit_time.get_successor());
         let previous_time = std::mem::replace(&mut self.commit_time, time);
-        let Some(Some(draft)) = writes.get(HISTORY_HEAD_KEY) else { return false };
+        let Some(Some(draft)) = writes.get(HISTORY_HEAD_KEY) else {
+            return CommitStamp { clock_time, has_events: false, should_trim: false };
+        };
         let mut commit = UnsealedCommit::decode_write(draft).expect("a statement writes the head only with a draft");
         commit.set_previous_time(previous_time);
         transaction.inspect(|id| commit.set_transaction(id.session.0, id.number));
         let sealed = commit.seal_commit(self.head.as_deref(), time, shard.resources.limits.get_max_history_bytes());
         sealed.rows.into_iter().for_each(|(key, value)| drop(writes.insert(key, Some(value))));
         (self.commit_time, **self.head.get_or_insert_default()) = (sealed.head.get_time(), sealed.head);
-        shard.state.watchers.wake_when_applied(shard.database, proposal);
-        sealed.should_trim
+        CommitStamp { clock_time, has_events: true, should_trim: sealed.should_trim }
+    }
+}
+
+#[must_use]
+pub(super) struct CommitStamp {
+    /// The commit's time, or less if its database is ahead of the shard's clock.
+    clock_time: CommitTime,
+    has_events: bool,
+    should_trim: bool,
+}
+
+impl CommitStamp {
+    pub fn record_proposal(self, shard: &mut Shard<'_>, proposal: ProposalId, executor: &mut Executor) {
+        shard.state.commit_clock.record_proposal(proposal, self.clock_time);
+        if self.has_events {
+            shard.state.watchers.wake_when_applied(shard.database, proposal);
+        }
+        if self.should_trim {
+            executor.add_maintenance(Maintenance::Continue);
+        }
     }
 }
 

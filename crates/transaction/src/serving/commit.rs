@@ -156,9 +156,7 @@ impl ServingCopy {
         transaction: Option<TransactionId>,
     ) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
-        if self.change_history.stamp_commit(shard, &mut writes, transaction) {
-            self.executor.add_maintenance(hearthdb_query::Maintenance::Continue);
-        }
+        let stamp = self.change_history.stamp_commit(shard, &mut writes, transaction);
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);
@@ -183,6 +181,7 @@ impl ServingCopy {
             }
         });
         self.executor.record_commit(&writes, proposal);
+        stamp.record_proposal(shard, proposal, &mut self.executor);
         self.size.record_commit(&writes);
         self.stored_replies.record_commit(&writes);
         self.expiry.record_commit(&writes, proposal);

@@ -109,7 +109,7 @@ fn trace_the_stages_of_a_slow_request_only() {
 
     let caller = shard.send_operation(session.build_write(&build_increment(0), Default::default()));
     shard.run_until_idle();
-    assert!(matches!(shard.context.responses[&caller], (Response::Data(_), _)));
+    assert!(matches!(shard.context.responses[&caller], (Response::TimedData(_, _, None), _)));
 }
 
 #[test]
