@@ -14,6 +14,7 @@ mod schema;
 mod staged_name;
 mod statement;
 mod stored_replies;
+mod summary;
 mod transaction;
 mod ttl;
 mod write;
@@ -22,6 +23,7 @@ mod write_priority;
 pub(crate) use expiry::build_version_limit_response;
 pub(crate) use inherited_sessions::{read_dropped_sessions, write_dropped_sessions};
 pub(crate) use schema::{SchemaCache, SchemaReporter};
+pub(crate) use summary::CopySummary;
 pub(crate) use transaction::Transaction;
 
 use crate::execution::DatabaseSettings;
@@ -117,7 +119,7 @@ fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
 }
 
 impl ServingCopy {
-    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: String) -> Self {
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: Arc<str>) -> Self {
         let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
         Self {
             identity,
@@ -140,7 +142,7 @@ impl ServingCopy {
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
             stored_replies: Default::default(),
-            change_history: change_history::ChangeHistory::new(shard),
+            change_history: change_history::ChangeHistory::new(shard.state.commit_clock.get_latest_time()),
             should_resume: false,
             is_apply_awaited: false,
             conflict_count: 0,
@@ -150,6 +152,10 @@ impl ServingCopy {
 
     pub fn get_name(&self) -> &str {
         &self.executor.settings.name
+    }
+
+    pub fn get_identity(&self) -> ActivatedCopy {
+        self.identity
     }
 
     pub fn get_epoch(&self) -> u64 {

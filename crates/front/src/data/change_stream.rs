@@ -187,7 +187,7 @@ pub fn continue_stream(
 
 impl StreamRequest {
     fn resolve_route(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context) {
-        match worker.directory.get_cached_route(&self.database_name).cloned() {
+        match worker.directory.get_cached_route(&self.database_name) {
             Some(route) => self.handle_route(worker, context, Some(route)),
             None => {
                 let ticket = worker.directory.resolve_route(&self.database_name);

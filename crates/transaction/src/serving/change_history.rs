@@ -29,8 +29,8 @@ pub(super) struct ChangeHistory {
 }
 
 impl ChangeHistory {
-    pub fn new(shard: &Shard<'_>) -> Self {
-        Self { commit_time: shard.state.commit_clock.get_latest_time(), head: None }
+    pub fn new(commit_time: CommitTime) -> Self {
+        Self { commit_time, head: None }
     }
 
     pub fn get_commit_time(&self) -> CommitTime {
