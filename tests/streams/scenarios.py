@@ -24,7 +24,7 @@ Database = GenericDatabase[Document]
 RESULTS_PATH = Path(__file__).with_name("mongodb_results.json")
 # MongoDB can need some milliseconds to show an acknowledged write.
 AWAIT_TIME_MS = 500 if __name__ == "__main__" else 10
-IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
+IMAGES: Document = {"changeStreamPreAndPostImages": {"enabled": True}}
 ORIGINAL: Document = {
     "number": 1,
     "text": "x" * 200,
@@ -77,7 +77,9 @@ def normalize_value(value: Any, database_name: str) -> Any:
     return "DATABASE" if value == database_name else value
 
 
-def open_stream(source: Database | Collection[Document], pipeline: Any = None, **options: Any) -> ChangeStream[Document]:
+def open_stream(
+    source: Database | Collection[Document], pipeline: Any = None, **options: Any
+) -> ChangeStream[Document]:
     return source.watch(pipeline, max_await_time_ms=AWAIT_TIME_MS, **options)
 
 
@@ -94,7 +96,9 @@ def read_events(database: Database, stream: ChangeStream[Document]) -> list[Docu
 
 def run_updates(database: Database) -> list[Document]:
     database.entries.insert_many([{"_id": index, **ORIGINAL} for index in range(len(UPDATES))])
-    with open_stream(database.entries, [{"$project": {"updateDescription": 1, "documentKey": 1, "operationType": 1}}]) as stream:
+    with open_stream(
+        database.entries, [{"$project": {"updateDescription": 1, "documentKey": 1, "operationType": 1}}]
+    ) as stream:
         for index, update in enumerate(UPDATES):
             array_filters = [{"item.k": 2}] if "$[item]" in str(update) else None
             database.entries.update_one({"_id": index}, update, array_filters=array_filters)

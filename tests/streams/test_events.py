@@ -183,7 +183,7 @@ def test_stream_a_large_commit_and_split_a_large_event(database: Database) -> No
     first, second = read_events(split)
     assert [first["splitEvent"], second["splitEvent"]] == [{"fragment": 1, "of": 2}, {"fragment": 2, "of": 2}]
     assert first["fullDocument"]["a"] == 1 and "a" not in second["fullDocumentBeforeChange"]
-    pipeline = [{"$changeStreamSplitLargeEvent": {}}]
+    pipeline: list[Document] = [{"$changeStreamSplitLargeEvent": {}}]
     assert read_events(watch_entries(database, pipeline=pipeline, resume_after=first["_id"], **options)) == [second]
 
 
