@@ -6,6 +6,7 @@ mod listing;
 mod operations;
 mod regions;
 mod status;
+mod stop_check;
 mod users;
 
 pub use regions::build_add_region_command;
@@ -20,6 +21,8 @@ pub enum AdminCommand {
     /// Show the catalog, regions, stores and moves, and why anything waits
     #[command(aliases = ["describe-cluster", "describeCluster", "describe-catalog", "describeCatalog"])]
     Status(Remote<status::StatusArgs>),
+    /// Exit with code 1 if stopping a store or catalog node would leave a shard without a quorum
+    CheckStop(Remote<NameArg>),
     /// Create databases in a region
     #[command(alias = "createDatabase")]
     CreateDatabase(Remote<databases::CreateArgs>),
@@ -96,6 +99,7 @@ pub struct NameArg {
 pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
     match command {
         AdminCommand::Status(remote) => remote.run_with(status::print_cluster_status).await,
+        AdminCommand::CheckStop(remote) => remote.run_with(stop_check::check_stop).await,
         AdminCommand::CreateDatabase(remote) => remote.run_with(databases::create_databases).await,
         AdminCommand::DescribeDatabase(remote) => run_name_command(remote, "describeDatabase").await,
         AdminCommand::ListDatabases(remote) => remote.run_with(listing::print_databases).await,

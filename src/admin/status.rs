@@ -134,5 +134,10 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
 
 fn format_replica(replica: &Document) -> String {
     let [node, state, lag] = ["node", "state", "lagEntries"].map(|field| format_value(replica.get(field)));
-    if state == "healthy" && lag == "0" { node } else { format!("{node} ({state}, {lag} entries behind)") }
+    let suspension_note = if replica.get_bool("isSuspended").unwrap_or(false) { ", suspended" } else { "" };
+    if state == "healthy" && lag == "0" {
+        node
+    } else {
+        format!("{node} ({state}{suspension_note}, {lag} entries behind)")
+    }
 }

@@ -11,6 +11,7 @@ from pymongo.errors import PyMongoError
 
 from harness import REGIONS, Cluster, Database, Node, run_cluster
 from journal_writers import check_entries, run_writers, write_entry
+from region_helpers import wait_for_suspension
 
 pytestmark = pytest.mark.real_disk
 
@@ -45,14 +46,18 @@ def assert_unavailable(database: Database) -> None:
         database.profile.find_one()
 
 
-@pytest.mark.parametrize("disk_kind", ["old", "empty"])
-def test_wait_for_only_store_with_last_commits(region_cluster: Cluster, disk_kind: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("disk_kind", "is_suspended"), [("old", False), ("empty", False), ("old", True)])
+def test_wait_for_only_store_with_last_commits(
+    region_cluster: Cluster, disk_kind: str, is_suspended: bool, tmp_path: Path
+) -> None:
     store_a, store_b, store_c = region_cluster.list_nodes("store")
     databases = [region_cluster.create_database() for _ in range(8)]
     acknowledged = {database.name: [write_entry(database)] for database in databases}
     prepare_bad_disk(region_cluster, store_b, disk_kind, tmp_path)
 
     region_cluster.isolate_target(store_c.name)
+    if is_suspended:
+        wait_for_suspension(region_cluster, store_c.name)
     for database in databases:
         acknowledged[database.name] += [write_entry(database) for _ in range(3)]
     region_cluster.pause_node(store_a.name)

@@ -65,3 +65,14 @@ def wait_until_ready(cluster: Cluster, node_name: str) -> None:
         return True
 
     wait_until(is_ready, f"node {node_name} is ready")
+
+
+def wait_for_suspension(cluster: Cluster, store: str) -> None:
+    """Waits until every shard has suspended its replica on `store`, so that another store may restart."""
+    admin = cluster.connect_client().admin
+
+    def is_suspended() -> bool:
+        shards = admin.command("describeRegion", REGION)["shards"]
+        return all(each["isSuspended"] for shard in shards for each in shard["replicas"] if each["node"] == store)
+
+    wait_until(is_suspended, f"store {store} is suspended")

@@ -30,6 +30,8 @@ define_planted_bugs! {
     NoOutcomeRecord,
     /// A restarted replica votes before it has caught up.
     RecoveringReplicaVotes,
+    /// A leader suspends and resumes a voter in one membership change each, without excluding it in between.
+    SingleStepSuspension,
     /// A catalog that has lost commits allocates their database and user ids again.
     ReusedCatalogIds,
     /// The consumers of the catalog's feeds do not compare its history id with their own.

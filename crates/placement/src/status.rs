@@ -67,6 +67,7 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
         node: get_name(state, replica.node),
         state: replica.state,
         lag_entries: replica.lag_entries,
+        is_suspended: replica.is_suspended,
     });
     ShardStatus {
         id,
@@ -82,12 +83,17 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
 pub fn describe_leaderless_shard(id: ShardId, voters: impl Iterator<Item = (String, bool)>) -> ShardStatus {
     let get_state = |is_reachable| if is_reachable { ReplicaState::Recovering } else { ReplicaState::Down };
     let replicas: Vec<_> = voters
-        .map(|(node, is_reachable)| ReplicaStatus { node, state: get_state(is_reachable), lag_entries: 0 })
+        .map(|(node, is_reachable)| ReplicaStatus {
+            node,
+            state: get_state(is_reachable),
+            lag_entries: 0,
+            is_suspended: false,
+        })
         .collect();
     let down_names: Vec<_> =
         replicas.iter().filter(|replica| replica.state == ReplicaState::Down).map(|replica| &*replica.node).collect();
     let waiting_for = Some(format!(
-        "an election, which needs all replicas or a majority that has recovered since its restart: down=[{}]",
+        "an election, which needs all unsuspended replicas or a majority that has recovered since its restart: down=[{}]",
         down_names.join(", ")
     ));
     ShardStatus { id, leader: None, replicas, size_bytes: 0, requests_per_second: 0, waiting_for }

@@ -116,6 +116,8 @@ pub struct ReplicaReport {
     pub state: ReplicaState,
     /// Committed log entries that the replica lacks.
     pub lag_entries: u64,
+    /// The other voters can restart, one at a time, without this one.
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +125,7 @@ pub struct ReplicaReport {
 pub enum ReplicaState {
     /// A voter that counts towards a majority.
     Healthy,
-    /// A voter that has not caught up since its restart.
+    /// A voter that has not caught up since its restart or its suspension.
     Recovering,
     /// Receives the shard's data and does not vote.
     Learner,
@@ -180,4 +182,5 @@ pub struct ReplicaStatus {
     pub node: String,
     pub state: ReplicaState,
     pub lag_entries: u64,
+    pub is_suspended: bool,
 }

@@ -11,6 +11,8 @@
 //!   that was committed afterwards, and therefore knows a term at least as high as any that it helped to elect.
 //! - A recovered replica counts only if the claim names its incarnation. A paused process that was replaced under its
 //!   name knows nothing of the terms that its replacement helped to elect.
+//! - Only a majority of active, recovered voters confirms a claim. A unanimous quorum is not needed here, because the
+//!   first commit that relies on one completes the recovery of its replicas.
 //! - No lease is involved, so a leader transfer is an election like any other.
 
 use crate::replication::Incarnation;
@@ -47,7 +49,7 @@ pub struct ProbeAnswer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermClaim {
     pub term: u64,
-    /// Each voter with its registered incarnation, or with the default if it has none.
+    /// Each voter with its registered incarnation, or with the default if it has none or is not active.
     pub voters: SmallVec<[(NodeId, Incarnation); 5]>,
 }
 
@@ -72,29 +74,18 @@ impl TermClaim {
         leader: NodeId,
         mut get_answer: impl FnMut(NodeId) -> Option<ProbeAnswer>,
     ) -> ClaimVerdict {
-        let (mut agreeing_count, mut recovered_count, mut verdict) = (0, 0, ClaimVerdict::Undecided);
+        let (mut agreeing_count, mut verdict) = (0, ClaimVerdict::Undecided);
         for &(voter, incarnation) in &self.voters {
-            let own_answer = ProbeAnswer {
-                term: self.term,
-                is_recovered: true,
-                has_commits: true,
-                incarnation,
-                leader: Some(leader),
-            };
-            match if voter == leader { Some(own_answer) } else { get_answer(voter) } {
-                Some(answer) if answer.term > self.term => verdict = ClaimVerdict::Superseded,
-                Some(answer) if !answer.is_recovered || incarnation.matches(answer.incarnation) => {
+            if voter == leader {
+                agreeing_count += usize::from(incarnation != Incarnation::default());
+            } else if let Some(answer) = get_answer(voter) {
+                if answer.term > self.term {
+                    verdict = ClaimVerdict::Superseded;
+                } else if answer.is_recovered && incarnation.matches(answer.incarnation) {
                     agreeing_count += 1;
-                    recovered_count += usize::from(answer.is_recovered);
                 }
-                Some(_) | None => {}
             }
         }
-        if is_quorum(self.voters.len(), agreeing_count, recovered_count) { ClaimVerdict::Confirmed } else { verdict }
+        if agreeing_count > self.voters.len() / 2 { ClaimVerdict::Confirmed } else { verdict }
     }
-}
-
-/// The quorum rule for elections, commits and probes: a majority that has recovered since its restart, or all voters.
-pub fn is_quorum(voter_count: usize, agreeing_count: usize, recovered_agreeing_count: usize) -> bool {
-    recovered_agreeing_count > voter_count / 2 || agreeing_count == voter_count
 }

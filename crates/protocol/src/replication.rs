@@ -31,11 +31,69 @@ pub struct Registration {
     pub position: LogPosition,
 }
 
+/// The quorums that a voter takes part in. It moves one step at a time, and each step is a membership change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VoterStatus {
+    #[default]
+    Active,
+    /// The step between the other two, in both directions: no majority counts the voter, and a unanimous quorum still
+    /// needs it. Each quorum of this status is therefore also a quorum of both others.
+    Excluded,
+    /// No majority counts the voter, and a unanimous quorum does not need it.
+    Suspended,
+}
+
+/// One voter's answer in an election or a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Agreement {
+    /// The voter refused or did not answer.
+    None,
+    /// The voter agrees, but its disk may have lost data.
+    Recovering,
+    Recovered,
+}
+
+impl Agreement {
+    /// `state` is that of a voter that agrees, and `None` for any other.
+    pub fn from_state(state: Option<ReplicaState>) -> Self {
+        match state {
+            None => Self::None,
+            Some(ReplicaState::Empty | ReplicaState::Recovering) => Self::Recovering,
+            Some(ReplicaState::Recovered) => Self::Recovered,
+        }
+    }
+}
+
+/// The quorum rule for elections and commits. `answers` has one item per voter. A quorum is one of these:
+///
+/// 1. More than half of the voters, each active and recovered. This is Raft's rule, limited to trusted disks.
+/// 2. All voters. They include every replica of every earlier quorum, so at least one whose disk is intact.
+/// 3. All voters that are not suspended, at least one of them recovered. Since the suspension was committed, every
+///    quorum has consisted of these voters, so the same argument holds. The recovered voter keeps nodes that were
+///    declared lost in a quorum override from forming a second group when they restart.
+///
+/// Rules 2 and 3 rely on the limit on faulty disks, which holds at each instant but not over time: the voters could
+/// lose their disks in turn, and each answer while it is the only faulty one. So the caller passes `Recovering` only for
+/// an incarnation that was known to be running before the campaign or the entry was created.
+pub fn is_quorum(answers: impl IntoIterator<Item = (VoterStatus, Agreement)>) -> bool {
+    let (mut voter_count, mut trusted_count) = (0, 0);
+    let (mut do_all_agree, mut do_unsuspended_agree) = (true, true);
+    for (status, agreement) in answers {
+        voter_count += 1;
+        trusted_count += usize::from(status == VoterStatus::Active && agreement == Agreement::Recovered);
+        do_all_agree &= agreement != Agreement::None;
+        do_unsuspended_agree &= agreement != Agreement::None || status == VoterStatus::Suspended;
+    }
+    trusted_count > voter_count / 2 || do_all_agree || (do_unsuspended_agree && trusted_count > 0)
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// The entry that introduced these voters and learners. Zero for the initial ones.
+    /// The entry that introduced these voters, statuses and learners. Zero for the initial ones.
     pub position: LogPosition,
     pub voters: SmallVec<[NodeId; 5]>,
+    /// The voters that are not active. They are always fewer than half of the voters.
+    pub inactive_voters: Vec<(NodeId, VoterStatus)>,
     /// Replicas that receive the log but belong to no quorum.
     pub learners: SmallVec<[NodeId; 2]>,
     /// At most one per member.
@@ -51,6 +109,22 @@ impl Membership {
 
     pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn get_voter_status(&self, voter: NodeId) -> VoterStatus {
+        self.inactive_voters.iter().find(|(node, _)| *node == voter).map_or(VoterStatus::Active, |(_, status)| *status)
+    }
+
+    /// Applies `is_quorum`. `get_state` returns the state of a voter that agrees, and `None` for any other.
+    pub fn has_quorum(&self, mut get_state: impl FnMut(NodeId) -> Option<ReplicaState>) -> bool {
+        is_quorum(
+            self.voters.iter().map(|&voter| (self.get_voter_status(voter), Agreement::from_state(get_state(voter)))),
+        )
+    }
+
+    /// Returns whether `node` is a voter that a majority may count.
+    pub fn is_active_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node) && self.get_voter_status(node) == VoterStatus::Active
     }
 
     pub fn find_registration(&self, node: NodeId) -> Option<&Registration> {

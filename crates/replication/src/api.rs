@@ -59,8 +59,9 @@ pub enum WaitReason {
     Snapshot,
     /// A quorum may be reachable, but has not elected a leader yet.
     Election,
-    /// The recovered voters are no majority, so every voter must answer and most must have data.
-    Quorum { unreachable: Vec<NodeId>, recovering: Vec<NodeId>, empty: Vec<NodeId> },
+    /// The active and recovered voters are no majority, so every voter that is not suspended must answer and most must
+    /// have data. `suspended` includes the voters that are only excluded.
+    Quorum { unreachable: Vec<NodeId>, recovering: Vec<NodeId>, empty: Vec<NodeId>, suspended: Vec<NodeId> },
 }
 
 impl WaitReason {
@@ -70,11 +71,13 @@ impl WaitReason {
         match self {
             Self::Snapshot => "the replica has no data and waits for a snapshot from a leader".to_owned(),
             Self::Election => "a leader election is in progress".to_owned(),
-            Self::Quorum { unreachable, recovering, empty } => format!(
-                "a quorum needs a majority of recovered voters, or all voters: unreachable=[{}] recovering=[{}] empty=[{}]",
+            Self::Quorum { unreachable, recovering, empty, suspended } => format!(
+                "a quorum needs a majority of recovered voters, or all voters: unreachable=[{}] recovering=[{}] \
+                 empty=[{}] suspended=[{}]",
                 join_names(unreachable),
                 join_names(recovering),
-                join_names(empty)
+                join_names(empty),
+                join_names(suspended)
             ),
         }
     }
@@ -88,7 +91,7 @@ pub struct FollowerStatus {
     pub state: Option<ReplicaState>,
     pub match_index: u64,
     pub disk: DiskHealth,
-    /// Reachable, recovered and receiving new entries as they are proposed: it can be promoted or take over.
+    /// Reachable, recovered, not suspended and receiving new entries as they are proposed: it can be promoted or take over.
     pub is_caught_up: bool,
 }
 

@@ -19,6 +19,7 @@ mod quorum_override;
 mod registration;
 mod sender;
 mod status;
+mod suspension;
 
 pub use entry_log::EntryLog;
 pub use quorum_override::is_separated_by_override;
@@ -32,7 +33,6 @@ use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::{Entry, GroupMessage, Incarnation, LogPosition, MessageBody, ReplicaState};
 use leader::Leadership;
 use quorum_override::OverridePermission;
-use rand::Rng;
 use rustc_hash::FxHashMap;
 
 pub type Groups = FxHashMap<ShardId, Group>;
@@ -93,7 +93,7 @@ impl Group {
             term: 0,
             has_voted: false,
             state: ReplicaState::Empty,
-            incarnation: Incarnation(host.random.random()),
+            incarnation: host.incarnation,
             removal: None,
             discarded_position: None,
             is_self_election_blocked: false,

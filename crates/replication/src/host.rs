@@ -3,9 +3,10 @@
 use crate::log::{FrameNumber, SharedLog};
 use crate::outage_pacer::OutagePacer;
 use crate::outbox::Outbox;
+use crate::peers::PeerMonitor;
 use crate::{ReplicationConfig, ReplicationEvent};
 use hearthdb_base::{Instant, NodeId, ShardId};
-use hearthdb_protocol::replication::{DiskHealth, DiskLatency, DiskSpace};
+use hearthdb_protocol::replication::{DiskHealth, DiskLatency, DiskSpace, Incarnation};
 use hearthdb_protocol::worker::Context;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -19,6 +20,8 @@ const MAX_SLOW_WRITE_COUNT: u32 = 3;
 
 pub struct Host {
     pub node: NodeId,
+    /// The first incarnation of each replica. A replica that stores nothing yet must report the same one in every reply.
+    pub incarnation: Incarnation,
     pub config: ReplicationConfig,
     /// The worker's clock minus `stalled_duration`. A worker that was not running could not hear its peers, so that
     /// time must not count toward their timeouts.
@@ -29,6 +32,7 @@ pub struct Host {
     pub random: SmallRng,
     pub log: SharedLog,
     pub outbox: Outbox,
+    pub peers: PeerMonitor,
     pub events: VecDeque<ReplicationEvent>,
     /// The groups whose leader may have something to send at the next flush.
     pub sending_shards: Vec<ShardId>,
@@ -61,6 +65,7 @@ impl Host {
         let now = context.get_time();
         Self {
             node: context.get_address().node,
+            incarnation: Incarnation(context.generate_random()),
             group_cache_bytes: config.max_in_flight_bytes / 4,
             config,
             now,
@@ -69,6 +74,7 @@ impl Host {
             random: SmallRng::seed_from_u64(context.generate_random()),
             log,
             outbox: Outbox::default(),
+            peers: PeerMonitor::default(),
             events: VecDeque::new(),
             sending_shards: Vec::new(),
             unsynced_shards: VecDeque::new(),

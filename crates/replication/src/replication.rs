@@ -66,6 +66,7 @@ impl Replication {
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
         self.host.update_time(context.get_time());
+        self.host.peers.record_message(from, self.host.now);
         // On a slow link, a bulk batch can wait so long that its reading would look like a step of the clock.
         if !batch.is_bulk {
             self.peer_clocks.add_reading(from, batch.unix_time_ms, self.host.get_node_time(), self.host.now);
@@ -79,6 +80,7 @@ impl Replication {
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
         self.host.update_time(context.get_time());
+        self.host.peers.record_disconnection(node, self.host.now, self.host.config.election_timeout);
         self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.host, node));
     }
 

@@ -1,22 +1,25 @@
 //! The stored form of the log's records and of a checkpoint's metadata, in postcard encoding.
 //!
-//! Version 2 adds `StoredRecovery` to each membership. It has enum variants of its own, so one decoder reads the records
-//! of both versions. In a checkpoint it follows the fields of version 1, which had no version byte.
+//! Version 2 adds `StoredRecovery` to each membership, and version 3 `StoredStatuses`. Each has enum variants of its own,
+//! so one decoder reads the records of all versions. In a checkpoint they follow a version byte after the fields of
+//! version 1, which had none.
 
 use crate::log::{Record, StateRecord};
 use bytes::Bytes;
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::replication::{
-    Entry, Incarnation, LogPosition, Membership, QuorumOverride, Registration, SnapshotMetadata,
+    Entry, Incarnation, LogPosition, Membership, QuorumOverride, Registration, SnapshotMetadata, VoterStatus,
 };
 use serde::{Deserialize, Serialize};
 
-const CHECKPOINT_FORMAT_VERSION: u8 = 2;
+const CHECKPOINT_FORMAT_VERSION: u8 = 3;
 
 /// The term and the index.
 type StoredPosition = (u64, u64);
 /// The region, the index and the worker.
 type StoredShard = (u16, u32, u8);
+/// Each voter that is not active, and whether it is suspended rather than excluded.
+type StoredStatuses = Vec<(u64, bool)>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum StoredRecord {
@@ -32,7 +35,8 @@ pub(crate) enum StoredRecord {
     Time {
         unix_time_ms: i64,
     },
-    State(StoredState, StoredRecovery),
+    StateV2(StoredState, StoredRecovery),
+    StateV3(StoredState, StoredRecovery, StoredStatuses),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +44,7 @@ pub(crate) enum StoredEntryMembership {
     None,
     V1(StoredMembers),
     V2(StoredMembers, StoredRecovery),
+    V3(StoredMembers, StoredRecovery, StoredStatuses),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,8 +90,8 @@ fn load_shard((region, index, worker): StoredShard) -> ShardId {
     ShardId { region: RegionId(region), index, worker }
 }
 
-fn store_membership(membership: &Membership) -> (StoredMembers, StoredRecovery) {
-    let Membership { position, voters, learners, registrations, overrides } = membership;
+fn store_membership(membership: &Membership) -> (StoredMembers, StoredRecovery, StoredStatuses) {
+    let Membership { position, voters, inactive_voters, learners, registrations, overrides } = membership;
     let store_nodes = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
     let store_registration =
         |&Registration { node, incarnation, position }| (node.0, incarnation.0, store_position(position));
@@ -99,10 +104,15 @@ fn store_membership(membership: &Membership) -> (StoredMembers, StoredRecovery) 
         registrations: registrations.iter().map(store_registration).collect(),
         overrides: overrides.iter().map(|&QuorumOverride { term, surviving_term }| (term, surviving_term)).collect(),
     };
-    (members, recovery)
+    let statuses = inactive_voters.iter().map(|&(node, status)| (node.0, status == VoterStatus::Suspended));
+    (members, recovery, statuses.collect())
 }
 
-fn load_membership(members: StoredMembers, StoredRecovery { registrations, overrides }: StoredRecovery) -> Membership {
+fn load_membership(members: StoredMembers, recovery: StoredRecovery, statuses: StoredStatuses) -> Membership {
+    let StoredRecovery { registrations, overrides } = recovery;
+    let load_status = |(node, is_suspended)| {
+        (NodeId(node), if is_suspended { VoterStatus::Suspended } else { VoterStatus::Excluded })
+    };
     let load_registration = |(node, incarnation, position)| Registration {
         node: NodeId(node),
         incarnation: Incarnation(incarnation),
@@ -111,6 +121,7 @@ fn load_membership(members: StoredMembers, StoredRecovery { registrations, overr
     Membership {
         position: load_position(members.position),
         voters: members.voters.into_iter().map(NodeId).collect(),
+        inactive_voters: statuses.into_iter().map(load_status).collect(),
         learners: members.learners.into_iter().map(NodeId).collect(),
         registrations: registrations.into_iter().map(load_registration).collect(),
         overrides: overrides
@@ -120,11 +131,11 @@ fn load_membership(members: StoredMembers, StoredRecovery { registrations, overr
     }
 }
 
-fn load_state(state: StoredState, recovery: StoredRecovery) -> Record {
+fn load_state(state: StoredState, recovery: StoredRecovery, statuses: StoredStatuses) -> Record {
     let StoredState { shard, term, has_voted, has_data, removal, base_position, base_members, last_index } = state;
     let base = SnapshotMetadata {
         position: load_position(base_position),
-        membership: load_membership(base_members, recovery),
+        membership: load_membership(base_members, recovery, statuses),
     };
     let (shard, removal) = (load_shard(shard), removal.map(load_position));
     Record::State(Box::new(StateRecord { shard, term, has_voted, has_data, removal, base, last_index }))
@@ -135,19 +146,19 @@ impl From<Record> for StoredRecord {
         match record {
             Record::Entry { shard, index, commit_index, entry: Entry { term, data, membership } } => {
                 let membership = match membership.as_deref().map(store_membership) {
-                    Some((members, recovery)) => StoredEntryMembership::V2(members, recovery),
+                    Some((members, recovery, statuses)) => StoredEntryMembership::V3(members, recovery, statuses),
                     None => StoredEntryMembership::None,
                 };
                 Self::Entry { shard: store_shard(shard), index, commit_index, term, data, membership }
             }
             Record::State(state) => {
                 let StateRecord { shard, term, has_voted, has_data, removal, base, last_index } = *state;
-                let (base_members, recovery) = store_membership(&base.membership);
+                let (base_members, recovery, statuses) = store_membership(&base.membership);
                 let (shard, removal) = (store_shard(shard), removal.map(store_position));
                 let base_position = store_position(base.position);
                 let state =
                     StoredState { shard, term, has_voted, has_data, removal, base_position, base_members, last_index };
-                Self::State(state, recovery)
+                Self::StateV3(state, recovery, statuses)
             }
             Record::Time { unix_time_ms } => Self::Time { unix_time_ms },
         }
@@ -160,14 +171,22 @@ impl From<StoredRecord> for Record {
             StoredRecord::Entry { shard, index, commit_index, term, data, membership } => {
                 let membership = match membership {
                     StoredEntryMembership::None => None,
-                    StoredEntryMembership::V1(members) => Some(load_membership(members, StoredRecovery::default())),
-                    StoredEntryMembership::V2(members, recovery) => Some(load_membership(members, recovery)),
+                    StoredEntryMembership::V1(members) => {
+                        Some(load_membership(members, StoredRecovery::default(), Vec::new()))
+                    }
+                    StoredEntryMembership::V2(members, recovery) => {
+                        Some(load_membership(members, recovery, Vec::new()))
+                    }
+                    StoredEntryMembership::V3(members, recovery, statuses) => {
+                        Some(load_membership(members, recovery, statuses))
+                    }
                 };
                 let entry = Entry { term, data, membership: membership.map(Box::new) };
                 Self::Entry { shard: load_shard(shard), index, commit_index, entry }
             }
-            StoredRecord::StateV1(state) => load_state(state, StoredRecovery::default()),
-            StoredRecord::State(state, recovery) => load_state(state, recovery),
+            StoredRecord::StateV1(state) => load_state(state, StoredRecovery::default(), Vec::new()),
+            StoredRecord::StateV2(state, recovery) => load_state(state, recovery, Vec::new()),
+            StoredRecord::StateV3(state, recovery, statuses) => load_state(state, recovery, statuses),
             StoredRecord::Time { unix_time_ms } => Self::Time { unix_time_ms },
         }
     }
@@ -175,19 +194,23 @@ impl From<StoredRecord> for Record {
 
 /// Returns the form in which the storage engine keeps `metadata` with a checkpoint.
 pub fn encode_snapshot_metadata(metadata: &SnapshotMetadata) -> Vec<u8> {
-    let (members, recovery) = store_membership(&metadata.membership);
-    let fields = (store_position(metadata.position), members, CHECKPOINT_FORMAT_VERSION, recovery);
+    let (members, recovery, statuses) = store_membership(&metadata.membership);
+    let fields = (store_position(metadata.position), members, CHECKPOINT_FORMAT_VERSION, recovery, statuses);
     postcard::to_stdvec(&fields).expect("snapshot metadata is serializable")
 }
 
 pub fn decode_snapshot_metadata(encoded: &[u8]) -> Option<SnapshotMetadata> {
     let ((position, members), remainder) = postcard::take_from_bytes(encoded).ok()?;
-    let recovery = match remainder.split_first() {
-        None => StoredRecovery::default(),
-        Some((&CHECKPOINT_FORMAT_VERSION, recovery)) => postcard::from_bytes(recovery).ok()?,
+    let (recovery, statuses) = match remainder.split_first() {
+        None => Default::default(),
+        Some((2, fields)) => (postcard::from_bytes(fields).ok()?, Vec::new()),
+        Some((&CHECKPOINT_FORMAT_VERSION, fields)) => postcard::from_bytes(fields).ok()?,
         Some(_) => return None,
     };
-    Some(SnapshotMetadata { position: load_position(position), membership: load_membership(members, recovery) })
+    Some(SnapshotMetadata {
+        position: load_position(position),
+        membership: load_membership(members, recovery, statuses),
+    })
 }
 
 #[cfg(test)]
@@ -196,14 +219,18 @@ mod tests {
 
     const MEMBERS: &[u8] = &[1, 2, 2, 3, 0xac, 2, 1, 4];
     const RECOVERY: &[u8] = &[1, 3, 5, 6, 7, 1, 8, 9];
+    const STATUSES: &[u8] = &[2, 3, 1, 0xac, 2, 0];
     const SHARD: ShardId = ShardId { region: RegionId(1), index: 2, worker: 200 };
 
-    fn build_metadata(has_recovery: bool) -> SnapshotMetadata {
+    fn build_metadata(version: u8) -> SnapshotMetadata {
+        let has_recovery = version >= 2;
+        let statuses = [(NodeId(3), VoterStatus::Suspended), (NodeId(300), VoterStatus::Excluded)];
         let registration =
             Registration { node: NodeId(3), incarnation: Incarnation(5), position: load_position((6, 7)) };
         let membership = Membership {
             position: load_position((1, 2)),
             voters: [NodeId(3), NodeId(300)][..].into(),
+            inactive_voters: if version >= 3 { statuses.into() } else { Vec::new() },
             learners: [NodeId(4)][..].into(),
             registrations: has_recovery.then_some(registration).into_iter().collect(),
             overrides: has_recovery.then_some(QuorumOverride { term: 8, surviving_term: 9 }).into_iter().collect(),
@@ -235,10 +262,16 @@ mod tests {
         let state = [&[1, 2, 200, 14, 1, 0, 1, 15, 16, 10, 11], MEMBERS, &[17]].concat();
         for (record, expected, is_current_version) in [
             (build_entry(None), [entry, &[0]].concat(), true),
-            (build_entry(Some(build_metadata(false).membership)), [entry, &[1], MEMBERS].concat(), false),
-            (build_entry(Some(build_metadata(true).membership)), [entry, &[2], MEMBERS, RECOVERY].concat(), true),
-            (build_state(build_metadata(false)), [&[1], &state[..]].concat(), false),
-            (build_state(build_metadata(true)), [&[3], &state[..], RECOVERY].concat(), true),
+            (build_entry(Some(build_metadata(1).membership)), [entry, &[1], MEMBERS].concat(), false),
+            (build_entry(Some(build_metadata(2).membership)), [entry, &[2], MEMBERS, RECOVERY].concat(), false),
+            (
+                build_entry(Some(build_metadata(3).membership)),
+                [entry, &[3], MEMBERS, RECOVERY, STATUSES].concat(),
+                true,
+            ),
+            (build_state(build_metadata(1)), [&[1], &state[..]].concat(), false),
+            (build_state(build_metadata(2)), [&[3], &state[..], RECOVERY].concat(), false),
+            (build_state(build_metadata(3)), [&[4], &state[..], RECOVERY, STATUSES].concat(), true),
             (Record::Time { unix_time_ms: 64 }, vec![2, 0x80, 1], true),
         ] {
             assert_eq!(postcard::from_bytes::<Record>(&expected).unwrap(), record);
@@ -248,9 +281,10 @@ mod tests {
 
     #[test]
     fn match_the_golden_bytes_of_checkpoint_metadata() {
-        assert_eq!(decode_snapshot_metadata(&[&[10, 11], MEMBERS].concat()), Some(build_metadata(false)));
-        let expected = [&[10, 11], MEMBERS, &[2], RECOVERY].concat();
-        assert_eq!(encode_snapshot_metadata(&build_metadata(true)), expected);
-        assert_eq!(decode_snapshot_metadata(&expected), Some(build_metadata(true)));
+        assert_eq!(decode_snapshot_metadata(&[&[10, 11], MEMBERS].concat()), Some(build_metadata(1)));
+        assert_eq!(decode_snapshot_metadata(&[&[10, 11], MEMBERS, &[2], RECOVERY].concat()), Some(build_metadata(2)));
+        let expected = [&[10, 11], MEMBERS, &[3], RECOVERY, STATUSES].concat();
+        assert_eq!(encode_snapshot_metadata(&build_metadata(3)), expected);
+        assert_eq!(decode_snapshot_metadata(&expected), Some(build_metadata(3)));
     }
 }

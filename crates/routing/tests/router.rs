@@ -196,7 +196,7 @@ fn ignore_probes_from_before_the_call_and_from_another_start() {
 }
 
 #[test]
-fn require_all_voters_while_followers_are_recovering() {
+fn wait_until_a_recovering_follower_has_recovered() {
     let mut fixture = Fixture::new();
     let call = fixture.start_call(true);
     let probe_id = fixture.flush_probes();
@@ -204,6 +204,10 @@ fn require_all_voters_while_followers_are_recovering() {
     fixture.deliver_answer("b", probe_id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none());
     fixture.deliver_answer("c", probe_id, 1, "a", false);
+    assert!(fixture.router.poll_completion().is_none());
+    fixture.advance_time(300);
+    let probe_id = fixture.flush_probes();
+    fixture.deliver_answer("c", probe_id, 1, "a", true);
     assert!(fixture.router.poll_completion().is_some());
 }
 

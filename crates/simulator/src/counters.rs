@@ -9,6 +9,7 @@ const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
 pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_background_statements_total",
     "hearthdb_log_write_errors_total",
+    "hearthdb_recoveries_during_suspension_total",
     "hearthdb_repairs_total",
     "hearthdb_store_damaged_replicas_total",
     "hearthdb_store_snapshots_installed_total",

@@ -6,6 +6,7 @@
 
 mod quorum_override;
 mod second_instance;
+mod suspension;
 
 use crate::control::{choose_home_region, create_root_driver};
 use crate::driver::Driver;
@@ -59,6 +60,8 @@ pub enum Fault {
     FailedSync,
     NoFreeDescriptors,
     StaleMajority,
+    RestartBesideDeadNode,
+    SplitDuringSuspension,
     ResumeReplacedNode,
     DuplicateNode,
     OverrideStores,
@@ -266,6 +269,8 @@ impl Injector {
                 disk.set_has_free_descriptors(true);
             }
             Fault::StaleMajority => self.form_stale_majority(group).await,
+            Fault::RestartBesideDeadNode => self.restart_beside_dead_nodes(group).await,
+            Fault::SplitDuringSuspension => self.split_during_suspension(group).await,
             Fault::ResumeReplacedNode => self.resume_replaced_nodes(group).await,
             Fault::DuplicateNode => self.duplicate_nodes(group).await,
             Fault::OverrideStores | Fault::OverrideCatalog => {

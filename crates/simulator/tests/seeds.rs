@@ -65,6 +65,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::NoFsync => vec![Fault::CrashGroup],
         PlantedBug::NoTermProbe => vec![Fault::SplitGroup],
         PlantedBug::RecoveringReplicaVotes => vec![Fault::StaleMajority],
+        PlantedBug::SingleStepSuspension => vec![Fault::SplitDuringSuspension],
         PlantedBug::NoRangeCheck | PlantedBug::NoMoveFence | PlantedBug::NoOutcomeRecord => vec![Fault::Pause],
         PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],
         PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],

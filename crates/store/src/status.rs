@@ -6,7 +6,7 @@ use hearthdb_placement::describe_leaderless_shard;
 use hearthdb_protocol::placement::{
     RegionStatus, ReplicaReport, ReplicaState, ReplicaStatus, ShardReport, ShardStatus,
 };
-use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState as LogState};
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState as LogState, VoterStatus};
 use hearthdb_replication::{GroupStatus, WaitReason};
 use metrics::{Gauge, gauge};
 
@@ -28,14 +28,15 @@ pub(crate) fn create_shard_report(host: &Host, shard: ShardId, requests_per_seco
 
 fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
     let follower = status.followers.iter().find(|follower| follower.node == node);
+    let voter_status = status.membership.get_voter_status(node);
     let state = match follower.map_or(Some(status.state), |follower| follower.state) {
         _ if status.membership.learners.contains(&node) => ReplicaState::Learner,
-        Some(LogState::Recovered) => ReplicaState::Healthy,
-        Some(LogState::Recovering | LogState::Empty) => ReplicaState::Recovering,
+        Some(LogState::Recovered) if voter_status == VoterStatus::Active => ReplicaState::Healthy,
+        Some(_) => ReplicaState::Recovering,
         None => ReplicaState::Down,
     };
     let lag_entries = follower.map_or(0, |follower| status.commit_index.saturating_sub(follower.match_index));
-    ReplicaReport { node, state, lag_entries }
+    ReplicaReport { node, state, lag_entries, is_suspended: voter_status == VoterStatus::Suspended }
 }
 
 /// Returns `None` unless this worker leads the catalog. A catalog node that is no member counts as down.
@@ -45,7 +46,8 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
         let replica = report.replicas.iter().find(|replica| replica.node == node.get_id());
         let (state, lag_entries) =
             replica.map_or((ReplicaState::Down, 0), |replica| (replica.state, replica.lag_entries));
-        ReplicaStatus { node: node.name.clone(), state, lag_entries }
+        let is_suspended = replica.is_some_and(|replica| replica.is_suspended);
+        ReplicaStatus { node: node.name.clone(), state, lag_entries, is_suspended }
     }));
     let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
     let ShardReport { shard: id, size_bytes, requests_per_second, .. } = report;
@@ -93,13 +95,18 @@ pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
 
 /// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.
 pub(crate) fn explain_unready_replica(host: &Host, shard: ShardId) -> Option<String> {
-    let answer = host.replication.get_probe_answer(shard);
+    let status = host.replication.get_status(shard);
+    let is_counted = |status: &GroupStatus| {
+        status.state == LogState::Recovered
+            && status.leader.is_some()
+            && status.membership.get_voter_status(host.address.node) == VoterStatus::Active
+    };
     let reason = if host.is_damaged(shard) {
         "the replica is damaged and waits until an intact leader and a majority can rebuild it".to_owned()
-    } else if answer.is_some_and(|answer| answer.is_recovered && answer.leader.is_some()) {
+    } else if status.as_ref().is_some_and(is_counted) {
         return None;
     } else {
-        let reason = host.replication.get_status(shard).map_or(Some(WaitReason::Snapshot), |status| status.wait_reason);
+        let reason = status.map_or(Some(WaitReason::Snapshot), |status| status.wait_reason);
         let message = reason.map(|reason| reason.format_message(|node| host.get_node_name(node)));
         message.unwrap_or_else(|| "the replica is catching up".to_owned())
     };

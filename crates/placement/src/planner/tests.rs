@@ -95,6 +95,7 @@ impl Model {
             node: *node,
             state: get_state(node),
             lag_entries: 0,
+            is_suspended: false,
         });
         let size_bytes = if entry.generation == 1 { self.first_generation_size_bytes } else { 0 };
         Some(ShardReport {

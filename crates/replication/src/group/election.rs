@@ -1,16 +1,15 @@
 //! Elections: a pre-vote round, then a vote round, both under the restart quorum rule.
 //!
-//! A candidate wins with a majority of recovered voters, or with all voters. A voter without data never campaigns and
-//! is never part of a majority. It only abstains, so that the unanimous vote of the others can complete, and only if
-//! the voters without entries are too few to have committed anything among themselves. One that knows where its discarded
-//! log ended is not among those if the candidate's log ends no earlier, because its data would not have changed its vote.
+//! A candidate wins with a quorum as `is_quorum` defines it. A voter without data never campaigns and is never part of
+//! a majority. It only abstains, so that the unanimous vote of the others can complete, and only if the voters without
+//! entries are too few to have committed anything among themselves. One that knows where its discarded log ended is not
+//! among those if the candidate's log ends no earlier, because its data would not have changed its vote.
 
 use super::quorum_override::{OverridePermission, is_separated_by_override};
 use super::{Group, Role};
 use crate::host::Host;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicaState, VoteReply, VoteRequest};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -32,6 +31,18 @@ impl Campaign {
     /// Returns the node's reply in this round or the one before it.
     pub fn find_recent_reply(&self, node: NodeId) -> Option<&VoteReply> {
         self.replies.get(&node).or(self.previous_replies.get(&node))
+    }
+
+    /// Returns the state in which `voter` counts toward this round's quorum, if it does.
+    ///
+    /// The vote of a replica that is not recovered counts only if the same incarnation answered the previous round, which
+    /// shows that it was running when this one began. `is_quorum` explains why that matters.
+    fn find_counted_state(&self, candidate: NodeId, voter: NodeId) -> Option<ReplicaState> {
+        let reply = self.replies.get(&voter).filter(|reply| reply.is_granted)?;
+        let is_known =
+            self.previous_replies.get(&voter).is_some_and(|previous| previous.incarnation == reply.incarnation);
+        (self.is_pre_vote || voter == candidate || reply.state == ReplicaState::Recovered || is_known)
+            .then_some(reply.state)
     }
 }
 
@@ -329,13 +340,14 @@ impl Group {
 
     fn count_votes(&self, host: &Host) -> Option<Victory> {
         let Role::Candidate(campaign) = &self.role else { return None };
-        let voters = &self.entries.get_membership().voters;
+        let membership = self.entries.get_membership();
+        let voters = &membership.voters;
         let find_grant = |node: &NodeId| campaign.replies.get(node).filter(|reply| reply.is_granted);
         let grants = voters.iter().filter_map(find_grant);
-        let recovered_count = grants.clone().filter(|reply| reply.state == ReplicaState::Recovered).count();
-        let empty_count = grants.clone().filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
+        let empty_count = grants.filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
         let is_blocked = self.is_self_election_blocked && voters.len() == 1;
-        if is_quorum(voters.len(), grants.count(), recovered_count) && empty_count <= voters.len() / 2 && !is_blocked {
+        let has_quorum = membership.has_quorum(|voter| campaign.find_counted_state(host.node, voter));
+        if has_quorum && empty_count <= voters.len() / 2 && !is_blocked {
             // A learner campaigns only for an override, which is not needed if the voters have a quorum.
             return voters.contains(&host.node).then_some(Victory::Quorum);
         }

@@ -2,9 +2,11 @@
 //!
 //! # Invariants
 //! - `slots` describes every entry after `base`, and their frames never decrease.
-//! - `cache` holds a suffix of those entries that includes all that are not applied. The others are only on disk.
+//! - `cache` holds a suffix of those entries that includes all that are not applied. The others are only on disk,
+//!   except that an entry without data can be rebuilt from its slot and `memberships`.
 
 use crate::log::FrameNumber;
+use bytes::Bytes;
 use hearthdb_protocol::replication::{Entry, LogPosition, Membership, SnapshotMetadata};
 use std::collections::VecDeque;
 
@@ -105,6 +107,14 @@ impl EntryLog {
 
     pub fn get_cached_entry(&self, index: u64) -> Option<&Entry> {
         self.cache.get(index.checked_sub(self.get_first_cached_index())? as usize)
+    }
+
+    /// Returns the entry at `index` if it is in the log and has no data.
+    pub fn rebuild_entry_without_data(&self, index: u64) -> Option<Entry> {
+        let slot = self.get_slot(index).filter(|_| self.count_bytes(index - 1, index) == ENTRY_OVERHEAD_BYTES)?;
+        let membership = self.memberships.iter().find(|(entry_index, _)| *entry_index == index);
+        let membership = membership.map(|(_, membership)| Box::new(membership.clone()));
+        Some(Entry { term: slot.term, data: Bytes::new(), membership })
     }
 
     /// Returns the membership in effect, which is the newest one whether or not it is committed.

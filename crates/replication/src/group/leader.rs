@@ -7,11 +7,9 @@ use crate::host::Host;
 use crate::{LeaderError, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::{Instant, NodeId};
-use hearthdb_protocol::probe::is_quorum;
 use hearthdb_protocol::replication::{
-    AppendResult, DiskLatency, Entry, FollowerReply, LogPosition, MessageBody, QuorumOverride, ReplicaState,
+    AppendResult, DiskLatency, Entry, FollowerReply, LogPosition, Membership, MessageBody, QuorumOverride, ReplicaState,
 };
-use smallvec::SmallVec;
 
 /// Failed snapshot transfers after which a leader that cannot commit without them lets another replica try.
 const MAX_BLOCKING_SNAPSHOT_FAILURES: u32 = 2;
@@ -41,7 +39,7 @@ impl Group {
         let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != host.node);
         self.role = Role::Leader(Leadership {
             first_index: last_index + 1,
-            followers: others.map(|node| Progress::new(node, last_index)).collect(),
+            followers: others.map(|node| Progress::new(node, last_index, host.now)).collect(),
             removed_nodes: Vec::new(),
             start_time: host.now,
             quorum_deadline: host.now + host.config.election_timeout * 2,
@@ -57,6 +55,8 @@ impl Group {
                 membership.learners.retain(|learner| *learner != host.node);
                 membership.voters.push(host.node);
             }
+            // The survivors may be the voters that were suspended.
+            membership.inactive_voters.clear();
             let surviving_term = self.entries.get_last_position().term;
             membership.overrides.push(QuorumOverride { term: self.term, surviving_term });
             self.append_membership(host, membership);
@@ -127,6 +127,10 @@ impl Group {
         }
         self.register_follower(host, from);
         self.advance_leader_commit(host);
+        // The heartbeat timer starts a suspension. Its second step, and a resumption, follow without that delay.
+        if !self.entries.get_membership().inactive_voters.is_empty() {
+            self.advance_suspensions(host);
+        }
         self.schedule_send(host);
     }
 
@@ -179,24 +183,26 @@ impl Group {
         }
     }
 
-    /// Commits the entries of this term that a majority of recovered voters hold, or that all voters hold.
+    /// Commits the entries up to the highest index of this term that a quorum has synced.
     pub(super) fn advance_leader_commit(&mut self, host: &mut Host) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let membership = self.entries.get_membership();
-        let mut unanimous_index = u64::MAX;
-        let mut recovered_indexes = SmallVec::<[u64; 8]>::new();
-        for &voter in &membership.voters {
-            let progress = leadership.find_follower(voter);
-            let (index, state) =
-                progress.map_or((self.durable_index, self.state), |progress| (progress.match_index, progress.state));
-            unanimous_index = unanimous_index.min(index);
-            recovered_indexes.push(if state == ReplicaState::Recovered { index } else { 0 });
-        }
-        recovered_indexes.sort_unstable();
-        let index = recovered_indexes[(recovered_indexes.len() - 1) / 2].max(unanimous_index);
-        if index <= self.commit_index || index < leadership.first_index {
+        let own_match = (self.durable_index, self.state, 0);
+        let get_match = |voter| match leadership.followers.iter().find(|progress| progress.node == voter) {
+            Some(progress) => (progress.match_index, progress.state, progress.get_first_counted_index(membership)),
+            None => own_match,
+        };
+        let is_committed = |index: u64| {
+            membership.has_quorum(|voter| {
+                let (match_index, state, first_counted_index) = get_match(voter);
+                (first_counted_index..=match_index).contains(&index).then_some(state)
+            })
+        };
+        let min_index = leadership.first_index.max(self.commit_index + 1);
+        let match_indexes = membership.voters.iter().map(|&voter| get_match(voter).0);
+        let Some(index) = match_indexes.filter(|&index| index >= min_index && is_committed(index)).max() else {
             return;
-        }
+        };
         self.commit_index = index;
         if self.state != ReplicaState::Recovered {
             let registration = membership.find_registration(host.node);
@@ -220,13 +226,8 @@ impl Group {
         if node == host.node { Some(self.state) } else { self.get_follower(node)?.get_reachable_state(host) }
     }
 
-    pub(super) fn is_quorum_reachable(&self, host: &Host, voters: &[NodeId]) -> bool {
-        let states = voters.iter().filter_map(|&node| self.get_voter_state(host, node));
-        is_quorum(
-            voters.len(),
-            states.clone().count(),
-            states.filter(|&state| state == ReplicaState::Recovered).count(),
-        )
+    pub(super) fn is_quorum_reachable(&self, host: &Host, membership: &Membership) -> bool {
+        membership.has_quorum(|voter| self.get_voter_state(host, voter))
     }
 
     /// Runs once per heartbeat interval. A leader that cannot commit makes way for one that may.
@@ -234,7 +235,7 @@ impl Group {
         self.evict_entries(host);
         self.report_outages(host, 0);
         self.send_link_probes(host);
-        let has_quorum = self.is_quorum_reachable(host, &self.entries.get_membership().voters);
+        let has_quorum = self.is_quorum_reachable(host, self.entries.get_membership());
         let Role::Leader(leadership) = &mut self.role else { return };
         if has_quorum {
             leadership.quorum_deadline = host.now + host.config.election_timeout;
@@ -254,6 +255,7 @@ impl Group {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
             return self.resign_leadership(host, Some(successor));
         }
+        self.advance_suspensions(host);
         self.send_heartbeats(host);
     }
 

@@ -11,11 +11,13 @@ use crate::log::{FrameNumber, Record};
 use crate::restore::StoredGroup;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_protocol::replication::{Incarnation, Membership, ReplicaState, SnapshotMetadata};
+use hearthdb_protocol::replication::{Entry, Incarnation, Membership, ReplicaState, SnapshotMetadata};
 use rand::Rng;
 use std::time::Duration;
 
 const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// Enough for the elections, registrations and suspensions of a long outage.
+const MAX_REWRITTEN_ENTRY_COUNT: usize = 32;
 
 impl Group {
     /// Returns `None` if the log has no state record of the group.
@@ -171,11 +173,16 @@ impl Group {
         }
         for index in first_index..=last_index {
             let entry = self.entries.get_cached_entry(index).expect("unapplied entries are cached").clone();
-            let record = Record::Entry { shard: self.shard, index, commit_index: self.commit_index.min(index), entry };
-            let new_frame = self.write_record(host, record);
-            self.entries.set_frame(index, new_frame);
+            self.rewrite_entry(host, index, entry);
         }
         self.write_state(host);
+    }
+
+    /// The caller must rewrite all later entries too, and then write a state record.
+    fn rewrite_entry(&mut self, host: &mut Host, index: u64, entry: Entry) {
+        let record = Record::Entry { shard: self.shard, index, commit_index: self.commit_index.min(index), entry };
+        let frame = self.write_record(host, record);
+        self.entries.set_frame(index, frame);
     }
 
     pub fn is_checkpointed(&self, frame: FrameNumber) -> bool {
@@ -192,10 +199,28 @@ impl Group {
         self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(host))
     }
 
+    /// Moves the unreplicated entries at the end of the log out of the frames up to `frame`, if they have no data.
+    /// Returns whether there were any.
+    ///
+    /// A failure appends such entries even to an idle group. If other groups' writes truncated them, the failed replica
+    /// would need a snapshot of data that has not changed. One frame holds all copies, so a crash keeps all or none.
+    fn rewrite_entries_without_data(&mut self, host: &mut Host, frame: FrameNumber) -> bool {
+        let indexes = (self.replicated_index + 1..=self.entries.get_last_index()).rev().take(MAX_REWRITTEN_ENTRY_COUNT);
+        let entries =
+            Vec::from_iter(indexes.map_while(|index| Some((index, self.entries.rebuild_entry_without_data(index)?))));
+        let last_released_index = self.entries.find_last_index(frame);
+        if host.log.is_disk_full() || entries.last().is_none_or(|(first_index, _)| *first_index > last_released_index) {
+            return false;
+        }
+        entries.into_iter().rev().for_each(|(index, entry)| self.rewrite_entry(host, index, entry));
+        true
+    }
+
     /// Makes the group independent of the frames up to `frame`, whose entries a checkpoint covers.
     pub fn release_frames(&mut self, host: &mut Host, frame: FrameNumber) {
+        let is_rewritten = self.rewrite_entries_without_data(host, frame);
         let index = self.entries.find_last_index(frame);
-        if index > self.entries.get_base_index() || self.state_frame <= frame {
+        if is_rewritten || index > self.entries.get_base_index() || self.state_frame <= frame {
             self.entries.truncate_prefix(self.entries.get_metadata(index));
             self.write_state(host);
         }

@@ -1,12 +1,13 @@
 //! Single-step membership change, and how a replica learns that it was removed.
 //!
 //! # Invariants
-//! - A leader changes the voters or learners only when the previous change and an entry of its own term are committed, so the
-//!   memberships that can elect or commit at any moment differ by at most one voter.
+//! - A leader changes the voters, their statuses or the learners only when the previous change and an entry of its own
+//!   term are committed, so the memberships that can elect or commit at any moment differ in at most one voter.
 //! - A node becomes a voter only when it is recovered, and the leader is always a voter.
 //! - A voter is removed only when the previous change no longer depends on its disk, which nobody repairs afterwards.
 
 use super::progress::Progress;
+use super::suspension::has_active_majority;
 use super::{Group, Role};
 use crate::host::Host;
 use crate::{LeaderError, MembershipChange, ReplicationEvent};
@@ -51,7 +52,7 @@ impl Group {
             }
             MembershipChange::RemoveNode(_) => membership = self.exclude_nodes(&[node]),
         }
-        if !self.is_quorum_reachable(host, &membership.voters) {
+        if !has_active_majority(&membership) || !self.is_quorum_reachable(host, &membership) {
             return Err(LeaderError::QuorumAtRisk);
         }
         assert!(
@@ -78,6 +79,7 @@ impl Group {
     pub(super) fn exclude_nodes(&self, nodes: &[NodeId]) -> Membership {
         let mut membership = self.entries.get_membership().clone();
         membership.voters.retain(|node| !nodes.contains(node));
+        membership.inactive_voters.retain(|(node, _)| !nodes.contains(node));
         membership.learners.retain(|node| !nodes.contains(node));
         membership.registrations.retain(|registration| !nodes.contains(&registration.node));
         membership
@@ -87,12 +89,13 @@ impl Group {
         let Role::Leader(leadership) = &mut self.role else { return };
         let last_index = self.entries.get_last_index();
         membership.position = LogPosition { term: self.term, index: last_index + 1 };
-        tracing::info!(shard = %self.shard, voters = ?membership.voters, learners = ?membership.learners, "changing membership");
+        let Membership { voters, inactive_voters, learners, .. } = &membership;
+        tracing::info!(shard = %self.shard, ?voters, ?inactive_voters, ?learners, "changing membership");
         let removed = leadership.followers.extract_if(.., |progress| !membership.contains_node(progress.node));
         leadership.removed_nodes.extend(removed.map(|progress| progress.node));
         for node in membership.iterate_nodes() {
             if node != host.node && leadership.find_follower(node).is_none() {
-                leadership.followers.push(Progress::new(node, last_index));
+                leadership.followers.push(Progress::new(node, last_index, host.now));
             }
         }
         self.append_membership_entry(host, membership);
@@ -100,8 +103,8 @@ impl Group {
 
     pub(super) fn append_membership_entry(&mut self, host: &mut Host, membership: Membership) {
         assert!(
-            membership.voters.contains(&host.node),
-            "the leader of shard {} is no voter: {membership:?}",
+            membership.voters.contains(&host.node) && has_active_majority(&membership),
+            "the leader of shard {} is no voter, or half of the voters are inactive: {membership:?}",
             self.shard
         );
         let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };

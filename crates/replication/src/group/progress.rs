@@ -31,6 +31,8 @@ pub(super) struct Progress {
     pub next_index: u64,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
+    /// When any incarnation last replied as recovered, or else when this leader began to track the follower.
+    pub recovered_time: Instant,
     /// In a data shard, whether the follower's worker receives committed entries of any group from any leader.
     pub is_catching_up: bool,
     /// Since when `is_lagging` has held after every reply.
@@ -43,7 +45,7 @@ pub(super) struct Progress {
 
 impl Progress {
     /// Assumes that the follower's log ends at `last_index`.
-    pub fn new(node: NodeId, last_index: u64) -> Self {
+    pub fn new(node: NodeId, last_index: u64, now: Instant) -> Self {
         Self {
             node,
             mode: Mode::Pipeline,
@@ -55,6 +57,7 @@ impl Progress {
             next_index: last_index + 1,
             is_recovery_announced: false,
             contact_time: None,
+            recovered_time: now,
             is_catching_up: false,
             lag_start_time: None,
             stalled_heartbeat_count: 0,
@@ -97,6 +100,16 @@ impl Progress {
         (Some(registration.incarnation) == self.incarnation).then_some(registration.position.index)
     }
 
+    /// Returns the lowest index whose commit may rely on this follower. Unless it is recovered, that is its registration,
+    /// because the entries from there on were appended while `incarnation` was running. `is_quorum` explains why that matters.
+    pub fn get_first_counted_index(&self, membership: &Membership) -> u64 {
+        if self.state == ReplicaState::Recovered {
+            0
+        } else {
+            self.find_registration_index(membership).unwrap_or(u64::MAX)
+        }
+    }
+
     /// Returns the incarnation if it has completed its recovery but has not reported that yet.
     pub fn get_recovered_incarnation(&self, membership: &Membership, commit_index: u64) -> Option<Incarnation> {
         let is_complete = |index| index <= commit_index.min(self.match_index);
@@ -121,12 +134,15 @@ impl Progress {
     pub fn record_contact(&mut self, now: Instant, reply: &FollowerReply, last_index: u64) {
         if self.incarnation.is_some_and(|incarnation| incarnation != reply.incarnation) {
             let mode = if self.mode == Mode::Snapshot { Mode::Snapshot } else { Mode::Search { is_sent: false } };
-            *self = Self { mode, ..Self::new(self.node, last_index) };
+            *self = Self { mode, ..Self::new(self.node, last_index, self.recovered_time) };
         }
         self.incarnation = Some(reply.incarnation);
         self.state = self.state.max(reply.state);
         self.disk = reply.disk;
         self.contact_time = Some(now);
+        if self.state == ReplicaState::Recovered {
+            self.recovered_time = now;
+        }
     }
 
     pub fn record_acknowledgement(&mut self, index: u64) {

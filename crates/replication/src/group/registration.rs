@@ -21,6 +21,9 @@ impl Group {
         if membership.find_registration(node).is_some_and(|registration| registration.incarnation == incarnation) {
             return false;
         }
+        if !membership.inactive_voters.is_empty() && membership.is_active_voter(node) {
+            metrics::counter!("hearthdb_recoveries_during_suspension_total").increment(1);
+        }
         let position = LogPosition { term: self.term, index: self.entries.get_last_index() + 1 };
         membership.registrations.retain(|registration| registration.node != node);
         membership.registrations.push(Registration { node, incarnation, position });

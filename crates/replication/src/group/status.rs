@@ -5,8 +5,8 @@ use super::{Group, Role};
 use crate::host::Host;
 use crate::{FollowerStatus, GroupStatus, WaitReason};
 use hearthdb_base::NodeId;
-use hearthdb_protocol::probe::{ProbeAnswer, TermClaim, is_quorum};
-use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState};
+use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState, VoterStatus};
 use hearthdb_protocol::service::WritePressure;
 use std::time::Duration;
 
@@ -34,8 +34,10 @@ impl Group {
     pub fn get_term_claim(&self) -> TermClaim {
         assert_eq!(self.state, ReplicaState::Recovered, "shard {} serves before it has recovered", self.shard);
         let membership = self.entries.get_membership();
-        let get_incarnation =
-            |&voter| membership.find_registration(voter).map(|known| known.incarnation).unwrap_or_default();
+        let get_incarnation = |&voter| {
+            let is_active = membership.get_voter_status(voter) == VoterStatus::Active;
+            membership.find_registration(voter).filter(|_| is_active).map(|known| known.incarnation).unwrap_or_default()
+        };
         TermClaim {
             term: self.term,
             voters: membership.voters.iter().map(|voter| (*voter, get_incarnation(voter))).collect(),
@@ -110,8 +112,10 @@ impl Group {
             state: progress.get_reachable_state(host),
             match_index: progress.match_index,
             disk: progress.disk,
-            is_caught_up: progress.is_caught_up(host),
+            is_caught_up: progress.is_caught_up(host)
+                && membership.get_voter_status(progress.node) == VoterStatus::Active,
         });
+        let followers = followers.collect();
         GroupStatus {
             term: self.term,
             leader: self.get_leader(host),
@@ -121,7 +125,7 @@ impl Group {
             last_index: self.entries.get_last_index(),
             commit_index: self.commit_index,
             applied_index: self.applied_index,
-            followers: followers.collect(),
+            followers,
             wait_reason: self.find_wait_reason(host),
         }
     }
@@ -143,16 +147,16 @@ impl Group {
     }
 
     fn find_missing_quorum(&self, get_state: impl Fn(NodeId) -> Option<ReplicaState>) -> Option<WaitReason> {
-        let voters = &self.entries.get_membership().voters;
+        let membership = self.entries.get_membership();
+        let voters = &membership.voters;
         let select_voters = |state| voters.iter().copied().filter(|&node| get_state(node) == state).collect::<Vec<_>>();
-        let (unreachable, empty) = (select_voters(None), select_voters(Some(ReplicaState::Empty)));
-        let recovered_count = select_voters(Some(ReplicaState::Recovered)).len();
-        let has_quorum = is_quorum(voters.len(), voters.len() - unreachable.len(), recovered_count)
-            && empty.len() <= voters.len() / 2;
+        let empty = select_voters(Some(ReplicaState::Empty));
+        let has_quorum = membership.has_quorum(&get_state) && empty.len() <= voters.len() / 2;
         (!has_quorum).then(|| WaitReason::Quorum {
-            unreachable,
+            unreachable: select_voters(None),
             recovering: select_voters(Some(ReplicaState::Recovering)),
             empty,
+            suspended: membership.inactive_voters.iter().map(|(node, _)| *node).collect(),
         })
     }
 }

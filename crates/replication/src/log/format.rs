@@ -20,8 +20,8 @@ use hearthdb_protocol::replication::{Entry, LogPosition, SnapshotMetadata};
 use serde::{Deserialize, Serialize};
 use std::ops::{Deref, DerefMut, Range};
 
-/// Version 2 adds `Record::Time`, and registrations and overrides to memberships.
-pub const FORMAT_VERSION: u32 = 2;
+/// Version 2 adds `Record::Time`, and registrations and overrides to memberships. Version 3 adds the voters' statuses.
+pub const FORMAT_VERSION: u32 = 3;
 const CHECKED_HEADER_BYTES: usize = 32;
 const HEADER_BYTES: usize = CHECKED_HEADER_BYTES + 4;
 

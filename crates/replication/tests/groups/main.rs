@@ -12,4 +12,5 @@ mod membership_tests;
 mod node;
 mod random_tests;
 mod restart_tests;
+mod suspension_tests;
 mod traffic_tests;

@@ -13,8 +13,12 @@ fn assert_wait_reason(
     recovering: &[NodeId],
     empty: &[NodeId],
 ) {
-    let expected =
-        WaitReason::Quorum { unreachable: unreachable.into(), recovering: recovering.into(), empty: empty.into() };
+    let expected = WaitReason::Quorum {
+        unreachable: unreachable.into(),
+        recovering: recovering.into(),
+        empty: empty.into(),
+        suspended: Vec::new(),
+    };
     assert_eq!(cluster.get_status(node, SHARD).unwrap().wait_reason, Some(expected));
 }
 

@@ -1,0 +1,81 @@
+//! `check-stop`: whether every shard keeps its quorum without one node.
+//!
+//! A shard that has no leader, or whose state is unknown, never passes. The leaders' reports are up to about 2 s old.
+
+use super::NameArg;
+use crate::exit_code::UsageError;
+use crate::output::{format_value, list_documents, print_line, print_reply, print_table};
+use crate::remote::Connection;
+use anyhow::{bail, ensure};
+use bson::{Document, doc};
+
+pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> anyhow::Result<()> {
+    let cluster = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
+    let shards = list_endangered_shards(&cluster, &name)?;
+    if connection.prints_json {
+        let entries = Vec::from_iter(shards.iter().map(|[id, reason]| doc! {"id": id, "reason": reason}));
+        print_reply(doc! {"node": &name, "canStop": shards.is_empty(), "shards": entries}, true)?;
+    } else if shards.is_empty() {
+        print_line(format!("Every shard keeps its quorum without {name}."))?;
+    } else {
+        print_table(&["SHARD", "REASON"], shards.iter().map(|row| row.to_vec()))?;
+    }
+    ensure!(shards.is_empty(), "without {name}, {} shards have no quorum", shards.len());
+    Ok(())
+}
+
+/// Returns the id and an explanation of each shard in `cluster` that has no quorum without `node`.
+fn list_endangered_shards(cluster: &Document, node: &str) -> anyhow::Result<Vec<[String; 2]>> {
+    let catalog = cluster.get_document("catalog")?;
+    if find_node(catalog, "replicas", node).is_some() {
+        let reason = explain_quorum_loss(catalog, node, |_| false);
+        return Ok(Vec::from_iter(reason.map(|reason| ["catalog".to_owned(), reason])));
+    }
+    let regions = || list_documents(cluster, "regions");
+    if let Some(region) = regions().find(|region| find_node(region, "stores", node).is_some()) {
+        // Placement learns of a store's shutdown before the leaders' reports show it.
+        let is_down = |name: &str| {
+            find_node(region, "stores", name).is_some_and(|store| matches!(store.get_str("state"), Ok("down" | "dead")))
+        };
+        let check_shard =
+            |shard| Some([format_value(Document::get(shard, "id")), explain_quorum_loss(shard, node, is_down)?]);
+        return Ok(list_documents(region, "shards").filter_map(check_shard).collect());
+    }
+    // A region lists no stores while its placement shard has no leader.
+    let unknown_regions = regions().filter(|region| list_documents(region, "stores").next().is_none());
+    let mut unknown_groups =
+        Vec::from_iter(unknown_regions.map(|region| format!("region {}", format_value(region.get("name")))));
+    unknown_groups.extend(catalog.contains_key("error").then(|| "the catalog".to_owned()));
+    if unknown_groups.is_empty() {
+        bail!(UsageError(format!("no store or catalog node is named {node}; a front can stop at any time")));
+    }
+    bail!("{node} may belong to a group that has no quorum or is unreachable: {}", unknown_groups.join(", "))
+}
+
+fn find_node<'a>(parent: &'a Document, field: &'a str, node: &str) -> Option<&'a Document> {
+    list_documents(parent, field).find(|entry| entry.get_str("node").is_ok_and(|name| name == node))
+}
+
+/// Returns `None` if `node` has no replica of `shard`, or if the other healthy voters are a majority.
+fn explain_quorum_loss(shard: &Document, node: &str, is_down: impl Fn(&str) -> bool) -> Option<String> {
+    find_node(shard, "replicas", node)?;
+    let get_field = |replica: &Document, field| format_value(replica.get(field));
+    let voters =
+        Vec::from_iter(list_documents(shard, "replicas").filter(|voter| get_field(voter, "state") != "learner"));
+    let (healthy_voters, failed_voters): (Vec<&Document>, Vec<_>) = (voters.iter())
+        .filter(|voter| get_field(voter, "node") != node)
+        .partition(|voter| get_field(voter, "state") == "healthy" && !is_down(&get_field(voter, "node")));
+    if healthy_voters.len() > voters.len() / 2 {
+        return None;
+    }
+    let mut reason = format!("{} of {} voters remain healthy", healthy_voters.len(), voters.len());
+    if !failed_voters.is_empty() {
+        let names = Vec::from_iter(failed_voters.iter().map(|voter| get_field(voter, "node"))).join(", ");
+        reason += &if failed_voters.iter().all(|voter| voter.get_bool("isSuspended").unwrap_or(false)) {
+            format!("; it pauses until {node} is back, and does not need the suspended {names}")
+        } else {
+            format!("; after a restart of {node} it also waits for {names}")
+        };
+    }
+    Some(reason)
+}
