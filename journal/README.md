@@ -59,6 +59,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
+- [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)

@@ -65,7 +65,9 @@ def test_check_stop_names_the_shards_that_would_lose_their_quorum() -> None:
 
         cluster.kill_nodes(dead_store, dead_catalog_node)
         wait_for_suspension(cluster, dead_store)
-        shard_ids = [shard["id"] for shard in cluster.connect_client().admin.command("describeRegion", REGION)["shards"]]
+        shard_ids = [
+            shard["id"] for shard in cluster.connect_client().admin.command("describeRegion", REGION)["shards"]
+        ]
         shards = check_stop(cluster, live_store)
         assert [shard["id"] for shard in shards] == shard_ids
         assert all(f"the suspended {dead_store}" in shard["reason"] for shard in shards)

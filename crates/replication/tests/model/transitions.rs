@@ -303,10 +303,10 @@ fn handle_vote_request(model: &Model, state: &mut State, voter: usize, index: us
     let is_log_current = is_current(state.nodes[voter].disk.log);
     let is_abstention = !state.nodes[voter].disk.discarded_log.is_none_or(is_current)
         && model.mutation != Mutation::DiscardedPositionIgnored;
-    let is_late =
-        index < state.nodes[voter].start_campaign_count.into() && model.mutation != Mutation::LateIncarnationVotes;
-    let is_counted =
-        !state.is_superseded(model, &state.nodes[voter], index) && !(is_late && state.nodes[voter].is_recovering);
+    let is_late = state.nodes[voter].is_recovering
+        && index < state.nodes[voter].start_campaign_count.into()
+        && model.mutation != Mutation::LateIncarnationVotes;
+    let is_counted = !state.is_superseded(model, &state.nodes[voter], index) && !is_late;
     let node = &mut state.nodes[voter];
     require(!campaign.is_elected && campaign.term >= node.disk.term && node.is_voter(index, campaign.length))?;
     require(node.disk.removal_index == 0 || node.disk.removal_index < campaign.length)?;
