@@ -9,6 +9,8 @@ use crate::state::{Campaign, Disk, INITIAL_DISK, Log, MAX_CAMPAIGNS, Node, State
 use crate::{Model, Mutation};
 use hearthdb_protocol::replication::VoterStatus;
 
+const SURVIVOR_TERM: u8 = u8::MAX;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Action {
     StartCampaign,
@@ -89,7 +91,8 @@ impl Model {
             if self.has_override && !state.is_overridden {
                 try_action(Action::Override);
             }
-            if state.restart_count < self.max_restarts {
+            // The survivor of an override is the only voter of its group, which tolerates no lost disk.
+            if state.restart_count < self.max_restarts && state.nodes[node].disk.term != SURVIVOR_TERM {
                 if self.has_discards {
                     try_action(Action::Discard);
                 }
@@ -416,7 +419,7 @@ fn override_quorum(state: &mut State, survivor: usize) -> Option<()> {
         |node: &Node| state.nodes[survivor].is_voter(node.disk.log.campaign.into(), node.disk.log.length);
     require(state.get_nodes().iter().all(is_known_voter))?;
     (0..state.node_count).for_each(|index| start_incarnation(state, index));
-    state.nodes[survivor].disk = Disk { term: u8::MAX, removal_index: u8::MAX, ..INITIAL_DISK };
+    state.nodes[survivor].disk = Disk { term: SURVIVOR_TERM, removal_index: u8::MAX, ..INITIAL_DISK };
     state.is_overridden = true;
     Some(())
 }
