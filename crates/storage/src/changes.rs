@@ -1,46 +1,44 @@
 //! The changes to a shard that no checkpoint holds yet.
 //!
-//! A write is appended to a buffer that belongs to its keyspace. Rows are slices of those buffers, so a snapshot retains
-//! nothing of other keyspaces. If the keyspace is being read, the row is indexed at once, while the nodes that its
-//! transaction searched are in the CPU cache. Otherwise, as on a follower, that is left to the checkpoint job.
+//! A write is appended to the shard's `arena`, and linked to the previous one of its keyspace. It allocates nothing and
+//! is not indexed: `appended_rows` orders the rows later, for a checkpoint or for a snapshot that reads them.
+
+mod appended_rows;
+mod arena;
 
 use crate::batch::{Mutation, visit_mutations};
 use crate::layer::Layer;
-use crate::row_map::{NODE_BYTES, ROW_OVERHEAD_BYTES, Row, RowMap};
+use crate::row_map::{ROW_OVERHEAD_BYTES, Row, RowMap};
 use crate::staging::{STAGING_KEYSPACE, StagedParts, StagedRun};
 use crate::table::Table;
 use crate::table::cache::BlockCache;
 use crate::table::chunk::decode_chunk;
+use crate::table::merge::RowSlice;
 use crate::{FormatError, KeyspaceId};
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+pub(crate) use appended_rows::{AppendedRows, RowsView};
+use arena::Arena;
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-const MIN_BUFFER_BYTES: usize = 512;
-const MAX_BUFFER_BYTES: usize = 32 << 10;
-/// The lengths of the key and of the value.
-const ROW_HEADER_BYTES: usize = 8;
-const TOMBSTONE_LENGTH: u32 = u32::MAX;
-/// The hash table slot and the root of the row map.
-const KEYSPACE_OVERHEAD_BYTES: usize = size_of::<KeyspaceChanges>() + NODE_BYTES;
-/// Bounds the work of taking a snapshot to about 0.3 ms.
-const MAX_UNINDEXED_ROW_COUNT: u32 = 2048;
+/// The slot of a hash table that is about half full.
+const KEYSPACE_OVERHEAD_BYTES: usize = 2 * size_of::<KeyspaceChanges>();
+/// A checkpoint sorts one keyspace at a time, so only the buffers for large ones count as memory.
+const MAX_UNCHARGED_ROW_COUNT: usize = 4096;
+
+#[derive(Clone)]
+enum OlderLayer {
+    Appended(AppendedRows),
+    Staged(Arc<StagedRun>),
+}
 
 #[derive(Default)]
 pub(crate) struct KeyspaceChanges {
-    /// The unindexed rows, oldest first.
-    full_buffers: Vec<Bytes>,
-    open_buffer: BytesMut,
-    unindexed_row_count: u32,
-    /// A snapshot was taken after the first of these changes.
-    is_read: bool,
-    buffer_capacity_bytes: usize,
-    indexed_rows: RowMap,
-    /// The result of `get_frozen_rows`.
-    frozen_rows: OnceLock<RowMap>,
-    /// Oldest first: each staged commit, and the rows that preceded it. The fields above hold only the later rows.
-    older_layers: Vec<Layer>,
+    pub newest_rows: AppendedRows,
+    /// Oldest first: each staged commit, and the rows that preceded it.
+    older_layers: Vec<OlderLayer>,
     /// Ordered after every stored key, and older than every changed row.
     pub ingested_tables: Vec<Table>,
     /// Everything older than these changes is deleted.
@@ -50,94 +48,33 @@ pub(crate) struct KeyspaceChanges {
 }
 
 impl KeyspaceChanges {
-    /// Returns the bytes of memory that the row adds.
-    fn append_row(&mut self, key: &[u8], value: Option<&[u8]>) -> usize {
-        let row_bytes = ROW_HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len);
-        let mut added_bytes = ROW_OVERHEAD_BYTES;
-        if self.open_buffer.capacity() - self.open_buffer.len() < row_bytes {
-            if !self.open_buffer.is_empty() {
-                self.full_buffers.push(std::mem::take(&mut self.open_buffer).freeze());
-            }
-            self.buffer_capacity_bytes = (self.buffer_capacity_bytes * 2).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-            // A large row gets a buffer of its own, with room for the index entries that follow a document.
-            let is_large = row_bytes > self.buffer_capacity_bytes / 4;
-            let capacity_bytes = if is_large { row_bytes + MIN_BUFFER_BYTES } else { self.buffer_capacity_bytes };
-            self.open_buffer = BytesMut::with_capacity(capacity_bytes);
-            added_bytes += capacity_bytes;
+    /// Makes `newest_rows` the newest of the older layers.
+    fn seal_newest_rows(&mut self) {
+        let rows = std::mem::take(&mut self.newest_rows);
+        self.older_layers.extend((rows.get_row_count() > 0).then_some(OlderLayer::Appended(rows)));
+    }
+
+    /// Copies no row.
+    fn add_newer_changes(&mut self, newer: &Self) {
+        if newer.is_dropped {
+            *self = Self { is_dropped: true, ..Self::default() };
         }
-        self.open_buffer.put_u32_le(key.len() as u32);
-        self.open_buffer.put_u32_le(value.map_or(TOMBSTONE_LENGTH, |value| value.len() as u32));
-        self.open_buffer.extend_from_slice(key);
-        self.open_buffer.extend_from_slice(value.unwrap_or_default());
-        self.unindexed_row_count += 1;
-        if (self.is_read && !self.indexed_rows.is_shared()) || self.unindexed_row_count >= MAX_UNINDEXED_ROW_COUNT {
-            self.index_rows();
-        }
-        added_bytes
-    }
-
-    fn index_rows(&mut self) {
-        if std::mem::take(&mut self.unindexed_row_count) > 0 {
-            for buffer in self.full_buffers.drain(..).chain([self.open_buffer.split().freeze()]) {
-                insert_rows(&mut self.indexed_rows, buffer);
-            }
-        }
-    }
-
-    fn push_staged_run(&mut self, run: StagedRun) {
-        self.index_rows();
-        let rows = std::mem::take(&mut self.indexed_rows);
-        self.older_layers.extend((!rows.is_empty()).then_some(Layer::Rows(rows)));
-        self.older_layers.push(Layer::Staged(Arc::new(run)));
-    }
-
-    /// Returns all layers, newest first, given the result of one of the methods that return the newest rows.
-    pub fn iterate_layers(&self, newest_rows: RowMap) -> impl Iterator<Item = Layer> {
-        let newest_layer = (!newest_rows.is_empty()).then_some(Layer::Rows(newest_rows));
-        newest_layer.into_iter().chain(self.older_layers.iter().rev().cloned())
-    }
-
-    /// Returns an upper bound on `Layer::get_size_bytes` of all layers, without indexing them.
-    pub fn estimate_row_bytes(&self) -> u64 {
-        let unindexed_bytes = self.full_buffers.iter().map(Bytes::len).sum::<usize>() + self.open_buffer.len();
-        let older_bytes: u64 = self.older_layers.iter().map(Layer::get_size_bytes).sum();
-        self.indexed_rows.get_size_bytes() + unindexed_bytes as u64 + older_bytes
-    }
-
-    /// Returns the newest rows, for a snapshot.
-    pub fn get_active_rows(&mut self) -> &RowMap {
-        self.is_read = true;
-        self.index_rows();
-        &self.indexed_rows
-    }
-
-    /// Returns the newest rows. Jobs use it, so that the worker's thread never waits for one in `get_frozen_rows`.
-    pub fn collect_rows(&self) -> RowMap {
-        let mut rows = self.indexed_rows.clone();
-        for buffer in self.full_buffers.iter().cloned().chain([Bytes::copy_from_slice(&self.open_buffer)]) {
-            insert_rows(&mut rows, buffer);
-        }
-        rows
-    }
-
-    /// Returns the newest rows. No row may be appended afterwards.
-    pub fn get_frozen_rows(&self) -> &RowMap {
-        self.frozen_rows.get_or_init(|| self.collect_rows())
-    }
-}
-
-fn insert_rows(rows: &mut RowMap, mut buffer: Bytes) {
-    while !buffer.is_empty() {
-        let (key_length, value_length) = (buffer.get_u32_le() as usize, buffer.get_u32_le());
-        let is_tombstone = value_length == TOMBSTONE_LENGTH;
-        let data = buffer.split_to(key_length + if is_tombstone { 0 } else { value_length as usize });
-        rows.insert(Row::new(data, key_length, is_tombstone));
+        self.seal_newest_rows();
+        self.older_layers.extend(newer.older_layers.iter().cloned());
+        self.newest_rows = newer.newest_rows.clone();
+        self.ingested_tables.extend(newer.ingested_tables.iter().cloned());
+        self.is_purge_requested |= newer.is_purge_requested;
     }
 }
 
 #[derive(Default)]
 pub(crate) struct ChangeSet {
     pub keyspaces: FxHashMap<KeyspaceId, KeyspaceChanges>,
+    arena: Arena,
+    /// The rows of `STAGING_KEYSPACE`, which share their memory with `StagedParts`.
+    staging_rows: RowMap,
+    /// What snapshots have allocated for indexes since the last batch.
+    index_bytes: Arc<AtomicUsize>,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
     /// The most layers below the newest rows of any keyspace.
@@ -148,18 +85,34 @@ impl ChangeSet {
     /// Returns the combined effect of the frozen `sets`, which are ordered oldest first, for one checkpoint to write.
     pub fn merge_frozen<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
         let mut merged = Self::default();
-        for (keyspace, changes) in sets.flat_map(|set| &set.keyspaces) {
-            let target = merged.keyspaces.entry(*keyspace).or_default();
-            if changes.is_dropped {
-                *target = KeyspaceChanges { is_dropped: true, ..KeyspaceChanges::default() };
+        for set in sets {
+            for (keyspace, changes) in &set.keyspaces {
+                merged.keyspaces.entry(*keyspace).or_default().add_newer_changes(changes);
             }
-            let rows = changes.collect_rows();
-            target.older_layers.extend(changes.older_layers.iter().cloned());
-            target.older_layers.extend((!rows.is_empty()).then_some(Layer::Rows(rows)));
-            target.ingested_tables.extend(changes.ingested_tables.iter().cloned());
-            target.is_purge_requested |= changes.is_purge_requested;
+            set.staging_rows.iterate_from(&[]).for_each(|row| merged.staging_rows.insert(row.clone()));
         }
         merged
+    }
+
+    /// Returns the bytes of the keys and values that `changes`, which are those of `keyspace`, add to a checkpoint.
+    pub fn estimate_row_bytes(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> u64 {
+        let older_bytes: u64 = self.iterate_older_layers(keyspace, changes).map(|layer| layer.get_size_bytes()).sum();
+        changes.newest_rows.get_size_bytes() + older_bytes
+    }
+
+    /// Returns the layer of `changes.newest_rows`.
+    pub fn get_newest_layer(&self, changes: &KeyspaceChanges) -> Option<Layer> {
+        changes.newest_rows.get_view(&self.index_bytes).map(Layer::Appended)
+    }
+
+    /// Returns the layers below `changes.newest_rows`, newest first. `changes` are those of `keyspace`.
+    pub fn iterate_older_layers(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> impl Iterator<Item = Layer> {
+        let staging_layer = (keyspace == STAGING_KEYSPACE).then(|| Layer::Rows(self.staging_rows.clone()));
+        let layers = changes.older_layers.iter().rev().filter_map(|layer| match layer {
+            OlderLayer::Appended(rows) => rows.get_view(&self.index_bytes).map(Layer::Appended),
+            OlderLayer::Staged(run) => Some(Layer::Staged(run.clone())),
+        });
+        staging_layer.into_iter().chain(layers)
     }
 
     /// Applies all of `batch` to this and to `staged` or, if it is malformed, nothing.
@@ -199,14 +152,19 @@ impl ChangeSet {
             *staged = new_staged;
         }
         let (mut chunks, mut staged_runs) = (chunks.into_iter(), staged_runs.into_iter());
-        let keyspace_count = self.keyspaces.len();
+        let (keyspace_count, arena_bytes) = (self.keyspaces.len(), self.arena.get_capacity_bytes());
         visit_mutations(batch, |keyspace, mutation| {
             if matches!(mutation, Mutation::Stage { .. } | Mutation::DiscardStaged) {
                 return Ok(());
             }
             let changes = self.keyspaces.entry(keyspace).or_default();
             match mutation {
-                Mutation::Write { key, value } => self.memory_bytes += changes.append_row(key, value),
+                Mutation::Write { key, value } => {
+                    changes.newest_rows.append_row(&mut self.arena, key, value);
+                    if changes.newest_rows.get_row_count() > MAX_UNCHARGED_ROW_COUNT {
+                        self.memory_bytes += 2 * size_of::<RowSlice<'_>>();
+                    }
+                }
                 Mutation::Ingest { chunk } => {
                     changes.ingested_tables.extend(chunks.next().into_iter().flatten());
                     self.memory_bytes += chunk.len() + KEYSPACE_OVERHEAD_BYTES;
@@ -219,7 +177,8 @@ impl ChangeSet {
                 Mutation::CommitStaged { .. } => {
                     let run = staged_runs.next().expect("the first pass opened the run");
                     self.memory_bytes += run.get_memory_bytes() + KEYSPACE_OVERHEAD_BYTES;
-                    changes.push_staged_run(run);
+                    changes.seal_newest_rows();
+                    changes.older_layers.push(OlderLayer::Staged(Arc::new(run)));
                     self.max_layer_count = self.max_layer_count.max(changes.older_layers.len());
                 }
                 Mutation::Stage { .. } | Mutation::DiscardStaged => {}
@@ -228,17 +187,20 @@ impl ChangeSet {
         })?;
         self.write_staging_rows(staging_rows);
         self.memory_bytes += (self.keyspaces.len() - keyspace_count) * KEYSPACE_OVERHEAD_BYTES;
+        self.memory_bytes += self.arena.get_capacity_bytes() - arena_bytes;
+        if self.index_bytes.load(Ordering::Relaxed) > 0 {
+            self.memory_bytes += self.index_bytes.swap(0, Ordering::Relaxed);
+        }
         Ok(())
     }
 
-    /// The rows are inserted without a copy, so they share their memory with `StagedParts`.
     fn write_staging_rows(&mut self, rows: Vec<Row>) {
         for row in rows {
             let changes = self.keyspaces.entry(STAGING_KEYSPACE).or_default();
             // A part that a checkpoint stored is a copy of a database's rows, which must not outlive that database.
             changes.is_purge_requested |= row.get_value().is_none();
             self.memory_bytes += ROW_OVERHEAD_BYTES + row.get_value().map_or(0, <[u8]>::len);
-            changes.indexed_rows.insert(row);
+            self.staging_rows.insert(row);
         }
     }
 }

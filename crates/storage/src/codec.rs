@@ -17,7 +17,7 @@ pub(crate) fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc32c::crc32c(bytes)
+    crc_fast::crc32_iscsi(bytes)
 }
 
 /// Appends the CRC-32C of `output[start..]`.

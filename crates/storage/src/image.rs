@@ -11,9 +11,11 @@
 
 pub mod checkpoint;
 mod dead_range;
+mod delta_rotation;
 pub mod erasure;
 mod keyspace;
 pub mod lazy_image;
+mod planner;
 mod policy;
 mod purge;
 pub mod readers;
@@ -27,6 +29,7 @@ use crate::error::{Result, StorageError};
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
+use delta_rotation::DeltaRotation;
 use erasure::{Clock, ErasureState, PassUrgency};
 use keyspace::Image;
 use segment::{Segment, SegmentMap, SegmentUsage};
@@ -55,6 +58,7 @@ pub(crate) struct ImageShard {
     /// The keyspaces that have a merge left to do.
     merging_keyspaces: BTreeSet<KeyspaceId>,
     erasure: ErasureState,
+    delta_rotation: DeltaRotation,
     /// The number of checkpoints since the shard was opened.
     version: u64,
 }
@@ -67,6 +71,7 @@ impl ImageShard {
             keyspace_table: Image::default(),
             merging_keyspaces: BTreeSet::new(),
             erasure: ErasureState::default(),
+            delta_rotation: DeltaRotation::default(),
             version: 0,
         }
     }
@@ -100,7 +105,13 @@ impl ImageShard {
         obsolete_paths.extend(unlisted_segments.map(|segment| segment.get_obsolete_path(&SegmentUsage::default())));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
-        Ok(Self { directory, segments, keyspace_table, merging_keyspaces: root.merging_keyspaces, erasure, version: 0 })
+        Ok(Self {
+            segments,
+            keyspace_table,
+            merging_keyspaces: root.merging_keyspaces,
+            erasure,
+            ..Self::new(directory)
+        })
     }
 
     fn load_image(&self, keyspace: KeyspaceId, mode: ReadMode) -> Result<Image> {

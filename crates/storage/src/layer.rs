@@ -1,16 +1,17 @@
 //! A sorted, immutable set of changed rows in memory, and a cursor over it.
 
+use crate::changes::RowsView;
 use crate::error::Result;
 use crate::row_map::{Row, RowCursor, RowMap};
 use crate::staging::StagedRun;
-use crate::table::merge::MergeInput;
+use crate::table::merge::{MergeInput, RowSlice};
 use crate::table::reader::{Reader, RunCursor};
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
 use std::sync::Arc;
 
-#[derive(Clone)]
 pub(crate) enum Layer {
+    Appended(RowsView),
     Rows(RowMap),
     Staged(Arc<StagedRun>),
 }
@@ -19,6 +20,7 @@ impl Layer {
     /// Returns the uncompressed bytes of the keys and values.
     pub fn get_size_bytes(&self) -> u64 {
         match self {
+            Self::Appended(view) => view.get_size_bytes(),
             Self::Rows(rows) => rows.get_size_bytes(),
             Self::Staged(run) => run.raw_bytes,
         }
@@ -28,6 +30,7 @@ impl Layer {
     #[inline]
     pub fn find_row(&self, key: &[u8], reader: Reader<'_>) -> Result<Option<Option<Bytes>>> {
         match self {
+            Self::Appended(view) => Ok(view.get_rows(reader.mode)?.get(key).map(Row::share_value)),
             Self::Rows(rows) => Ok(rows.get(key).map(Row::share_value)),
             Self::Staged(run) => reader.find_row([run.get_tables(reader.mode)?], key),
         }
@@ -36,11 +39,13 @@ impl Layer {
     /// Returns `None` if `range` holds no row.
     #[inline]
     pub fn open_cursor<'a>(&'a self, range: ScanRange<'a>, reader: Reader<'_>) -> Result<Option<LayerCursor<'a>>> {
+        let open_rows = |rows: &'a RowMap| {
+            let mut cursor = rows.iterate_range(range);
+            cursor.next().map(|row| LayerCursor::Rows(row, cursor))
+        };
         Ok(match self {
-            Self::Rows(rows) => {
-                let mut cursor = rows.iterate_range(range);
-                cursor.next().map(|row| LayerCursor::Rows(row, cursor))
-            }
+            Self::Appended(view) => open_rows(view.get_rows(reader.mode)?),
+            Self::Rows(rows) => open_rows(rows),
             Self::Staged(run) => {
                 RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Staged)
             }
@@ -51,6 +56,7 @@ impl Layer {
 /// Returns the rows of each layer from `start` on. Blocks.
 pub(crate) fn open_merge_inputs<'a>(layers: &'a [Layer], start: &[u8]) -> Result<Vec<MergeInput<'a>>> {
     let open_input = |layer: &'a Layer| match layer {
+        Layer::Appended(view) => Ok(MergeInput::from_row_map(view.get_rows(ReadMode::Blocking)?, start)),
         Layer::Rows(rows) => Ok(MergeInput::from_row_map(rows, start)),
         Layer::Staged(run) => MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, start),
     };
@@ -88,5 +94,32 @@ impl LayerCursor<'_> {
             Self::Rows(row, cursor) => Ok(cursor.next().map(|next_row| *row = next_row).is_some()),
             Self::Staged(cursor) => cursor.advance(reader, range),
         }
+    }
+}
+
+/// What a checkpoint adds to one image.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NewRows<'a> {
+    /// Ascending and distinct.
+    pub newest_rows: &'a [RowSlice<'a>],
+    /// Newest first.
+    pub older_layers: &'a [Layer],
+}
+
+impl<'a> NewRows<'a> {
+    pub fn is_empty(&self) -> bool {
+        self.newest_rows.is_empty() && self.older_layers.is_empty()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        let newest_bytes: u64 = self.newest_rows.iter().map(RowSlice::get_size_bytes).sum();
+        newest_bytes + self.older_layers.iter().map(Layer::get_size_bytes).sum::<u64>()
+    }
+
+    /// Blocks.
+    pub fn open_merge_inputs(&self) -> Result<Vec<MergeInput<'a>>> {
+        let mut inputs = open_merge_inputs(self.older_layers, &[])?;
+        inputs.insert(0, MergeInput::Slices(self.newest_rows));
+        Ok(inputs)
     }
 }

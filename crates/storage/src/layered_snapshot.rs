@@ -1,16 +1,15 @@
 //! A snapshot of one keyspace: its changes in memory, above its ingested tables and its stored rows.
 
-use crate::changes::KeyspaceChanges;
+use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
 use crate::layer::{Layer, LayerCursor, open_merge_inputs};
 use crate::result_cache::CachedKeyspace;
-use crate::row_map::RowMap;
 use crate::shard_directory::ShardDirectory;
 use crate::table::Table;
 use crate::table::chunk::encode_chunk;
 use crate::table::merge::MergeInput;
 use crate::table::reader::{Reader, RowVisitor, get_max_skipped_rows};
-use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
+use crate::{ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
@@ -37,12 +36,11 @@ impl LayeredSnapshot {
         Self { directory, layers: SmallVec::new(), ingested_tables: Vec::new(), stored: None, is_dropped: false }
     }
 
-    /// Adds `changes`, whose newest rows are `rows`, below those added so far.
-    pub fn add_changes(&mut self, rows: RowMap, changes: &KeyspaceChanges) {
-        if self.is_dropped {
-            return;
-        }
-        self.layers.extend(changes.iterate_layers(rows));
+    /// Adds the changes of `keyspace` below those added so far.
+    pub fn add_changes(&mut self, change_set: &ChangeSet, keyspace: KeyspaceId) {
+        let Some(changes) = change_set.keyspaces.get(&keyspace).filter(|_| !self.is_dropped) else { return };
+        self.layers.extend(change_set.get_newest_layer(changes));
+        self.layers.extend(change_set.iterate_older_layers(keyspace, changes));
         if !changes.ingested_tables.is_empty() {
             self.ingested_tables.splice(..0, changes.ingested_tables.iter().cloned());
         }

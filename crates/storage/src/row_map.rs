@@ -132,15 +132,6 @@ pub(crate) struct RowMap {
 }
 
 impl RowMap {
-    pub fn is_empty(&self) -> bool {
-        self.root.is_none()
-    }
-
-    /// Returns whether a clone has the same contents, so that `insert` would copy nodes.
-    pub fn is_shared(&self) -> bool {
-        self.root.as_ref().is_some_and(|root| Arc::strong_count(root) > 1)
-    }
-
     /// Returns the bytes of the keys and values.
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes as u64

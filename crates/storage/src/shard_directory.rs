@@ -23,6 +23,8 @@ use std::sync::{Arc, OnceLock, Weak};
 const FORMAT_VERSION: u8 = 2;
 const MANIFEST_NAME: &str = "manifest";
 const NEW_MANIFEST_NAME: &str = "manifest.new";
+/// A file system that discards freed blocks makes every sync wait for that, about 0.2 ms per MiB.
+const TRUNCATION_STEP_BYTES: u64 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -167,6 +169,21 @@ impl ShardDirectory {
         ignore_not_found(self.get_file_system().remove_file(&self.get_file_path(MANIFEST_NAME)))?;
         ignore_not_found(self.get_file_system().sync_directory(&self.path))
     }
+}
+
+/// Unlike `FileSystem::remove_file`, it also takes the contents from open handles.
+pub(crate) fn remove_file_in_steps(file_system: &dyn FileSystem, path: &str) -> io::Result<()> {
+    let truncate_file = || -> io::Result<()> {
+        let file = file_system.open_file(path, OpenOptions::default())?;
+        for remaining_step_count in (1..file.get_length()?.div_ceil(TRUNCATION_STEP_BYTES)).rev() {
+            file.set_length(remaining_step_count * TRUNCATION_STEP_BYTES)?;
+            file.sync_data()?;
+        }
+        Ok(())
+    };
+    // The removal frees whatever a failure leaves.
+    let _ = truncate_file();
+    file_system.remove_file(path)
 }
 
 pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

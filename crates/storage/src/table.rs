@@ -36,12 +36,12 @@ pub(crate) trait TableSource: Send + Sync {
     /// Starts to read `range` in the background. May block, to open a file.
     fn prefetch_range(&self, _range: Range<u64>) {}
 
-    /// Names the source in error messages.
     /// Returns whether the engine needs the disk space of this source.
     fn is_revoked(&self) -> bool {
         false
     }
 
+    /// Names the source in error messages.
     fn get_name(&self) -> &str;
 }
 

@@ -5,7 +5,7 @@ use super::scheduler::FinishedJob;
 use crate::EngineEvent;
 use crate::image::segment::Segment;
 use crate::resources::Resources;
-use crate::shard_directory::{ObsoletePath, ShardDirectory, ignore_not_found};
+use crate::shard_directory::{ObsoletePath, ShardDirectory, ignore_not_found, remove_file_in_steps};
 use hearthdb_base::file_system::{File, FileSystem};
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use std::collections::{BTreeSet, VecDeque};
@@ -164,7 +164,7 @@ fn advance_deletion(file_system: &dyn FileSystem, deletion: &mut Deletion, is_la
         ObsoletePath::Generation { readers, .. } if readers.strong_count() > 0 => return false,
         ObsoletePath::Generation { path, .. } => (path, file_system.remove_directory(path)),
         ObsoletePath::Segment { path, readers, .. } if readers.strong_count() == 0 => {
-            (path, file_system.remove_file(path))
+            (path, remove_file_in_steps(file_system, path))
         }
         ObsoletePath::Segment { path, readers, .. } => {
             if is_late && deletion.pinned_file.is_none() {

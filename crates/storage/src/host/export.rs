@@ -5,7 +5,6 @@ use crate::codec::{append_checksum, append_record, decode_record};
 use crate::image::ImageShard;
 use crate::image::lazy_image::LazyImage;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::ShardDirectory;
 use crate::{Checkpoint, ExportChunk, KeyspaceId, KeyspaceSnapshots, ReadError, ShardExport, Snapshot, WriteBatch};
 use bytes::Bytes;
@@ -44,10 +43,11 @@ impl ReplicaExport {
 
     fn get_snapshot(&self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
-        for changes in self.frozen.iter().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
-            snapshot.add_changes(changes.collect_rows(), changes);
-        }
-        snapshot.add_stored(Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))))
+        self.frozen.iter().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
+        snapshot.add_stored(Arc::new(crate::result_cache::CachedKeyspace::new(LazyImage::new(
+            self.stored.clone(),
+            keyspace,
+        ))))
     }
 }
 

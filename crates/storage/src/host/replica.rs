@@ -152,12 +152,8 @@ impl Replica {
 
     pub fn get_snapshot(&mut self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
-        if let Some(changes) = self.active.keyspaces.get_mut(&keyspace) {
-            snapshot.add_changes(changes.get_active_rows().clone(), changes);
-        }
-        for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
-            snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
-        }
+        snapshot.add_changes(&self.active, keyspace);
+        self.frozen.iter().rev().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
         let stored = self
             .resident_keyspaces
             .entry(keyspace)
@@ -237,7 +233,7 @@ impl Replica {
                     total_bytes -= mem::take(bytes);
                 }
                 let ingested_bytes: u64 = changes.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
-                let added_bytes = changes.estimate_row_bytes() + ingested_bytes;
+                let added_bytes = set.estimate_row_bytes(*keyspace, changes) + ingested_bytes;
                 *bytes += added_bytes;
                 total_bytes += added_bytes;
             }

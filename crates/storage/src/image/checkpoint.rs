@@ -7,26 +7,25 @@ use super::ImageShard;
 use super::dead_range::{SegmentRange, coalesce_ranges, decode_ranges, encode_ranges};
 use super::erasure::{Clock, ErasureState};
 use super::keyspace::{Image, Run};
+use super::planner::{DeltaAction, PlannedKeyspace, Planner, VisitReasons};
 use super::policy;
 use super::purge::{MAX_PURGED_KEYSPACE_COUNT, may_have_dead_rows, select_pass_step};
 use super::segment_writer::{Lifetime, SegmentWriter};
 use super::size_estimate::estimate_new_size_bytes;
-use crate::changes::{ChangeSet, KeyspaceChanges};
+use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
-use crate::layer::{Layer, open_merge_inputs};
+use crate::layer::NewRows;
 use crate::resources::Sizes;
-use crate::row_map::{Row, RowMap};
 use crate::shard_directory::ObsoletePath;
-use crate::table::builder::{RunBuilder, TableBuffers, TableOutput, is_reusable};
-use crate::table::merge::{MergeInput, merge_inputs};
+use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
+use crate::table::merge::{MergeInput, RowSlice, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-/// The job reads this far ahead, so that it does not wait for the disk once per cold keyspace.
-const PREFETCHED_KEYSPACE_COUNT: usize = 32;
 /// An image keeps this many dead ranges, and one for each table, before it releases them without a purge.
 const MAX_DEAD_RANGE_COUNT: usize = 64;
 
@@ -64,6 +63,7 @@ pub(crate) fn write_checkpoint(
     }
     let mut writer = CheckpointWriter {
         shard,
+        first_new_number: shard.directory.next_file_number.load(Ordering::Relaxed),
         sizes,
         clock,
         segments: SegmentWriter::new(&shard.directory),
@@ -86,6 +86,8 @@ fn describe_wrong_usage(number: u64) -> StorageError {
 
 struct CheckpointWriter<'a> {
     shard: &'a ImageShard,
+    /// The segments of this job have this number and higher ones.
+    first_new_number: u64,
     sizes: Sizes,
     clock: Clock,
     segments: SegmentWriter<'a>,
@@ -108,45 +110,43 @@ struct CheckpointWriter<'a> {
 impl CheckpointWriter<'_> {
     fn write_shard(&mut self, changes: &ChangeSet) -> Result<WriteOutput> {
         let mut shard = self.shard.clone();
-        let mut keyspaces = std::mem::take(&mut shard.merging_keyspaces);
-        keyspaces.append(&mut changes.keyspaces.keys().copied().collect());
-        keyspaces.extend(self.erasure.purging_keyspaces.iter().take(MAX_PURGED_KEYSPACE_COUNT));
-        keyspaces.extend(&self.pass_keyspaces);
-        for number in &self.collected_segments {
-            let (segment, usage) = &shard.segments[number];
-            keyspaces.extend(segment.read_footer(usage)?.keyspaces);
-        }
-
-        let mut descriptors = RowMap::default();
-        let (mut remaining_keyspaces, mut prefetched) = (keyspaces.into_iter(), VecDeque::new());
-        loop {
-            while prefetched.len() < PREFETCHED_KEYSPACE_COUNT
-                && let Some(keyspace) = remaining_keyspaces.next()
-            {
-                let image = self.prefetch_keyspace(keyspace, changes.keyspaces.get(&keyspace))?;
-                prefetched.extend(image.map(|image| (keyspace, image)));
-            }
-            let Some((keyspace, mut image)) = prefetched.pop_front() else { break };
-            self.keyspace = Some(keyspace);
-            self.write_keyspace(&mut image, changes.keyspaces.get(&keyspace))?;
+        let due_keyspaces = match changes.keyspaces.is_empty() {
+            true => Vec::new(),
+            false => shard.delta_rotation.take_due_keyspaces(changes.keyspaces.keys().copied(), &self.sizes),
+        };
+        let mut maintained_keyspaces = std::mem::take(&mut shard.merging_keyspaces);
+        maintained_keyspaces.extend(self.erasure.purging_keyspaces.iter().take(MAX_PURGED_KEYSPACE_COUNT));
+        maintained_keyspaces.extend(&self.pass_keyspaces);
+        let reasons =
+            VisitReasons { due_keyspaces, maintained_keyspaces, collected_segments: self.collected_segments.clone() };
+        let mut planner = Planner::new(self.shard, changes, reasons)?;
+        let (mut descriptors, mut sorted_rows) = (Vec::new(), Vec::new());
+        while let Some(mut planned) = planner.take_next_keyspace()? {
+            self.write_keyspace(&mut planned, changes, &mut sorted_rows)?;
+            let PlannedKeyspace { keyspace, image, .. } = planned;
             self.erasure.purging_keyspaces.remove(&keyspace);
             if image.is_purging() {
                 self.erasure.purging_keyspaces.insert(keyspace);
             } else if policy::find_run_to_merge(&image, &self.sizes).is_some() {
                 shard.merging_keyspaces.insert(keyspace);
             }
-            let descriptor = (!image.runs.is_empty()).then(|| image.encode());
-            descriptors.insert(Row::copy_from(&keyspace.0.to_be_bytes(), descriptor.as_deref()));
+            descriptors.push((keyspace.0.to_be_bytes(), (!image.runs.is_empty()).then(|| image.encode())));
         }
 
         self.keyspace = None;
         self.remaining_merge_bytes = self.remaining_merge_bytes.max(1);
         self.remaining_purge_bytes = policy::get_maintenance_bytes(&self.sizes);
         self.release_tables(&shard.keyspace_table)?;
-        let layers = (!descriptors.is_empty()).then_some(Layer::Rows(descriptors));
+        let rows =
+            Vec::from_iter(descriptors.iter().map(|(key, descriptor)| RowSlice::new(key, descriptor.as_deref())));
         let settings = &self.shard.directory.resources.options.settings;
         let should_purge = self.erasure.take_keyspace_table_purge(self.clock, settings);
-        self.update_image(&mut shard.keyspace_table, layers.as_slice(), should_purge)?;
+        let rows = NewRows { newest_rows: &rows, older_layers: &[] };
+        self.update_image(
+            &mut shard.keyspace_table,
+            (!rows.is_empty()).then_some((rows, DeltaAction::Merge)),
+            should_purge,
+        )?;
 
         if let Some(number) = self.collected_segments.iter().find(|number| self.live_bytes[number] > 0) {
             return Err(describe_wrong_usage(*number));
@@ -166,29 +166,15 @@ impl CheckpointWriter<'_> {
         Ok(WriteOutput { stored: Arc::new(shard), replaced_paths, created_paths })
     }
 
-    /// Starts to read the tables that the job is likely to rewrite. Returns the image, unless it needs no work.
-    fn prefetch_keyspace(&self, keyspace: KeyspaceId, changes: Option<&KeyspaceChanges>) -> Result<Option<Image>> {
-        let image = self.shard.load_image(keyspace, ReadMode::Blocking)?;
-        let count_runs =
-            |changes: &KeyspaceChanges| policy::count_runs_to_merge(&image, changes.estimate_row_bytes(), &self.sizes);
-        let merged_run_count = changes.filter(|changes| !changes.is_dropped).map_or(0, count_runs);
-        let mut needs_work = changes.is_some()
-            || self.shard.merging_keyspaces.contains(&keyspace)
-            || self.erasure.purging_keyspaces.contains(&keyspace)
-            || self.pass_keyspaces.binary_search(&keyspace).is_ok();
-        for (run_index, run) in image.get_runs().enumerate() {
-            for table in run {
-                let is_collected = self.collected_segments.contains(&table.file_number);
-                needs_work |= is_collected;
-                if is_collected || (run_index < merged_run_count && !is_reusable(&table.summary, &self.sizes)) {
-                    table.prefetch(u64::MAX);
-                }
-            }
-        }
-        Ok(needs_work.then_some(image))
-    }
-
-    fn write_keyspace(&mut self, image: &mut Image, changes: Option<&KeyspaceChanges>) -> Result<()> {
+    /// `sorted_rows` is only a buffer.
+    fn write_keyspace<'c>(
+        &mut self,
+        planned: &mut PlannedKeyspace<'c>,
+        change_set: &ChangeSet,
+        sorted_rows: &mut Vec<RowSlice<'c>>,
+    ) -> Result<()> {
+        let PlannedKeyspace { keyspace, ref mut image, changes, delta_action } = *planned;
+        self.keyspace = Some(keyspace);
         self.release_tables(image)?;
         let is_dropped = changes.is_some_and(|changes| changes.is_dropped);
         if is_dropped {
@@ -198,12 +184,16 @@ impl CheckpointWriter<'_> {
         for table in changes.iter().flat_map(|changes| &changes.ingested_tables) {
             self.append_ingested_table(image, table)?;
         }
-        let layers: Vec<_> =
-            changes.iter().flat_map(|changes| changes.iterate_layers(changes.collect_rows())).collect();
+        sorted_rows.clear();
+        changes.inspect(|changes| changes.newest_rows.sort_rows(sorted_rows));
+        let layers =
+            Vec::from_iter(changes.iter().flat_map(|changes| change_set.iterate_older_layers(keyspace, changes)));
         let should_purge = is_dropped
             || changes.is_some_and(|changes| changes.is_purge_requested)
-            || self.keyspace.is_some_and(|keyspace| self.pass_keyspaces.binary_search(&keyspace).is_ok());
-        self.update_image(image, &layers, should_purge)
+            || self.pass_keyspaces.binary_search(&keyspace).is_ok();
+        let rows = NewRows { newest_rows: sorted_rows, older_layers: &layers };
+        let is_written = !rows.is_empty() || (changes.is_none() && delta_action != DeltaAction::Keep);
+        self.update_image(image, is_written.then_some((rows, delta_action)), should_purge)
     }
 
     /// Counts the tables of `image` as dead. `update_image` counts those that remain as live again.
@@ -219,10 +209,15 @@ impl CheckpointWriter<'_> {
         Ok(())
     }
 
-    fn update_image(&mut self, image: &mut Image, layers: &[Layer], should_purge: bool) -> Result<()> {
+    fn update_image(
+        &mut self,
+        image: &mut Image,
+        write: Option<(NewRows<'_>, DeltaAction)>,
+        should_purge: bool,
+    ) -> Result<()> {
         let is_purged = should_purge || image.is_purging();
-        if !layers.is_empty() {
-            self.write_rows(image, layers)?;
+        if let Some((rows, delta_action)) = write {
+            self.write_rows(image, rows, delta_action)?;
         }
         if should_purge {
             self.prepare_reads(image)?;
@@ -270,10 +265,9 @@ impl CheckpointWriter<'_> {
         live_ranges.sort_unstable();
         let mut dead_ranges = decode_ranges(&image.encoded_dead_ranges)?;
         dead_ranges.extend(self.keyspace_ranges.iter().filter(|range| live_ranges.binary_search(range).is_err()));
-        let last_old_number = self.shard.segments.keys().next_back();
         dead_ranges.retain(|SegmentRange { segment_number: number, .. }| {
-            let is_old = Some(number) <= last_old_number;
-            !is_old || (self.shard.segments.contains_key(number) && !self.collected_segments.contains(number))
+            *number >= self.first_new_number
+                || (self.shard.segments.contains_key(number) && !self.collected_segments.contains(number))
         });
         coalesce_ranges(&mut dead_ranges);
         // An image without runs has no descriptor in which to keep them.
@@ -319,28 +313,31 @@ impl CheckpointWriter<'_> {
 
     /// Makes the tables of `image` readable if this job wrote any of them.
     fn prepare_reads(&mut self, image: &Image) -> Result<()> {
-        let last_old_number = self.shard.segments.keys().next_back();
-        let has_new_table = image.get_runs().flatten().any(|table| Some(&table.file_number) > last_old_number);
+        let has_new_table = image.get_runs().flatten().any(|table| table.file_number >= self.first_new_number);
         if has_new_table { self.segments.write_buffers() } else { Ok(()) }
     }
 
-    /// Replaces the newest runs, if they are small, by one run that also holds `layers`.
-    fn write_rows(&mut self, image: &mut Image, layers: &[Layer]) -> Result<()> {
+    /// Replaces the newest runs, if they are small, by one run that also holds `rows`.
+    fn write_rows(&mut self, image: &mut Image, rows: NewRows<'_>, delta_action: DeltaAction) -> Result<()> {
         self.prepare_reads(image)?;
         let reader = self.shard.directory.resources.get_reader(ReadMode::Blocking);
         let get_value = |key: &[u8]| reader.get(image.get_runs(), key);
-        image.live_bytes = estimate_new_size_bytes(image.live_bytes, layers, self.sizes.merge_step_bytes, get_value)?;
-        let mut raw_bytes = layers.iter().map(Layer::get_size_bytes).sum();
-        let run_count = policy::count_runs_to_merge(image, raw_bytes, &self.sizes);
-        let mut inputs = open_merge_inputs(layers, &[])?;
-        for run in &image.runs[..run_count] {
-            inputs.push(MergeInput::from_tables(&run.tables, &[])?);
-            raw_bytes += run.get_raw_bytes();
+        image.live_bytes = estimate_new_size_bytes(image.live_bytes, rows, self.sizes.merge_step_bytes, get_value)?;
+        let mut raw_bytes = rows.get_size_bytes();
+        let run_count = policy::count_runs_to_merge(image, raw_bytes, delta_action != DeltaAction::Keep, &self.sizes);
+        let (merged_runs, is_oldest) = (&image.runs[..run_count], run_count == image.runs.len());
+        raw_bytes += merged_runs.iter().map(Run::get_raw_bytes).sum::<u64>();
+        let is_delta = policy::is_delta(raw_bytes, &self.sizes) && !is_oldest && delta_action != DeltaAction::Compress;
+        let mut inputs = rows.open_merge_inputs()?;
+        for run in merged_runs {
+            inputs.push(
+                match !is_delta && policy::is_delta(run.get_raw_bytes(), &self.sizes) && !run.is_compressed() {
+                    true => MergeInput::from_uncompressed_tables(&run.tables),
+                    false => MergeInput::from_tables(&run.tables, &[])?,
+                },
+            );
         }
-        let is_oldest = run_count == image.runs.len();
-        // The next merge would decompress a block this small again.
-        let should_compress = is_oldest || raw_bytes >= self.sizes.block_bytes as u64 / 2;
-        let tables = self.write_run(inputs, is_oldest, should_compress)?;
+        let tables = self.write_run(inputs, is_oldest, is_delta)?;
         let is_purging = image.runs[..run_count].iter().any(|run| run.is_purging);
         image.runs.splice(..run_count, [Run { tables, is_merging: false, is_purging }]);
         image.normalize();
@@ -360,7 +357,7 @@ impl CheckpointWriter<'_> {
         if older.is_purging {
             self.charge_purge(newer.tables[..newer_count].iter().chain(&older.tables[older_range.clone()]));
         }
-        let tables = self.write_run(inputs, is_oldest, true)?;
+        let tables = self.write_run(inputs, is_oldest, false)?;
         older.tables.splice(older_range, tables);
         newer.tables.drain(..newer_count);
         newer.is_merging = true;
@@ -375,7 +372,7 @@ impl CheckpointWriter<'_> {
         self.prepare_reads(image)?;
         let run = image.runs.last_mut().expect("the image is being purged");
         self.charge_purge(&run.tables[range.clone()]);
-        let tables = self.write_run(vec![MergeInput::from_tables(&run.tables[range.clone()], &[])?], true, true)?;
+        let tables = self.write_run(vec![MergeInput::from_tables(&run.tables[range.clone()], &[])?], true, false)?;
         run.tables.splice(range, tables);
         image.normalize();
         Ok(())
@@ -387,9 +384,16 @@ impl CheckpointWriter<'_> {
         self.remaining_purge_bytes = self.remaining_purge_bytes.saturating_sub(stored_bytes);
     }
 
-    fn write_run(&mut self, inputs: Vec<MergeInput<'_>>, is_oldest: bool, should_compress: bool) -> Result<Vec<Table>> {
+    fn write_run(&mut self, inputs: Vec<MergeInput<'_>>, is_oldest: bool, is_delta: bool) -> Result<Vec<Table>> {
+        // Every checkpoint rewrites much of the keyspace table.
+        let should_compress = !is_delta && self.keyspace.is_some();
+        let lifetime = match (should_compress, is_oldest) {
+            (false, _) => Lifetime::Short,
+            (true, false) => Lifetime::Medium,
+            (true, true) => Lifetime::Long,
+        };
         let Self { segments, buffers, keyspace, sizes, .. } = self;
-        let output = RunOutput { segments, keyspace: *keyspace, sizes, is_oldest, tables: Vec::new() };
+        let output = RunOutput { segments, keyspace: *keyspace, lifetime, tables: Vec::new() };
         let remaining_bytes = usize::MAX;
         let mut builder = RunBuilder { buffers, output, sizes: *sizes, is_oldest, should_compress, remaining_bytes };
         merge_inputs(inputs, &mut builder)?;
@@ -402,16 +406,13 @@ impl CheckpointWriter<'_> {
 struct RunOutput<'a, 'b> {
     segments: &'a mut SegmentWriter<'b>,
     keyspace: Option<KeyspaceId>,
-    sizes: &'a Sizes,
-    is_oldest: bool,
+    lifetime: Lifetime,
     tables: Vec<Table>,
 }
 
 impl TableOutput for RunOutput<'_, '_> {
     fn write_table(&mut self, summary: TableSummary, contents: &[u8]) -> Result<()> {
-        let lifetime =
-            if self.is_oldest || is_reusable(&summary, self.sizes) { Lifetime::Long } else { Lifetime::Short };
-        self.tables.push(self.segments.append_table(self.keyspace, lifetime, summary, contents)?);
+        self.tables.push(self.segments.append_table(self.keyspace, self.lifetime, summary, contents)?);
         Ok(())
     }
 

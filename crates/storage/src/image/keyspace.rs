@@ -32,6 +32,10 @@ impl Run {
     pub fn get_raw_bytes(&self) -> u64 {
         sum_raw_bytes(&self.tables)
     }
+
+    pub fn is_compressed(&self) -> bool {
+        self.tables.iter().any(|table| table.summary.index_offset < table.summary.raw_bytes)
+    }
 }
 
 pub(super) fn sum_raw_bytes(tables: &[Table]) -> u64 {

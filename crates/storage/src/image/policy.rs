@@ -1,7 +1,11 @@
 //! Decides which runs to merge and which segments to collect. Performs no I/O.
 //!
-//! Each run of an image is kept more than `SIZE_RATIO` times as large as the next newer one. The number of runs, and of
-//! times that a row is rewritten, is then logarithmic in the size of its keyspace and independent of the shard's.
+//! A run of a few blocks is a *delta*. Small changes become a new delta without reading anything, and the deltas are
+//! merged when the `DeltaRotation` passes. They are not compressed, because they are soon read and written again.
+//!
+//! Every other run is kept larger than all newer ones together. The number of runs, and of times that a row is
+//! rewritten, is then logarithmic in the size of its keyspace and independent of the shard's.
+//! `journal/checkpoint-cost.md` compares other thresholds.
 
 use super::keyspace::{Image, sum_raw_bytes};
 use super::segment::{SegmentMap, SegmentUsage};
@@ -11,11 +15,15 @@ use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-const SIZE_RATIO: u64 = 2;
+const MAX_DELTA_BLOCK_COUNT: u64 = 3;
+/// A keyspace that the rotation keeps missing merges its deltas at this count.
+const MAX_DELTA_COUNT: usize = 8;
 /// Beyond this many runs, a checkpoint merges whatever that costs, which slows the writers down.
-pub(super) const MAX_RUN_COUNT: usize = 12;
+pub(super) const MAX_RUN_COUNT: usize = 20;
 /// Dead bytes may reach this fraction of a shard's live bytes.
 const LIVE_BYTES_PER_DEAD_BYTE: u64 = 3;
+/// A segment with this many times its live bytes is collected even below that bound, because that costs little.
+const NEARLY_EMPTY_RATIO: u64 = 16;
 /// A shard with almost no data may have about this many segments.
 const MAX_SMALL_SEGMENT_COUNT: u64 = 16;
 
@@ -29,24 +37,50 @@ fn is_mostly_dead(raw_bytes: u64, live_bytes: u64, sizes: &Sizes) -> bool {
     raw_bytes > 2 * live_bytes + sizes.block_bytes as u64
 }
 
+/// Returns whether a run of this size is a delta.
+pub(super) fn is_delta(raw_bytes: u64, sizes: &Sizes) -> bool {
+    raw_bytes < (MAX_DELTA_BLOCK_COUNT * sizes.block_bytes as u64).min(sizes.table_bytes as u64 / 4)
+}
+
+/// Returns how many of the newest runs are deltas.
+pub(super) fn count_deltas(image: &Image, sizes: &Sizes) -> usize {
+    image.runs.iter().take_while(|run| is_delta(run.get_raw_bytes(), sizes)).count()
+}
+
 /// Returns how many of the newest runs to merge with `new_bytes` of changes, which `image.live_bytes` already counts.
-pub(super) fn count_runs_to_merge(image: &Image, new_bytes: u64, sizes: &Sizes) -> usize {
+/// Small changes become one more delta unless the merge of the deltas `is_due`.
+pub(super) fn count_runs_to_merge(image: &Image, new_bytes: u64, is_due: bool, sizes: &Sizes) -> usize {
     let should_merge_all = is_mostly_dead(image.get_raw_bytes() + new_bytes, image.live_bytes, sizes);
-    let mut merged_bytes = 0;
-    let merged_runs = image.runs.iter().take_while(|run| {
-        let max_run_bytes = ((new_bytes + merged_bytes) * SIZE_RATIO).max(sizes.block_bytes as u64 / 4);
-        let is_small = run.get_raw_bytes() <= max_run_bytes;
-        merged_bytes += run.get_raw_bytes();
-        (is_small || should_merge_all) && !run.is_merging && merged_bytes <= sizes.merge_step_bytes
-    });
-    merged_runs.count()
+    if !is_due && !should_merge_all && is_delta(new_bytes, sizes) && count_deltas(image, sizes) < MAX_DELTA_COUNT {
+        return 0;
+    }
+    let (mut merged_count, mut newer_run_bytes) = (0, 0);
+    for (run_index, run) in image.runs.iter().enumerate() {
+        let run_bytes = run.get_raw_bytes();
+        if run.is_merging || newer_run_bytes + run_bytes > sizes.merge_step_bytes {
+            break;
+        }
+        if should_merge_all || is_delta(run_bytes, sizes) || is_outgrown(run_bytes, new_bytes + newer_run_bytes, sizes)
+        {
+            merged_count = run_index + 1;
+        }
+        newer_run_bytes += run_bytes;
+    }
+    merged_count
+}
+
+/// Returns whether a run of `run_bytes` should be merged with the `newer_bytes` above it.
+fn is_outgrown(run_bytes: u64, newer_bytes: u64, sizes: &Sizes) -> bool {
+    run_bytes <= newer_bytes && !is_delta(newer_bytes, sizes)
 }
 
 /// Returns the index of the newest run that should be merged, in steps, into the next older one.
 pub(super) fn find_run_to_merge(image: &Image, sizes: &Sizes) -> Option<usize> {
     let should_merge_all = is_mostly_dead(image.get_raw_bytes(), image.live_bytes, sizes);
+    let mut newer_bytes = 0;
     image.runs.array_windows().position(|[newer, older]| {
-        let is_small = older.get_raw_bytes() <= newer.get_raw_bytes() * SIZE_RATIO;
+        newer_bytes += Some(newer.get_raw_bytes()).filter(|raw_bytes| !is_delta(*raw_bytes, sizes)).unwrap_or(0);
+        let is_small = is_outgrown(older.get_raw_bytes(), newer_bytes, sizes);
         newer.is_merging || (!older.is_merging && (is_small || should_merge_all || newer.is_purging))
     })
 }
@@ -98,15 +132,17 @@ pub(super) fn select_segments_to_collect(segments: &SegmentMap, sizes: &Sizes) -
     let live_bytes: u64 = segments.values().map(|(_, usage)| usage.live_bytes).sum();
     let mut dead_bytes: u64 = segments.values().map(|(_, usage)| get_dead_bytes(usage)).sum();
     let max_dead_bytes = live_bytes / LIVE_BYTES_PER_DEAD_BYTE + MAX_SMALL_SEGMENT_COUNT * file_cost_bytes;
-    let (mut selected_numbers, mut moved_bytes) = (BTreeSet::new(), 0);
-    if dead_bytes <= max_dead_bytes {
-        return selected_numbers;
-    }
+    let target_dead_bytes = if dead_bytes > max_dead_bytes { max_dead_bytes / 4 * 3 } else { u64::MAX };
+    let is_nearly_empty = |usage: &SegmentUsage| {
+        usage.data_bytes > usage.live_bytes * NEARLY_EMPTY_RATIO + 2 * DIRECT_IO_ALIGNMENT as u64
+    };
     let mut candidates: Vec<_> = segments.iter().map(|(number, (_, usage))| (*number, usage)).collect();
+    candidates.retain(|(_, usage)| dead_bytes > target_dead_bytes || is_nearly_empty(usage));
     candidates.sort_by_key(|(_, usage)| (usage.live_bytes << 10) / get_dead_bytes(usage));
+    let (mut selected_numbers, mut moved_bytes) = (BTreeSet::new(), 0);
     for (number, usage) in candidates {
-        if dead_bytes <= max_dead_bytes / 4 * 3 || moved_bytes >= get_maintenance_bytes(sizes) {
-            break;
+        if (dead_bytes <= target_dead_bytes && !is_nearly_empty(usage)) || moved_bytes >= get_maintenance_bytes(sizes) {
+            continue;
         }
         selected_numbers.insert(number);
         dead_bytes -= get_dead_bytes(usage);

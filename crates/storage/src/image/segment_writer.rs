@@ -10,20 +10,24 @@ use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-/// Bounds the writes that a sync of the Raft log can find ahead of it in the device's queue.
-const EXTENTS_PER_SYNC: usize = 2;
+/// One write of this size is in the device's queue at a time, which bounds what a sync of the Raft log waits for.
+const WRITE_BYTES: usize = 256 << 10;
+const _: () = assert!(EXTENT_BYTES.is_multiple_of(WRITE_BYTES));
 
 /// Tables of similar lifetime share segments, so that most segments become either empty or stay full.
 #[derive(Clone, Copy)]
 pub(super) enum Lifetime {
+    /// Deltas, and the keyspace table.
     Short,
+    /// The other runs above the oldest one.
+    Medium,
     Long,
 }
 
 pub(super) struct SegmentWriter<'a> {
     directory: &'a Arc<ShardDirectory>,
     /// By `Lifetime`.
-    open_segments: [Option<OpenSegment>; 2],
+    open_segments: [Option<OpenSegment>; 3],
     /// Their `live_bytes` are 0.
     finished_segments: SegmentMap,
     pub created_paths: Vec<String>,
@@ -44,7 +48,10 @@ impl<'a> SegmentWriter<'a> {
         summary: TableSummary,
         contents: &[u8],
     ) -> Result<Table> {
-        let slot = &mut self.open_segments[lifetime as usize];
+        // The keyspace table is written last, and a small one is not worth a file and a sync of its own.
+        let can_share = keyspace.is_none() && contents.len() <= DIRECT_IO_ALIGNMENT;
+        let shared_index = self.open_segments.iter().position(|open_segment| can_share && open_segment.is_some());
+        let slot = &mut self.open_segments[shared_index.unwrap_or(lifetime as usize)];
         let open_segment = match slot {
             Some(open_segment) => open_segment,
             None => {
@@ -105,12 +112,15 @@ impl OpenSegment {
     }
 
     fn append(&mut self, mut contents: &[u8]) -> Result<()> {
-        while let Some(part) = contents.split_off(..EXTENT_BYTES - self.extent.len()) {
+        while let Some(part) = contents.split_off(..WRITE_BYTES - self.extent.len() % WRITE_BYTES) {
             self.extent.extend_from_slice(part);
-            self.finish_extent()?;
-            if self.footer.extent_checksums.len().is_multiple_of(EXTENTS_PER_SYNC) {
-                self.file.sync_data()?;
+            if self.extent.len() == EXTENT_BYTES {
+                self.finish_extent()?
+            } else {
+                self.write_buffer()?
             }
+            self.file.start_writeback()?;
+            hearthdb_base::yield_cpu();
         }
         self.extent.extend_from_slice(contents);
         Ok(())

@@ -1,7 +1,7 @@
 //! Tracks the live bytes of a keyspace between the merges that measure them exactly.
 
 use crate::error::Result;
-use crate::layer::{Layer, open_merge_inputs};
+use crate::layer::NewRows;
 use crate::table::merge::visit_merged_rows;
 use bytes::Bytes;
 use std::ops::ControlFlow;
@@ -28,20 +28,23 @@ impl Sample {
     }
 }
 
-/// Estimates the size of a keyspace of `size_bytes` after `layers` are written to it.
+/// Estimates the size of a keyspace of `size_bytes` after `rows` are written to it.
 ///
 /// Writes do not read, so the sizes of the replaced rows are unknown, and `get_value` looks up a sample of them. Below
 /// `min_sampled_bytes` overwrites count as inserts, which spares the many small databases that read.
 pub(super) fn estimate_new_size_bytes(
     size_bytes: u64,
-    layers: &[Layer],
+    rows: NewRows<'_>,
     min_sampled_bytes: u64,
     get_value: impl Fn(&[u8]) -> Result<Option<Bytes>>,
 ) -> Result<u64> {
     let is_large = size_bytes >= min_sampled_bytes;
+    if !is_large && rows.older_layers.is_empty() && rows.newest_rows.iter().all(|row| row.value.is_some()) {
+        return Ok(size_bytes + rows.get_size_bytes());
+    }
     let min_sample_count = if is_large { 64 } else { 2 };
     let (mut added_bytes, mut puts, mut deletes) = (0, Sample::default(), Sample::default());
-    let _ = visit_merged_rows(open_merge_inputs(layers, &[])?, |key, value| {
+    let _ = visit_merged_rows(rows.open_merge_inputs()?, |key, value| {
         match value {
             Some(value) => {
                 added_bytes += (key.len() + value.len()) as u64;
@@ -57,7 +60,7 @@ pub(super) fn estimate_new_size_bytes(
     for sample in [&mut puts, &mut deletes] {
         sample.sample_count = (sample.row_count / ROWS_PER_SAMPLE).max(min_sample_count).min(sample.row_count);
     }
-    let _ = visit_merged_rows(open_merge_inputs(layers, &[])?, |key, value| {
+    let _ = visit_merged_rows(rows.open_merge_inputs()?, |key, value| {
         let sample = if value.is_some() { &mut puts } else { &mut deletes };
         if sample.select_next_row() {
             sample.replaced_bytes += get_value(key)?.map_or(0, |value| key.len() + value.len());

@@ -179,6 +179,11 @@ impl Block {
         Some(&self.contents[self.get_value_range(row_index)?])
     }
 
+    /// `bytes` must lie in this block.
+    pub fn share_bytes(&self, bytes: &[u8]) -> Bytes {
+        self.contents.slice_ref(bytes)
+    }
+
     pub fn share_key(&self, row_index: usize) -> Bytes {
         self.contents.slice(self.get_key_range(row_index))
     }

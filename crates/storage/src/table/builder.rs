@@ -10,6 +10,8 @@ use bytes::Bytes;
 /// A full table has this many times the bytes of its first and last key. The keyspace's descriptor holds those keys of
 /// every table, is kept in memory, and is written by each checkpoint of the keyspace.
 const MIN_BYTES_PER_BOUNDARY_BYTE: u64 = 16;
+/// Building this many blocks takes 0.1 to 0.2 ms. The kernel would let a job keep a worker's CPU for several milliseconds.
+const BLOCKS_PER_YIELD: usize = 6;
 
 /// Receives the tables of a run in order.
 pub(crate) trait TableOutput {
@@ -28,6 +30,7 @@ pub(crate) struct TableBuffers {
     filter: Vec<u8>,
     contents: Vec<u8>,
     index: IndexBuilder,
+    block_count: usize,
 }
 
 #[derive(Default)]
@@ -78,7 +81,7 @@ impl<O: TableOutput> RunBuilder<'_, O> {
     }
 
     fn finish_block(&mut self) {
-        let TableBuffers { block, key_hashes, block_has_tombstones, filter, contents, index } = self.buffers;
+        let TableBuffers { block, key_hashes, block_has_tombstones, filter, contents, index, .. } = self.buffers;
         if block.is_empty() {
             return;
         }
@@ -95,6 +98,14 @@ impl<O: TableOutput> RunBuilder<'_, O> {
         });
         block.clear();
         key_hashes.clear();
+        self.count_block();
+    }
+
+    fn count_block(&mut self) {
+        self.buffers.block_count += 1;
+        if self.buffers.block_count.is_multiple_of(BLOCKS_PER_YIELD) {
+            hearthdb_base::yield_cpu();
+        }
     }
 
     fn finish_table(&mut self) -> Result<()> {

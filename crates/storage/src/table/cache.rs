@@ -65,6 +65,11 @@ pub(crate) struct BlockCache {
 }
 
 impl BlockCache {
+    /// For a job that reads ascending keys once, and would otherwise displace the blocks that requests need.
+    pub fn for_sequential_reads(sizes: Sizes) -> Self {
+        Self::new(Sizes { cache_bytes: 256 * sizes.block_bytes, max_pinned_bytes: 0, ..sizes })
+    }
+
     pub fn new(sizes: Sizes) -> Self {
         Self {
             blocks: build_cache(sizes.cache_bytes / sizes.block_bytes, sizes.cache_bytes, BlockWeighter),

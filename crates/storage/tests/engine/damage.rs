@@ -88,7 +88,8 @@ fn full_disk_keeps_the_changes_until_space_returns() {
     let used_bytes = disk.get_used_bytes();
     disk.set_capacity_bytes(used_bytes + 5000);
     driver.events.clear();
-    driver.apply_batch(|batch| batch.put(KeyspaceId(9), b"key", b"value"));
+    // The checkpoint needs two segments, of which only the first fits.
+    driver.apply_batch(|batch| [0, 9].into_iter().for_each(|id| batch.put(KeyspaceId(id), b"key", b"value")));
     driver.write_checkpoint();
     driver.advance_time(3);
     assert_eq!((driver.engine.get_pressure(), disk.get_used_bytes()), (Pressure::DiskFull, used_bytes));

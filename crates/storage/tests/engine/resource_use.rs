@@ -120,3 +120,50 @@ fn revoke_the_oldest_snapshots_that_retain_too_much_disk_space() {
         assert_eq!(rounds, Vec::from_iter(rounds[0]..ROUND_COUNT));
     }
 }
+
+#[test]
+fn small_changes_to_many_keyspaces_are_rewritten_rarely_and_end_up_compressed() {
+    let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+    let mut driver = Driver::open(get_options(&disk, 128 << 20));
+    let (keyspace_count, round_count, value_bytes) = (400, 40u64, 1500);
+    for round in 0..round_count {
+        for keyspace in (0..keyspace_count).map(KeyspaceId) {
+            let value = generate_bytes(&mut random, value_bytes as usize / 3).repeat(3);
+            driver.apply_batch(|batch| batch.put(keyspace, &round.to_be_bytes(), &value));
+        }
+        driver.write_checkpoint();
+    }
+    let (applied_bytes, written_bytes) = (keyspace_count * round_count * value_bytes, disk.get_written_bytes());
+    assert!(written_bytes < 4 * applied_bytes, "written_bytes={written_bytes} applied_bytes={applied_bytes}");
+    assert!(disk.get_used_bytes() < applied_bytes * 3 / 4, "used_bytes={}", disk.get_used_bytes());
+    assert!((0..keyspace_count).all(|keyspace| driver.read_keyspace(keyspace).unwrap().len() as u64 == round_count));
+}
+
+#[test]
+fn non_blocking_read_refuses_to_index_many_rows_until_a_job_has() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    driver.apply_batch(|batch| (0..5000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
+    let old_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert_eq!(old_snapshot.get(&[0; 8], ReadMode::NonBlocking), Err(ReadError::WouldBlock));
+    driver.apply_batch(|batch| batch.put(KeyspaceId(1), &[0; 8], b"new"));
+    let new_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert_eq!(old_snapshot.get(&[0; 8], ReadMode::Blocking), Ok(Some("old".into())));
+    let rows = read_rows(&*new_snapshot, ALL_ROWS, ReadMode::NonBlocking).unwrap();
+    assert_eq!((rows.len(), &rows[0].1[..]), (5000, &b"new"[..]));
+}
+
+#[test]
+fn drop_frees_a_segment_that_a_small_keyspace_shares() {
+    let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+    let mut driver = Driver::open(get_options(&disk, 1 << 30));
+    driver.apply_batch(|batch| {
+        batch.put(KeyspaceId(1), b"key", b"value");
+        batch.put(KeyspaceId(2), b"key", &generate_bytes(&mut random, 1 << 20));
+    });
+    driver.write_checkpoint();
+    driver.apply_batch(|batch| batch.drop_keyspace(KeyspaceId(2)));
+    driver.write_checkpoint();
+    let size_bytes = driver.engine.get_shard_size_bytes(SHARD);
+    assert!(size_bytes < 5000, "size_bytes={size_bytes}");
+    assert_eq!(driver.read_keyspace(1).unwrap().len(), 1);
+}
