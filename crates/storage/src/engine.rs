@@ -100,7 +100,7 @@ pub trait Engine: Send {
 
     /// Starts to load into the CPU cache what reads and writes of `keyspace` will need. Each `depth`, 0 and then 1, follows
     /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
-    fn prefetch_keyspace(&self, _shard: ShardId, _keyspace: KeyspaceId, _depth: u8) {}
+    fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8);
 
     /// Requests a checkpoint that covers everything applied so far, unless one already does. The engine also takes
     /// checkpoints to free memory, but never merely because the log is long.

@@ -16,6 +16,7 @@ use crate::codec::verify_checksum;
 use crate::image::erasure::Clock;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
+use crate::working_set::WorkingSets;
 use crate::{
     Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, SpaceMeasurement,
     WriteBatch,
@@ -29,6 +30,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+/// The memory is divided again when the unwritten changes have changed by this fraction of it.
+const DIVISION_STEP_COUNT: usize = 1024;
+
 pub(crate) struct Host {
     resources: Arc<Resources>,
     replicas: BTreeMap<ShardId, Replica>,
@@ -39,7 +43,10 @@ pub(crate) struct Host {
     /// The memory of the changes that no job has been given yet, and of all changes.
     active_bytes: usize,
     unwritten_bytes: usize,
+    /// `unwritten_bytes` at the last `divide_memory`.
+    divided_unwritten_bytes: usize,
     resident_keyspace_count: usize,
+    working_sets: WorkingSets,
     /// The last checkpoint of some replica failed for lack of disk space.
     has_exhausted_disk: bool,
     other_unwritten_bytes: u64,
@@ -105,7 +112,31 @@ impl Host {
         self.measured_progress_bytes = self.measured_progress_bytes.min(self.sum_progress_bytes());
     }
 
-    /// Forgets the table lists and cached results of the shard that has the most, as its next checkpoint would.
+    /// Unwritten changes take what they need, working sets most of the rest, and the block cache what remains.
+    fn divide_memory(&mut self) {
+        self.divided_unwritten_bytes = self.unwritten_bytes;
+        let Resources { sizes, block_cache, heap_limit, .. } = &*self.resources;
+        let cached_bytes = self.working_sets.get_memory_bytes() + block_cache.get_memory_bytes() as usize;
+        let max_bytes = heap_limit.compute_max_cache_bytes(cached_bytes).max(2 * sizes.min_cache_bytes);
+        let free_bytes = max_bytes.min(sizes.shared_bytes - self.unwritten_bytes.min(sizes.max_unwritten_bytes));
+        self.working_sets.set_capacity(free_bytes - sizes.min_cache_bytes);
+        let cache_bytes = free_bytes.saturating_sub(self.working_sets.get_memory_bytes());
+        block_cache.set_capacity(cache_bytes.clamp(sizes.min_cache_bytes, sizes.max_cache_bytes));
+    }
+
+    /// Statements can allocate hundreds of megabytes between two ticks, and small steps never stall the worker.
+    #[inline]
+    fn follow_memory_usage(&mut self) {
+        let step_bytes = self.resources.sizes.shared_bytes / DIVISION_STEP_COUNT;
+        if self.resources.heap_limit.has_new_measurement()
+            || self.unwritten_bytes.abs_diff(self.divided_unwritten_bytes) > step_bytes
+        {
+            self.divide_memory();
+        }
+        self.working_sets.evict_excess_sets();
+    }
+
+    /// Forgets the table lists of the shard that has the most, as its next checkpoint would.
     fn evict_resident_keyspaces(&mut self) {
         let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
         self.cleanup.drop_later(largest.map(Replica::evict_resident_keyspaces));
@@ -113,6 +144,7 @@ impl Host {
     }
 
     fn count_applied_bytes(&mut self, added_bytes: usize) {
+        self.follow_memory_usage();
         self.active_bytes += added_bytes;
         self.unwritten_bytes += added_bytes;
         self.should_schedule |= self.needs_memory();
@@ -124,6 +156,7 @@ impl Host {
                 let shard = replica.directory.shard;
                 tracing::error!(%shard, reason, "a replica is damaged");
                 self.cleanup.drop_later(replica.mark_damaged());
+                self.cleanup.drop_later(self.working_sets.remove_shard(shard));
                 self.events.push_back(EngineEvent::Damaged { shard, reason });
             }
         }
@@ -150,6 +183,7 @@ impl Engine for Host {
     fn remove_shard(&mut self, shard: ShardId) {
         let replica = self.replicas.remove(&shard);
         self.retire_replica(replica);
+        self.cleanup.drop_later(self.working_sets.remove_shard(shard));
         self.cancel_import(shard);
         self.cleanup.report_removal(shard);
         self.should_schedule = true;
@@ -160,6 +194,10 @@ impl Engine for Host {
         let was_checkpoint_due = replica.is_checkpoint_due();
         let added_bytes = replica.apply_batch(log_index, batch)?;
         self.should_schedule |= replica.is_checkpoint_due() && !was_checkpoint_due;
+        // A damaged replica does not validate the batch.
+        if replica.role != Role::Damaged {
+            self.working_sets.apply_batch(shard, batch);
+        }
         self.count_applied_bytes(added_bytes);
         self.health.applied_bytes += batch.len() as u64;
         Ok(())
@@ -179,14 +217,22 @@ impl Engine for Host {
     }
 
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
+        self.follow_memory_usage();
         if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
             self.evict_resident_keyspaces();
         }
         let replica = find_replica(&mut self.replicas, shard);
         let initial_count = replica.resident_keyspaces.len();
-        let snapshot = Arc::new(replica.get_snapshot(keyspace));
+        let snapshot = replica.get_snapshot(keyspace);
         self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
-        snapshot
+        match replica.role {
+            Role::Damaged => Arc::new(snapshot),
+            _ => Arc::new(self.working_sets.build_snapshot(shard, keyspace, snapshot)),
+        }
+    }
+
+    fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
+        self.working_sets.prefetch_set(shard, keyspace, depth);
     }
 
     fn request_checkpoint(&mut self, shard: ShardId) {
@@ -294,6 +340,7 @@ impl Engine for Host {
         if now >= self.next_tick {
             self.handle_tick(now);
         }
+        self.follow_memory_usage();
         let job = if self.should_schedule { self.start_next_job() } else { None };
         self.should_schedule = job.is_some();
         job

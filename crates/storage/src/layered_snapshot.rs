@@ -2,8 +2,8 @@
 
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
+use crate::image::lazy_image::LazyImage;
 use crate::layer::{Layer, LayerCursor, open_merge_inputs};
-use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::ShardDirectory;
 use crate::table::Table;
 use crate::table::chunk::encode_chunk;
@@ -26,7 +26,7 @@ pub(crate) struct LayeredSnapshot {
     /// Newest first.
     layers: SmallVec<[Layer; 2]>,
     ingested_tables: Vec<Table>,
-    stored: Option<Arc<CachedKeyspace>>,
+    stored: Option<Arc<LazyImage>>,
     is_dropped: bool,
 }
 
@@ -47,9 +47,28 @@ impl LayeredSnapshot {
         self.is_dropped = changes.is_dropped;
     }
 
-    pub fn add_stored(mut self, stored: Arc<CachedKeyspace>) -> Self {
+    pub fn add_stored(mut self, stored: Arc<LazyImage>) -> Self {
         self.stored = (!self.is_dropped).then_some(stored);
         self
+    }
+
+    /// Like `scan`, but stops after the row that exceeds `max_bytes`, and keeps the rows that precede a failure.
+    /// Returns whether the range is exhausted.
+    pub fn scan_prefix(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
+        if range.limit == 0 || range.start >= range.end {
+            return Ok(range.limit > 0);
+        }
+        let mut scan = Scan::new(range, max_bytes, self.directory.resources.get_reader(mode), rows);
+        self.report_failure(scan.open_layers(&self.layers).and_then(|()| {
+            let flow = self.scan_unchanged(range, mode, &mut |key, value| scan.emit_through(Some((key, value))))?;
+            scan.finish(flow)
+        }))
     }
 
     fn report_failure<T>(&self, result: Result<T>) -> Result<T, ReadError> {
@@ -76,8 +95,8 @@ impl LayeredSnapshot {
     fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
         let mut inputs = open_merge_inputs(&self.layers, start)?;
         inputs.push(MergeInput::from_tables(&self.ingested_tables, start)?);
-        if let Some(cached) = &self.stored {
-            inputs.extend(cached.stored.open_merge_inputs(start)?);
+        if let Some(stored) = &self.stored {
+            inputs.extend(stored.open_merge_inputs(start)?);
         }
         Ok(inputs)
     }
@@ -108,31 +127,19 @@ impl Snapshot for LayeredSnapshot {
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
-        if range.limit == 0 || range.start >= range.end {
-            return Ok(());
-        }
         let initial_row_count = rows.len();
-        let mut scan = Scan::new(range, self.directory.resources.get_reader(mode), rows);
-        let result = scan.open_layers(&self.layers).and_then(|()| {
-            let flow = self.scan_unchanged(range, mode, &mut |key, value| scan.emit_through(Some((key, value))))?;
-            scan.finish(flow)
-        });
-        drop(scan);
-        if result.is_err() {
-            rows.truncate(initial_row_count);
-        }
-        self.report_failure(result)
+        self.scan_prefix(range, usize::MAX, mode, rows).map(drop).inspect_err(|_| rows.truncate(initial_row_count))
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
-        let stored_bytes = self.stored.as_ref().map_or(Ok(0), |cached| cached.stored.estimate_size_bytes(mode));
+        let stored_bytes = self.stored.as_ref().map_or(Ok(0), |stored| stored.estimate_size_bytes(mode));
         let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.raw_bytes).sum();
         let changed_bytes: u64 = self.layers.iter().map(Layer::get_size_bytes).sum();
         Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)
     }
 
     fn is_revoked(&self) -> bool {
-        self.stored.as_ref().is_some_and(|cached| cached.stored.has_revoked_segment())
+        self.stored.as_ref().is_some_and(|stored| stored.has_revoked_segment())
     }
 
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
@@ -151,18 +158,20 @@ struct Scan<'a> {
     cursors: SmallVec<[LayerCursor<'a>; 2]>,
     rows: &'a mut Vec<(Bytes, Bytes)>,
     final_row_count: usize,
+    remaining_bytes: usize,
     remaining_skip_count: usize,
     /// Why `emit_through` stopped before the limit.
     error: Option<StorageError>,
 }
 
 impl<'a> Scan<'a> {
-    fn new(range: ScanRange<'a>, reader: Reader<'a>, rows: &'a mut Vec<(Bytes, Bytes)>) -> Self {
+    fn new(range: ScanRange<'a>, max_bytes: usize, reader: Reader<'a>, rows: &'a mut Vec<(Bytes, Bytes)>) -> Self {
         Self {
             range,
             reader,
             cursors: SmallVec::new(),
             final_row_count: rows.len().saturating_add(range.limit),
+            remaining_bytes: max_bytes,
             rows,
             remaining_skip_count: get_max_skipped_rows(reader.mode),
             error: None,
@@ -227,15 +236,18 @@ impl<'a> Scan<'a> {
     }
 
     fn emit_row(&mut self, row: (Bytes, Bytes)) -> ControlFlow<()> {
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(row.0.len() + row.1.len());
         self.rows.push(row);
-        if self.rows.len() < self.final_row_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        if self.rows.len() < self.final_row_count && self.remaining_bytes > 0 {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
     }
 
-    /// Takes the result of the last `emit_through`.
-    fn finish(&mut self, flow: ControlFlow<()>) -> Result<()> {
-        if flow.is_continue() {
-            let _ = self.emit_through(None);
-        }
-        self.error.take().map_or(Ok(()), Err)
+    /// Takes the result of the last `emit_through`. Returns whether the range is exhausted.
+    fn finish(&mut self, flow: ControlFlow<()>) -> Result<bool> {
+        let is_exhausted = flow.is_continue() && self.emit_through(None).is_continue();
+        self.error.take().map_or(Ok(is_exhausted), Err)
     }
 }

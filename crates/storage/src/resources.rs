@@ -1,5 +1,6 @@
 //! What the shards of one engine share, and how the engine divides its memory budget.
 
+use crate::heap_limit::HeapLimit;
 use crate::table::cache::BlockCache;
 use crate::table::reader::Reader;
 use crate::{EngineOptions, ReadMode};
@@ -10,14 +11,16 @@ use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicBool;
+
+/// Enough for the descriptors of about 20,000 keyspaces, without which each miss takes two more reads.
+const MIN_CACHE_BYTES: usize = 16 << 20;
 
 pub(crate) struct Resources {
     pub options: EngineOptions,
     pub sizes: Sizes,
     pub block_cache: BlockCache,
-    /// The total over all instances of `CachedKeyspace`.
-    pub cached_result_bytes: AtomicUsize,
+    pub heap_limit: HeapLimit,
     /// Open segment files, by cache id.
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
     /// Set when some `ShardDirectory` has recorded damage.
@@ -30,9 +33,13 @@ pub(crate) struct Resources {
 /// The units of work shrink with a budget below 128 MiB, so that the buffers of a checkpoint stay within it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sizes {
-    pub cache_bytes: usize,
+    /// What unwritten changes, working sets and the block cache use together.
+    pub shared_bytes: usize,
+    pub min_cache_bytes: usize,
+    pub max_cache_bytes: usize,
     pub max_pinned_bytes: usize,
-    pub max_cached_result_bytes: usize,
+    /// The rows of one working set.
+    pub max_working_set_bytes: usize,
     pub max_unwritten_bytes: usize,
     /// The bound on keyspaces whose table lists are kept in memory.
     pub max_resident_keyspaces: usize,
@@ -50,9 +57,11 @@ impl Sizes {
     fn new(budget_bytes: usize, max_open_files: usize) -> Self {
         let table_bytes = (budget_bytes / 256).clamp(1 << 10, 512 << 10);
         Self {
-            cache_bytes: budget_bytes / 4,
-            max_pinned_bytes: budget_bytes / 8,
-            max_cached_result_bytes: budget_bytes / 16,
+            shared_bytes: budget_bytes / 8 * 7,
+            min_cache_bytes: (budget_bytes / 24).min(MIN_CACHE_BYTES).max(budget_bytes / 64),
+            max_cache_bytes: budget_bytes / 4,
+            max_pinned_bytes: budget_bytes / 64,
+            max_working_set_bytes: (budget_bytes / 32).min(1 << 20),
             max_unwritten_bytes: budget_bytes / 2,
             max_resident_keyspaces: budget_bytes / 16 / 2048,
             max_open_files: max_open_files.max(1),
@@ -76,17 +85,13 @@ impl Resources {
         Self {
             sizes,
             block_cache: BlockCache::new(sizes),
-            cached_result_bytes: AtomicUsize::new(0),
+            heap_limit: HeapLimit::new(settings.heap_meter.clone(), settings.memory_budget_bytes, worker_count),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
             has_new_damage: AtomicBool::new(false),
             has_revoked_segment: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
             options,
         }
-    }
-
-    pub fn can_cache_results(&self) -> bool {
-        self.cached_result_bytes.load(Ordering::Relaxed) < self.sizes.max_cached_result_bytes
     }
 
     pub fn get_reader(&self, mode: ReadMode) -> Reader<'_> {

@@ -1,5 +1,6 @@
 //! The configuration of an engine.
 
+use crate::HeapMeter;
 use hearthdb_base::file_system::FileSystem;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ const MIN_WORKER_BUDGET_BYTES: u64 = 64 << 10;
 const MIN_WORKER_OPEN_FILES: u64 = 4;
 
 /// The settings of a whole node. Its workers get equal shares of the memory, the open files and the snapshots' disk space.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
     /// Caches and unwritten changes.
@@ -25,6 +26,9 @@ pub struct StorageSettings {
     pub purge_period_seconds: u64,
     /// Dropped keyspaces, and the dead rows of purged ones, leave all files within this time.
     pub erasure_deadline_seconds: u64,
+    /// The caches shrink while this exceeds `memory_budget_bytes`.
+    #[serde(skip)]
+    pub heap_meter: HeapMeter,
 }
 
 impl Default for StorageSettings {
@@ -37,6 +41,7 @@ impl Default for StorageSettings {
             max_snapshot_disk_bytes: 64 << 30,
             purge_period_seconds: 24 * 60 * 60,
             erasure_deadline_seconds: 5 * 60,
+            heap_meter: HeapMeter::default(),
         }
     }
 }

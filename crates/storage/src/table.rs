@@ -36,6 +36,11 @@ pub(crate) trait TableSource: Send + Sync {
     /// Starts to read `range` in the background. May block, to open a file.
     fn prefetch_range(&self, _range: Range<u64>) {}
 
+    /// Returns whether `prefetch_range` has a file that it need not open.
+    fn is_open(&self) -> bool {
+        false
+    }
+
     /// Returns whether the engine needs the disk space of this source.
     fn is_revoked(&self) -> bool {
         false

@@ -44,10 +44,7 @@ impl ReplicaExport {
     fn get_snapshot(&self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
         self.frozen.iter().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
-        snapshot.add_stored(Arc::new(crate::result_cache::CachedKeyspace::new(LazyImage::new(
-            self.stored.clone(),
-            keyspace,
-        ))))
+        snapshot.add_stored(Arc::new(LazyImage::new(self.stored.clone(), keyspace)))
     }
 }
 

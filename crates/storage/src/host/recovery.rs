@@ -10,6 +10,7 @@ use crate::image::ImageShard;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
 use crate::staging::StagedParts;
+use crate::working_set::WorkingSets;
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -36,7 +37,9 @@ impl Host {
             writing_generations: BTreeSet::new(),
             active_bytes: 0,
             unwritten_bytes: 0,
+            divided_unwritten_bytes: 0,
             resident_keyspace_count: 0,
+            working_sets: WorkingSets::new(resources.sizes.shared_bytes / 2, resources.sizes.max_working_set_bytes),
             has_exhausted_disk: false,
             other_unwritten_bytes: 0,
             other_progress_bytes: 0,

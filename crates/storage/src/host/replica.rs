@@ -13,13 +13,13 @@ use crate::image::erasure::Clock;
 use crate::image::lazy_image::LazyImage;
 use crate::image::readers::EvictedKeyspaces;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::staging::StagedParts;
 use crate::{Checkpoint, FormatError, KeyspaceId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -29,6 +29,8 @@ use std::sync::atomic::Ordering;
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
+/// Decoding a shorter descriptor for each snapshot that needs it costs less than keeping it in memory.
+const MIN_RESIDENT_TABLE_COUNT: usize = 16;
 /// How much a checkpoint on a full disk may grow in order to include a drop, which comes with a few other rows.
 const MAX_DROP_OVERHEAD_BYTES: u64 = 256 << 10;
 
@@ -59,8 +61,10 @@ pub(super) struct Replica {
     pub stored: Arc<ImageShard>,
     /// The position of `stored`.
     pub written: Checkpoint,
-    /// The keyspaces of `stored` that snapshots have used.
-    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
+    /// The keyspaces of `stored` that snapshots have read, if they have many tables.
+    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<LazyImage>>,
+    /// The other keyspaces of `stored`, once for each snapshot that may still exist.
+    private_images: VecDeque<Arc<LazyImage>>,
     /// Oldest first. Only an export, or a drop on a full disk, adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
     /// The number of elements of `frozen` that the last write job received.
@@ -97,6 +101,7 @@ impl Replica {
             stored,
             written: checkpoint.clone(),
             resident_keyspaces: FxHashMap::default(),
+            private_images: VecDeque::new(),
             frozen: VecDeque::new(),
             writing_set_count: 0,
             active: ChangeSet::default(),
@@ -154,11 +159,27 @@ impl Replica {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
         snapshot.add_changes(&self.active, keyspace);
         self.frozen.iter().rev().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
-        let stored = self
-            .resident_keyspaces
-            .entry(keyspace)
-            .or_insert_with(|| Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))));
-        snapshot.add_stored(stored.clone())
+        self.release_private_images();
+        let stored = self.resident_keyspaces.get(&keyspace).cloned().unwrap_or_else(|| {
+            let image = Arc::new(LazyImage::new(self.stored.clone(), keyspace));
+            self.private_images.push_back(image.clone());
+            image
+        });
+        snapshot.add_stored(stored)
+    }
+
+    /// Frees the oldest ones whose snapshots have ended, while they are still in the CPU cache.
+    fn release_private_images(&mut self) {
+        for _ in 0..2 {
+            let Some(image) = self.private_images.pop_front() else { return };
+            if image.count_loaded_tables() >= MIN_RESIDENT_TABLE_COUNT
+                && let Entry::Vacant(entry) = self.resident_keyspaces.entry(image.get_keyspace())
+            {
+                entry.insert(image);
+            } else if Arc::strong_count(&image) > 1 {
+                self.private_images.push_back(image);
+            }
+        }
     }
 
     pub fn start_export(&mut self) -> ReplicaExport {
@@ -300,6 +321,10 @@ impl Replica {
 
     /// A job must drop the result.
     pub fn evict_resident_keyspaces(&mut self) -> EvictedKeyspaces {
-        EvictedKeyspaces { shard: self.stored.clone(), keyspaces: mem::take(&mut self.resident_keyspaces) }
+        EvictedKeyspaces {
+            shard: self.stored.clone(),
+            keyspaces: mem::take(&mut self.resident_keyspaces),
+            private_images: mem::take(&mut self.private_images),
+        }
     }
 }

@@ -48,12 +48,11 @@ impl Host {
                 replica.request_checkpoint();
             }
         }
-        if !self.resources.can_cache_results() {
-            self.evict_resident_keyspaces();
-        }
+        self.divide_memory();
+        self.working_sets.handle_tick();
         self.cleanup.handle_tick();
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
-        self.health.handle_tick(self.unwritten_bytes, disk_bytes);
+        self.health.handle_tick(self.unwritten_bytes, disk_bytes, &self.working_sets);
     }
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
@@ -186,6 +185,7 @@ impl Host {
             import.role = Role::Serving;
             import.staged_parts = staged_parts.expect("the installing write loads the staged parts");
             let replaced = self.replicas.insert(shard, import);
+            self.cleanup.drop_later(self.working_sets.remove_shard(shard));
             self.retire_replica(replaced);
             self.events.push_back(EngineEvent::ImportInstalled { shard, checkpoint });
         } else if has_manifest && reason != WriteReason::Maintenance {

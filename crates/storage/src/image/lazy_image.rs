@@ -4,31 +4,39 @@ use super::ImageShard;
 use super::keyspace::Image;
 use crate::error::Result;
 use crate::resources::Resources;
-use crate::table::TableSource;
 use crate::table::merge::MergeInput;
 use crate::table::reader::RowVisitor;
+use crate::table::{TableSource, find_table};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
-use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-const MAX_PREFETCHED_TABLES: usize = 16;
-const MAX_PREFETCH_BYTES: u64 = 32 << 10;
+/// A table up to this size costs less in one read than its index and two blocks do in three.
+const MAX_PREFETCH_BYTES: u64 = 64 << 10;
 
 pub(crate) struct LazyImage {
     image: OnceLock<Image>,
     pub resources: Arc<Resources>,
     keyspace: KeyspaceId,
-    is_prefetched: AtomicBool,
     /// Released after `image` is set, so that a snapshot retains only the segments of its own keyspace.
     shard: Mutex<Option<Arc<ImageShard>>>,
 }
 
 impl LazyImage {
     pub fn new(shard: Arc<ImageShard>, keyspace: KeyspaceId) -> Self {
-        let (resources, is_prefetched) = (shard.directory.resources.clone(), AtomicBool::new(false));
-        Self { image: OnceLock::new(), resources, keyspace, is_prefetched, shard: Mutex::new(Some(shard)) }
+        let resources = shard.directory.resources.clone();
+        Self { image: OnceLock::new(), resources, keyspace, shard: Mutex::new(Some(shard)) }
+    }
+
+    pub fn get_keyspace(&self) -> KeyspaceId {
+        self.keyspace
+    }
+
+    /// Returns 0 if the descriptor is not loaded.
+    pub fn count_loaded_tables(&self) -> usize {
+        self.image.get().map_or(0, |image| image.get_runs().map(<[_]>::len).sum())
     }
 
     /// Loads the descriptor, unless that fails, in which case the next read reports the error. Blocks.
@@ -61,29 +69,37 @@ impl LazyImage {
         Ok(self.image.get().expect("the shard is released only after the image is set"))
     }
 
-    fn get_image(&self, mode: ReadMode) -> Result<&Image> {
-        let image = self.load_image(mode)?;
-        // A blocking read suggests that the keyspace is cold, and that reads of its other tables will follow.
-        if mode == ReadMode::Blocking && !self.is_prefetched.swap(true, Ordering::Relaxed) {
-            image.get_runs().flatten().take(MAX_PREFETCHED_TABLES).for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
-        }
-        Ok(image)
-    }
-
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
-        self.resources.get_reader(mode).get(self.get_image(mode)?.get_runs(), key)
+        let image = self.load_image(mode)?;
+        self.resources
+            .get_reader(mode)
+            .get(image.get_runs(), key)
+            .inspect_err(|_| prefetch_tables(image, key..=key, false))
     }
 
     pub fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
-        self.resources.get_reader(mode).scan(self.get_image(mode)?.get_runs(), range, visit)
+        let image = self.load_image(mode)?;
+        let result = self.resources.get_reader(mode).scan(image.get_runs(), range, visit);
+        result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
     }
 
     pub fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64> {
-        Ok(self.get_image(mode)?.live_bytes)
+        Ok(self.load_image(mode)?.live_bytes)
     }
 
     /// Returns the rows from `start` on, newest input first. Blocks.
     pub fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
-        self.get_image(ReadMode::Blocking)?.get_runs().map(|run| MergeInput::from_tables(run, start)).collect()
+        self.load_image(ReadMode::Blocking)?.get_runs().map(|run| MergeInput::from_tables(run, start)).collect()
     }
+}
+
+/// A read that needs the disk for one run probably needs it for the others too, so this starts those reads at once.
+fn prefetch_tables(image: &Image, keys: RangeInclusive<&[u8]>, is_reverse: bool) {
+    let tables = image.get_runs().filter_map(|run| {
+        let run = &run[find_table(run, keys.start())..];
+        let run = &run[..run.partition_point(|table| table.summary.first_key[..] <= **keys.end())];
+        if is_reverse { run.last() } else { run.first() }
+    });
+    let unread_tables = tables.filter(|table| !table.root_block.is_set() && table.source.is_open());
+    unread_tables.for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
 }

@@ -2,19 +2,20 @@
 //!
 //! # Invariants
 //! - Whatever reads a superseded version of a shard holds either that version's `ImageShard`, which protects all of its
-//!   tables, or a `CachedKeyspace` in `Readers::keyspaces`, which protects those of one keyspace.
+//!   tables, or a `LazyImage` in `Readers::keyspaces`, which protects those of one keyspace.
 
 use super::ImageShard;
 use crate::KeyspaceId;
-use crate::result_cache::CachedKeyspace;
+use crate::image::lazy_image::LazyImage;
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 #[derive(Default)]
 struct Readers {
     /// Each with its version.
     shards: Vec<(u64, Weak<ImageShard>)>,
-    keyspaces: Vec<(u64, KeyspaceId, Weak<CachedKeyspace>)>,
+    keyspaces: Vec<(u64, KeyspaceId, Weak<LazyImage>)>,
 }
 
 /// Only jobs use it, so taking a snapshot pays nothing for it.
@@ -38,7 +39,7 @@ impl ReaderRegistry {
     pub(super) fn find_oldest_versions(&self) -> OldestVersions {
         // A snapshot that has not read its descriptor yet holds the whole shard, which would delay every erasure.
         let keyspaces: Vec<_> = self.lock_readers().keyspaces.iter().filter_map(|(.., weak)| weak.upgrade()).collect();
-        keyspaces.into_iter().for_each(|keyspace| keyspace.stored.release_shard());
+        keyspaces.into_iter().for_each(|keyspace| keyspace.release_shard());
         let readers = self.lock_readers();
         let mut versions = OldestVersions {
             shard: readers.shards.iter().map(|(version, _)| *version).min().unwrap_or(u64::MAX),
@@ -69,13 +70,15 @@ impl OldestVersions {
 /// still use. Until then `shard` protects them.
 pub(crate) struct EvictedKeyspaces {
     pub shard: Arc<ImageShard>,
-    pub keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
+    pub keyspaces: FxHashMap<KeyspaceId, Arc<LazyImage>>,
+    pub private_images: VecDeque<Arc<LazyImage>>,
 }
 
 impl Drop for EvictedKeyspaces {
     fn drop(&mut self) {
-        let used_keyspaces = self.keyspaces.iter().filter(|(_, cached)| Arc::strong_count(cached) > 1);
-        let entries = used_keyspaces.map(|(keyspace, cached)| (self.shard.version, *keyspace, Arc::downgrade(cached)));
+        let used_images =
+            self.keyspaces.values().chain(&self.private_images).filter(|image| Arc::strong_count(image) > 1);
+        let entries = used_images.map(|image| (self.shard.version, image.get_keyspace(), Arc::downgrade(image)));
         self.shard.directory.readers.lock_readers().keyspaces.extend(entries);
     }
 }

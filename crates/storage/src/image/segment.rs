@@ -218,6 +218,10 @@ impl TableSource for Segment {
         }
     }
 
+    fn is_open(&self) -> bool {
+        self.directory.resources.open_files.contains_key(&self.cache_id)
+    }
+
     fn is_revoked(&self) -> bool {
         self.is_revoked.load(Ordering::Relaxed)
     }

@@ -17,6 +17,9 @@ use std::sync::{Arc, OnceLock};
 /// Decoding more would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
 
+/// Freeing this many bytes of blocks takes about half a millisecond.
+const MAX_SHRINK_STEP_BYTES: u64 = 8 << 20;
+
 /// Counts what one read has decoded from one run, because a cached block costs nothing and any other costs its size.
 #[derive(Default)]
 pub(crate) struct DecodeBudget {
@@ -41,6 +44,12 @@ impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
 /// A table's direct reference to a block, and the total that counts its memory. A clone is empty.
 #[derive(Default)]
 pub(crate) struct PinnedBlock(OnceLock<(Arc<Block>, Arc<AtomicUsize>)>);
+
+impl PinnedBlock {
+    pub fn is_set(&self) -> bool {
+        self.0.get().is_some()
+    }
+}
 
 impl Clone for PinnedBlock {
     fn clone(&self) -> Self {
@@ -67,12 +76,12 @@ pub(crate) struct BlockCache {
 impl BlockCache {
     /// For a job that reads ascending keys once, and would otherwise displace the blocks that requests need.
     pub fn for_sequential_reads(sizes: Sizes) -> Self {
-        Self::new(Sizes { cache_bytes: 256 * sizes.block_bytes, max_pinned_bytes: 0, ..sizes })
+        Self::new(Sizes { max_cache_bytes: 256 * sizes.block_bytes, max_pinned_bytes: 0, ..sizes })
     }
 
     pub fn new(sizes: Sizes) -> Self {
         Self {
-            blocks: build_cache(sizes.cache_bytes / sizes.block_bytes, sizes.cache_bytes, BlockWeighter),
+            blocks: build_cache(sizes.max_cache_bytes / sizes.block_bytes, sizes.max_cache_bytes, BlockWeighter),
             pinned_bytes: Arc::default(),
             max_pinned_bytes: sizes.max_pinned_bytes,
             next_id: AtomicU64::new(0),
@@ -83,6 +92,12 @@ impl BlockCache {
     /// Returns a `Table::cache_id` for a new source.
     pub fn allocate_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Moves the capacity towards `capacity_bytes`. It shrinks in steps, because the caller frees the evicted blocks.
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        let min_bytes = self.blocks.weight().saturating_sub(MAX_SHRINK_STEP_BYTES);
+        self.blocks.set_capacity(min_bytes.max(capacity_bytes as u64));
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

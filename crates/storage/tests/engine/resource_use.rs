@@ -167,3 +167,22 @@ fn drop_frees_a_segment_that_a_small_keyspace_shares() {
     assert!(size_bytes < 5000, "size_bytes={size_bytes}");
     assert_eq!(driver.read_keyspace(1).unwrap().len(), 1);
 }
+
+#[test]
+fn caches_shrink_while_the_process_exceeds_the_budget() {
+    let options = get_options(&MemoryFileSystem::new(0), 144 << 20);
+    let (meter, mut driver) = (options.settings.heap_meter.clone(), Driver::open(options));
+    // Only a cache can return a value of this size without blocking.
+    let (value, keyspaces) = (vec![7; 600 << 10], || (0..32).map(KeyspaceId));
+    keyspaces().for_each(|keyspace| driver.apply_batch(|batch| batch.put(keyspace, b"key", &value)));
+    driver.write_checkpoint();
+    let mut count_readable = |mode| {
+        keyspaces().filter(|keyspace| driver.engine.get_snapshot(SHARD, *keyspace).get(b"key", mode).is_ok()).count()
+    };
+    for (allocated_bytes, has_headroom) in [(1 << 20, true), (1 << 30, false), (2 << 20, true)] {
+        meter.set_allocated_bytes(allocated_bytes);
+        assert_eq!(count_readable(ReadMode::Blocking), 32);
+        let cached_count = count_readable(ReadMode::NonBlocking);
+        assert_eq!(cached_count == 32, has_headroom, "cached_count={cached_count}");
+    }
+}

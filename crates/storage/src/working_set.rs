@@ -1,0 +1,320 @@
+//! The working sets of the active keyspaces: the rows that were recently read or written, and the ranges known to be
+//! complete. Commits write through them, so they outlive checkpoints. See `journal/storage/working-sets.md`.
+//!
+//! A working set is only a cache. Every snapshot can answer without it, so no thread ever waits for its lock: a reader
+//! that finds it locked reads the layers, and a commit that does evicts it.
+//!
+//! # Invariants
+//! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
+
+mod rows;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use crate::KeyspaceId;
+use crate::batch::{Mutation, visit_mutations};
+use crate::layered_snapshot::LayeredSnapshot;
+use hearthdb_base::ShardId;
+use hearthdb_base::cpu_cache::prefetch_memory;
+use metrics::Counter;
+use rows::{ResidentRows, Version};
+use rustc_hash::FxHashMap;
+use snapshot::ResidentSnapshot;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+/// The set itself, its slot and its element of the queue.
+const SET_OVERHEAD_BYTES: usize = 256;
+/// A new entry costs one unit of credit and a hit earns one, so a set that is rarely hit stops copying rows.
+const MAX_CREDIT: usize = 768;
+/// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
+const MISSES_PER_CREDIT: usize = 8;
+/// A set survives this many rounds of the eviction queue without being used.
+const MAX_USE_COUNT: u8 = 3;
+/// It is then trimmed, and survives this many more, because its small rows save far more time per byte than the others.
+const MAX_IDLE_ROUND_COUNT: u8 = 8;
+/// A snapshot adds one set at most, so evicting this many at each keeps up, and takes a few microseconds each.
+const MAX_EVICTIONS_PER_CALL: usize = 4;
+/// For a worker that has no requests.
+const MAX_EVICTIONS_PER_TICK: usize = 256;
+/// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
+const TICKS_PER_ROUND: usize = 120;
+
+/// What the working sets of one engine share.
+struct Totals {
+    memory_bytes: AtomicUsize,
+    /// No set grows while `memory_bytes` is above this, which only happens if eviction falls behind.
+    max_memory_bytes: AtomicUsize,
+    miss_count: Counter,
+}
+
+struct Contents {
+    rows: ResidentRows,
+    credit: usize,
+    miss_count: usize,
+    /// A group is not loaded again until `miss_count` has reached this.
+    next_group_miss_count: usize,
+}
+
+struct WorkingSet {
+    contents: Mutex<Contents>,
+    totals: Arc<Totals>,
+}
+
+impl WorkingSet {
+    fn new(totals: &Arc<Totals>, max_row_bytes: usize) -> Self {
+        totals.memory_bytes.fetch_add(SET_OVERHEAD_BYTES, Ordering::Relaxed);
+        let rows = ResidentRows::new(max_row_bytes);
+        let contents = Contents { rows, credit: MAX_CREDIT, miss_count: 0, next_group_miss_count: 0 };
+        Self { contents: Mutex::new(contents), totals: totals.clone() }
+    }
+
+    /// `read` returns `None` for a miss.
+    #[inline]
+    fn read_rows<T>(&self, read: impl FnOnce(&mut ResidentRows) -> Option<T>) -> Option<T> {
+        let mut contents = self.contents.try_lock().ok()?;
+        let result = read(&mut contents.rows);
+        if result.is_none() {
+            contents.miss_count += 1;
+            self.totals.miss_count.increment(1);
+        }
+        if result.is_some() || contents.miss_count % MISSES_PER_CREDIT == 0 {
+            contents.credit = MAX_CREDIT.min(contents.credit + 1);
+        }
+        result
+    }
+
+    /// Calls `fill`, unless the set is locked, lacks `cost` units of credit, or may not grow.
+    fn fill_rows<T>(&self, cost: usize, fill: impl FnOnce(&mut ResidentRows) -> T) -> Option<T> {
+        self.change_contents(|contents| {
+            contents.credit = contents.credit.checked_sub(cost).filter(|_| self.can_grow())?;
+            Some(fill(&mut contents.rows))
+        })?
+    }
+
+    /// Returns `false` if the set is locked, and has therefore missed the change.
+    fn write_row(self: &Arc<Self>, key: &[u8], value: Option<&[u8]>, version: Version) -> bool {
+        let write = |contents: &mut Contents| {
+            let has_snapshots = Arc::strong_count(self) > 1;
+            if has_snapshots {
+                contents.rows.keep_replaced_row(key, version)
+            } else {
+                contents.rows.forget_replaced_rows()
+            }
+            let should_insert = contents.credit > 0 && self.can_grow();
+            let is_inserted = contents.rows.write_row(key, value, version, should_insert);
+            contents.credit = contents.credit.saturating_sub(is_inserted.into());
+        };
+        self.change_contents(write).is_some()
+    }
+
+    fn prefetch_entries(&self) {
+        if let Ok(contents) = self.contents.try_lock() {
+            contents.rows.prefetch_entries();
+        }
+    }
+
+    /// For rows that no read has asked for yet. They may use half of the credit.
+    fn spend_spare_credit(&self, cost: usize) -> bool {
+        let has_spare_credit = self.contents.try_lock().is_ok_and(|contents| contents.credit > MAX_CREDIT / 2);
+        has_spare_credit && self.fill_rows(cost, |_| ()).is_some()
+    }
+
+    fn should_load_group(&self) -> bool {
+        self.contents.try_lock().is_ok_and(|contents| contents.miss_count >= contents.next_group_miss_count)
+    }
+
+    /// Spreads the cost of reading `row_count` rows over as many misses, in case the group did not stay resident.
+    fn delay_group_load(&self, row_count: usize) {
+        self.change_contents(|contents| contents.next_group_miss_count = contents.miss_count + row_count);
+    }
+
+    /// Frees the rows, which snapshots would otherwise retain.
+    fn clear_rows(&self) {
+        self.change_contents(|contents| contents.rows = ResidentRows::new(0));
+    }
+
+    fn can_grow(&self) -> bool {
+        self.totals.memory_bytes.load(Ordering::Relaxed) < self.totals.max_memory_bytes.load(Ordering::Relaxed)
+    }
+
+    fn change_contents<T>(&self, change: impl FnOnce(&mut Contents) -> T) -> Option<T> {
+        let mut contents = self.contents.try_lock().ok()?;
+        let initial_bytes = contents.rows.get_memory_bytes();
+        let result = change(&mut contents);
+        contents.rows.remove_idle_entries();
+        let added_bytes = contents.rows.get_memory_bytes().wrapping_sub(initial_bytes);
+        if added_bytes != 0 {
+            self.totals.memory_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        }
+        Some(result)
+    }
+}
+
+impl Drop for WorkingSet {
+    fn drop(&mut self) {
+        let row_bytes = self.contents.get_mut().map_or(0, |contents| contents.rows.get_memory_bytes());
+        self.totals.memory_bytes.fetch_sub(SET_OVERHEAD_BYTES + row_bytes, Ordering::Relaxed);
+    }
+}
+
+struct Slot {
+    working_set: Arc<WorkingSet>,
+    version: Version,
+    use_count: u8,
+    /// The rounds of the queue since `use_count` was last above 0. The first trims the set.
+    idle_round_count: u8,
+    /// Tells this slot's element of the queue from those of its evicted predecessors.
+    serial: u16,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.working_set.clear_rows();
+    }
+}
+
+pub(crate) struct WorkingSets {
+    /// A shard that this worker has never led has no element, so applying its log costs nothing here.
+    shards: FxHashMap<ShardId, FxHashMap<KeyspaceId, Slot>>,
+    /// The order of eviction. A set that was used since it last reached the front moves to the back instead.
+    queue: VecDeque<(ShardId, KeyspaceId, u16)>,
+    next_serial: u16,
+    totals: Arc<Totals>,
+    capacity_bytes: usize,
+    max_set_bytes: usize,
+    load_count: Counter,
+}
+
+impl WorkingSets {
+    pub fn new(capacity_bytes: usize, max_set_bytes: usize) -> Self {
+        let miss_count = metrics::counter!("hearthdb_storage_working_set_misses_total");
+        let totals = Totals { memory_bytes: AtomicUsize::new(0), max_memory_bytes: AtomicUsize::new(0), miss_count };
+        let mut working_sets = Self {
+            shards: FxHashMap::default(),
+            queue: VecDeque::new(),
+            next_serial: 0,
+            totals: Arc::new(totals),
+            capacity_bytes: 0,
+            max_set_bytes,
+            load_count: metrics::counter!("hearthdb_storage_working_set_loads_total"),
+        };
+        working_sets.set_capacity(capacity_bytes);
+        working_sets
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.totals.memory_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn count_sets(&self) -> usize {
+        self.shards.values().map(FxHashMap::len).sum()
+    }
+
+    pub fn set_capacity(&mut self, capacity_bytes: usize) {
+        self.capacity_bytes = capacity_bytes;
+        self.totals.max_memory_bytes.store(capacity_bytes + capacity_bytes / 16, Ordering::Relaxed);
+    }
+
+    /// `layered` must have the applied state of the keyspace.
+    pub fn build_snapshot(
+        &mut self,
+        shard: ShardId,
+        keyspace: KeyspaceId,
+        layered: LayeredSnapshot,
+    ) -> ResidentSnapshot {
+        let slot = self.shards.entry(shard).or_default().entry(keyspace);
+        let slot = slot
+            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (MAX_USE_COUNT.min(slot.use_count + 1), 0))
+            .or_insert_with(|| {
+                self.load_count.increment(1);
+                self.next_serial = self.next_serial.wrapping_add(1);
+                self.queue.push_back((shard, keyspace, self.next_serial));
+                let working_set = Arc::new(WorkingSet::new(&self.totals, self.max_set_bytes));
+                Slot { working_set, version: 0, use_count: 0, idle_round_count: 0, serial: self.next_serial }
+            });
+        slot.working_set.prefetch_entries();
+        ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
+    }
+
+    pub fn prefetch_set(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
+        match (self.shards.get(&shard).and_then(|slots| slots.get(&keyspace)), depth) {
+            (Some(slot), 0) => prefetch_memory(&*slot.working_set),
+            (Some(slot), 1) => slot.working_set.prefetch_entries(),
+            _ => {}
+        }
+    }
+
+    /// `batch` has been applied to the shard, so it is well-formed.
+    pub fn apply_batch(&mut self, shard: ShardId, batch: &[u8]) {
+        let Some(slots) = self.shards.get_mut(&shard).filter(|slots| !slots.is_empty()) else { return };
+        let mut last_keyspace = None;
+        let result = visit_mutations(batch, |keyspace, mutation| {
+            let Some(slot) = slots.get_mut(&keyspace) else {
+                return Ok(());
+            };
+            if last_keyspace.replace(keyspace) != Some(keyspace) {
+                slot.version += 1;
+            }
+            let is_current = match mutation {
+                Mutation::Write { key, value } => slot.working_set.write_row(key, value, slot.version),
+                Mutation::Stage { .. } | Mutation::DiscardStaged | Mutation::Purge => true,
+                Mutation::Ingest { .. } | Mutation::Drop | Mutation::CommitStaged { .. } => false,
+            };
+            if !is_current || slot.version == Version::MAX {
+                slots.remove(&keyspace);
+            }
+            Ok(())
+        });
+        result.expect("the batch has been validated");
+    }
+
+    /// Call it when the shard's contents are replaced other than by a batch. A job should drop the result.
+    pub fn remove_shard(&mut self, shard: ShardId) -> impl Send + use<> {
+        self.shards.remove(&shard)
+    }
+
+    pub fn handle_tick(&mut self) {
+        for _ in 0..self.queue.len().div_ceil(TICKS_PER_ROUND).min(MAX_EVICTIONS_PER_TICK) {
+            self.advance_queue();
+        }
+        self.evict_sets(MAX_EVICTIONS_PER_TICK);
+    }
+
+    /// Takes one short step towards the capacity.
+    #[inline]
+    pub fn evict_excess_sets(&mut self) {
+        self.evict_sets(MAX_EVICTIONS_PER_CALL);
+    }
+
+    #[inline]
+    fn evict_sets(&mut self, max_count: usize) {
+        // A step that frees nothing only touches a slot, so many may be taken for each eviction.
+        let mut remaining_step_count = max_count * 16;
+        while remaining_step_count > 0 && self.get_memory_bytes() > self.capacity_bytes && !self.queue.is_empty() {
+            remaining_step_count = remaining_step_count.saturating_sub(if self.advance_queue() { 16 } else { 1 });
+        }
+    }
+
+    /// Returns whether it has trimmed or evicted a set.
+    fn advance_queue(&mut self) -> bool {
+        let Some((shard, keyspace, serial)) = self.queue.pop_front() else { return false };
+        let Some(slots) = self.shards.get_mut(&shard) else { return false };
+        let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
+        let is_trimmed = slot.use_count == 0 && slot.idle_round_count == 0;
+        if slot.use_count > 0 {
+            slot.use_count -= 1;
+        } else if slot.idle_round_count >= MAX_IDLE_ROUND_COUNT {
+            return slots.remove(&keyspace).is_some();
+        } else {
+            slot.idle_round_count += 1;
+        }
+        if is_trimmed {
+            slot.working_set.change_contents(|contents| contents.rows.trim_rows());
+        }
+        self.queue.push_back((shard, keyspace, serial));
+        is_trimmed
+    }
+}

@@ -1,0 +1,546 @@
+//! What one working set knows: some rows of its keyspace, and the gaps between them that hold no row.
+//!
+//! All snapshots of the keyspace share one instance. A *version* counts the batches that have changed the keyspace.
+//!
+//! With thousands of sets, every pointer is a CPU cache miss, which costs as much as copying 4 KiB of contiguous memory.
+//! So a set has just two allocations, and a read copies its rows out.
+//!
+//! # Invariants
+//! - What an entry says about its key, and about the gap after it, is true from its `version` to the newest one.
+//! - Every key that was written after `complete_version` has an entry with the newest state.
+//! - The gap after the last entry is never marked as empty.
+
+mod history;
+
+use crate::ScanRange;
+use bytes::{Bytes, BytesMut};
+use hearthdb_base::cpu_cache::{prefetch_memory, prefetch_start};
+use history::History;
+use std::ops::Range;
+
+pub(super) type Version = u32;
+
+const MAX_KEY_BYTES: usize = u8::MAX as usize;
+const MAX_VALUE_BYTES: usize = 32 << 10;
+/// `trim_rows` keeps values up to this size.
+const MAX_SMALL_VALUE_BYTES: usize = 768;
+/// An insertion moves half of the entries on average, and `compact_rows` visits all.
+const MAX_ENTRY_COUNT: usize = 2048;
+/// Loading this much takes about as long as two CPU cache misses, one after the other.
+const MAX_PREFETCH_BYTES: usize = 16 << 10;
+const SEARCH_FANOUT: usize = 16;
+const PREFIX_BYTES: usize = size_of::<u128>();
+/// The array grows by at least this many entries, and the buffer by this many bytes. Doubling would waste a quarter.
+const MIN_GROWTH_ENTRY_COUNT: usize = 32;
+const MIN_GROWTH_BYTES: usize = 2 << 10;
+/// Entries age by one whenever the set has grown by an eighth, or by this much if that is more.
+const MIN_AGING_INTERVAL_BYTES: usize = 4 << 10;
+/// An interval also has this many reads, so that the rows of one large miss do not age each other.
+const MIN_AGING_READ_COUNT: u8 = 128;
+/// A miss costs about the same for any row, so a row may stay idle for this many intervals, divided by its size.
+const MAX_IDLE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RowState {
+    Present,
+    Absent,
+    /// The entry only bounds a gap, or the value is too large.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The result of `build_prefix`.
+    prefix: u128,
+    /// Where `ResidentRows::data` has the key, followed by the value.
+    offset: u32,
+    version: Version,
+    value_length: u16,
+    key_length: u8,
+    state: RowState,
+    /// No key lies between this entry's and the next one's.
+    is_gap_empty: bool,
+    /// The aging intervals since a read last used the entry.
+    idle_count: u8,
+}
+
+impl Entry {
+    fn get_value_offset(&self) -> usize {
+        self.offset as usize + usize::from(self.key_length)
+    }
+
+    fn get_key_range(&self) -> Range<usize> {
+        self.offset as usize..self.get_value_offset()
+    }
+
+    fn get_row_range(&self) -> Range<usize> {
+        self.offset as usize..self.get_value_offset() + usize::from(self.value_length)
+    }
+
+    fn knows_row(&self, version: Version) -> bool {
+        self.version <= version && self.state != RowState::Unknown
+    }
+}
+
+/// What an entry records about its key.
+#[derive(Clone, Copy)]
+struct KnownRow<'a> {
+    state: RowState,
+    value: &'a [u8],
+}
+
+impl<'a> KnownRow<'a> {
+    const UNKNOWN: Self = Self { state: RowState::Unknown, value: &[] };
+
+    fn new(value: Option<&'a [u8]>) -> Self {
+        match value {
+            Some(value) if value.len() <= MAX_VALUE_BYTES => Self { state: RowState::Present, value },
+            Some(_) => Self::UNKNOWN,
+            None => Self { state: RowState::Absent, value: &[] },
+        }
+    }
+}
+
+/// Returns the first 15 bytes of `key`, padded with zeros, and then its length up to 16. Only longer keys can tie.
+#[inline]
+fn build_prefix(key: &[u8]) -> u128 {
+    let (mut prefix, length) = ([0; PREFIX_BYTES], key.len().min(PREFIX_BYTES));
+    prefix[..length].copy_from_slice(&key[..length]);
+    prefix[PREFIX_BYTES - 1] = length as u8;
+    u128::from_be_bytes(prefix)
+}
+
+/// The probes of one step are independent, so their cache misses overlap, unlike those of a binary search.
+#[inline]
+fn count_lower_entries(entries: &[Entry], prefix: u128) -> usize {
+    let (mut start, mut end) = (0, entries.len());
+    while start < end {
+        let stride = (end - start).div_ceil(SEARCH_FANOUT);
+        let lower_count = entries[start..end].iter().step_by(stride).filter(|entry| entry.prefix < prefix).count();
+        if lower_count == 0 {
+            break;
+        }
+        (start, end) = (start + (lower_count - 1) * stride + 1, end.min(start + lower_count * stride));
+    }
+    start
+}
+
+/// Allocators round a size up to one of four per power of two, so the rest of that size is free room to grow.
+fn round_to_size_class(size_bytes: usize) -> usize {
+    size_bytes.next_multiple_of(size_bytes.next_power_of_two().div_ceil(8))
+}
+
+#[derive(Default)]
+pub(super) struct ResidentRows {
+    entries: Vec<Entry>,
+    /// Includes replaced rows, until it is full or the entries age.
+    data: Vec<u8>,
+    /// The part of `data` that entries refer to.
+    row_bytes: usize,
+    /// The growth since the entries last aged, including the insertions that did not fit.
+    added_bytes: usize,
+    /// Likewise. An insertion that does not fit counts as enough.
+    read_count: u8,
+    /// Above this, insertions are refused.
+    max_row_bytes: usize,
+    complete_version: Version,
+    /// The last one that deleted a row. A gap that is empty now has been empty since then.
+    deletion_version: Version,
+    /// Exists only while the keyspace has concurrent transactions.
+    history: Option<Box<History>>,
+    /// The entries in this range of prefixes are never idle.
+    pinned_prefixes: Range<u128>,
+}
+
+impl ResidentRows {
+    pub fn new(max_row_bytes: usize) -> Self {
+        Self { max_row_bytes, ..Self::default() }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let history_bytes = self.history.as_ref().map_or(0, |history| history.size_bytes);
+        self.data.capacity() + self.entries.capacity() * size_of::<Entry>() + history_bytes
+    }
+
+    /// Starts to load the entries with which every search begins.
+    pub fn prefetch_entries(&self) {
+        let stride = self.entries.len().div_ceil(SEARCH_FANOUT).max(1);
+        self.entries.iter().step_by(stride).for_each(|entry| prefetch_memory(&entry.prefix));
+    }
+
+    /// Returns the index of the entry for `key`, or else the index at which it belongs.
+    #[inline]
+    fn find_entry(&self, key: &[u8]) -> Result<usize, usize> {
+        let prefix = build_prefix(key);
+        let start = count_lower_entries(&self.entries, prefix);
+        if self.entries.get(start).is_none_or(|entry| entry.prefix != prefix) {
+            return Err(start);
+        }
+        if key.len() < PREFIX_BYTES {
+            return Ok(start);
+        }
+        let later_entries = &self.entries[start..];
+        let ties = &later_entries[..later_entries.partition_point(|entry| entry.prefix == prefix)];
+        let result = ties.binary_search_by(|entry| self.data[entry.get_key_range()].cmp(key));
+        result.map(|index| start + index).map_err(|index| start + index)
+    }
+
+    /// Returns the entry before `index`, if the gap between the two is empty.
+    fn find_gap_start(&mut self, index: usize) -> Option<&mut Entry> {
+        self.entries[..index].last_mut().filter(|entry| entry.is_gap_empty)
+    }
+
+    fn is_gap_empty_at(&self, entry: &Entry, version: Version) -> bool {
+        entry.is_gap_empty && entry.version.min(self.deletion_version) <= version
+    }
+
+    /// Returns `None` if the row is unknown at `version`, and `Some(None)` if it is absent.
+    pub fn get(&mut self, key: &[u8], version: Version) -> Option<Option<Bytes>> {
+        self.read_count = self.read_count.saturating_add(1);
+        match self.find_entry(key) {
+            Ok(index) if self.entries[index].version > version => {
+                self.entries[index].idle_count = 0;
+                self.history.as_ref()?.find_row(key, version)
+            }
+            Ok(index) => {
+                let entry = Some(&mut self.entries[index]).filter(|entry| entry.knows_row(version))?;
+                entry.idle_count = 0;
+                let value = &self.data[entry.get_value_offset()..entry.get_row_range().end];
+                prefetch_start(value, MAX_PREFETCH_BYTES);
+                Some((entry.state == RowState::Present).then(|| Bytes::copy_from_slice(value)))
+            }
+            Err(index) => {
+                self.entries[..index].last().filter(|entry| self.is_gap_empty_at(entry, version))?;
+                self.entries[index - 1..=index].iter_mut().for_each(|entry| entry.idle_count = 0);
+                Some(None)
+            }
+        }
+    }
+
+    /// Appends the result of the scan at `version`. Returns `false`, and appends nothing, if a part of it is unknown.
+    pub fn scan(&mut self, range: ScanRange<'_>, version: Version, rows: &mut Vec<(Bytes, Bytes)>) -> bool {
+        self.read_count = self.read_count.saturating_add(1);
+        let Some((indexes, bounding_indexes)) = self.find_scanned_entries(range, version) else { return false };
+        self.entries[bounding_indexes].iter_mut().for_each(|entry| entry.idle_count = 0);
+        let entries = self.entries[indexes].iter().filter(|entry| entry.state == RowState::Present);
+        let mut buffer = BytesMut::with_capacity(entries.clone().map(|entry| entry.get_row_range().len()).sum());
+        entries.clone().for_each(|entry| buffer.extend_from_slice(&self.data[entry.get_row_range()]));
+        let (mut buffer, initial_row_count) = (buffer.freeze(), rows.len());
+        rows.extend(
+            entries.map(|entry| (buffer.split_to(entry.key_length.into()), buffer.split_to(entry.value_length.into()))),
+        );
+        if range.is_reverse {
+            rows[initial_row_count..].reverse();
+        }
+        true
+    }
+
+    /// Returns the entries that a scan visits, and the same with those that bound its outermost gaps.
+    fn find_scanned_entries(&self, range: ScanRange<'_>, version: Version) -> Option<(Range<usize>, Range<usize>)> {
+        let (start, end) = (self.find_entry(range.start), self.find_entry(range.end));
+        let (Ok(start_index) | Err(start_index), Ok(end_index) | Err(end_index)) = (start, end);
+        let (mut indexes, mut remaining_count) = (start_index..end_index, range.limit);
+        while remaining_count > 0
+            && let Some(index) = range.take_next(&mut indexes)
+        {
+            let entry = Some(&self.entries[index]).filter(|entry| entry.knows_row(version))?;
+            prefetch_memory(&self.data[entry.get_row_range()]);
+            remaining_count -= usize::from(entry.state == RowState::Present);
+        }
+        let is_exhausted = remaining_count > 0;
+        let visited = if range.is_reverse { indexes.end..end_index } else { start_index..indexes.start };
+        let has_lower_gap = start.is_err() && (is_exhausted || !range.is_reverse);
+        let has_upper_gap = is_exhausted || range.is_reverse;
+        let gaps = visited.start.checked_sub(has_lower_gap.into())?..visited.end - usize::from(!has_upper_gap);
+        let is_complete = self.entries[gaps.clone()].iter().all(|entry| self.is_gap_empty_at(entry, version));
+        is_complete.then_some((visited, gaps.start..gaps.end + 1))
+    }
+
+    /// Call it before each `write_row` while older snapshots exist, so that they still find the row.
+    pub fn keep_replaced_row(&mut self, key: &[u8], version: Version) {
+        let entry = self.find_entry(key).ok().map(|index| self.entries[index]);
+        if let Some(entry) = entry.filter(|entry| entry.knows_row(version - 1)) {
+            let value = &self.data[entry.get_value_offset()..entry.get_row_range().end];
+            let value = (entry.state == RowState::Present).then_some(value);
+            self.history.get_or_insert_default().add_row(key, value, entry.version..version);
+        }
+    }
+
+    pub fn forget_replaced_rows(&mut self) {
+        self.history = None;
+    }
+
+    /// Records a change of the newest `version`. Unless `should_insert`, a key without an entry gets none.
+    /// Returns whether it got one.
+    pub fn write_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, should_insert: bool) -> bool {
+        let mut row = KnownRow::new(value);
+        if value.is_none() {
+            self.deletion_version = version;
+        }
+        match self.find_entry(key) {
+            Ok(index) => {
+                let growth_bytes = row.value.len().saturating_sub(self.entries[index].value_length.into());
+                if row.state == RowState::Unknown || (growth_bytes > 0 && !self.check_room(0, growth_bytes)) {
+                    (row, self.complete_version) = (KnownRow::UNKNOWN, version);
+                }
+                self.replace_row(index, key, row, version);
+                false
+            }
+            Err(index) => {
+                let should_insert = should_insert || self.pinned_prefixes.contains(&build_prefix(key));
+                let should_insert = should_insert && self.check_row_room(key, row);
+                if should_insert {
+                    self.insert_entry(index, key, row, version);
+                } else {
+                    self.complete_version = version;
+                    self.find_gap_start(index).into_iter().for_each(|entry| entry.is_gap_empty = false);
+                }
+                should_insert
+            }
+        }
+    }
+
+    /// Records the result of a point read at `version`.
+    pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
+        if version >= self.complete_version && self.check_row_room(key, KnownRow::new(value)) {
+            self.merge_row(key, value, version);
+        }
+    }
+
+    /// Records the result of a scan at `version`. Returns whether it fitted.
+    pub fn add_scan(&mut self, range: ScanRange<'_>, rows: &[(Bytes, Bytes)], version: Version) -> bool {
+        let keys = rows.iter().map(|(key, _)| &key[..]).chain([range.start, range.end]);
+        let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        if version < self.complete_version
+            || keys.map(<[u8]>::len).max() > Some(MAX_KEY_BYTES)
+            || !self.check_room(rows.len() + 2, size_bytes)
+        {
+            return false;
+        }
+        match range.is_reverse {
+            true => self.merge_rows(rows.iter().rev(), size_bytes, version),
+            false => self.merge_rows(rows.iter(), size_bytes, version),
+        }
+        let last_key = rows.last().filter(|_| rows.len() == range.limit).map(|(key, _)| &key[..]);
+        let lowest_row = if range.is_reverse { rows.last() } else { rows.first() };
+        let start_index = match last_key.filter(|_| range.is_reverse).or(lowest_row.map(|(key, _)| &key[..])) {
+            Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key),
+            _ => self.merge_row(range.start, None, version),
+        };
+        let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end));
+        for entry in &mut self.entries[start_index..end_index] {
+            let is_absent = entry.state == RowState::Unknown
+                && rows.iter().all(|(key, _)| *key != self.data[entry.get_key_range()]);
+            if is_absent || !entry.is_gap_empty {
+                entry.version = entry.version.max(version);
+            }
+            (entry.state, entry.is_gap_empty) = (if is_absent { RowState::Absent } else { entry.state }, true);
+            entry.idle_count = 0;
+        }
+        true
+    }
+
+    /// Keeps the entries from `start` through `end`, which must be short keys, instead of those of an earlier call.
+    pub fn pin_range(&mut self, start: &[u8], end: &[u8]) {
+        self.pinned_prefixes = build_prefix(start)..build_prefix(end).saturating_add(1);
+    }
+
+    pub fn unpin_range(&mut self) {
+        self.pinned_prefixes = 0..0;
+    }
+
+    /// Returns the index of the entry for `key`. If that knows its row, it is not older than the read at `version`.
+    fn merge_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) -> usize {
+        let result = self.find_entry(key);
+        match result {
+            Ok(index) if self.entries[index].state == RowState::Unknown => {
+                self.replace_row(index, key, KnownRow::new(value), version);
+            }
+            Ok(_) => {}
+            Err(index) => self.insert_entry(index, key, KnownRow::new(value), version),
+        }
+        result.unwrap_or_else(|index| index)
+    }
+
+    /// Like `merge_row` for each of the ascending `rows`, but moves the later entries once for each gap that receives rows.
+    fn merge_rows<'a>(&mut self, rows: impl Iterator<Item = &'a (Bytes, Bytes)>, size_bytes: usize, version: Version) {
+        // `append_row` must not move the rows of entries that are not in `entries` yet.
+        self.reserve_bytes(size_bytes);
+        let (mut rows, mut new_entries) = (rows.peekable(), Vec::new());
+        while let Some((key, value)) = rows.peek() {
+            let Err(index) = self.find_entry(key) else {
+                self.merge_row(key, Some(value), version);
+                rows.next();
+                continue;
+            };
+            let next_key_range = self.entries.get(index).map(Entry::get_key_range);
+            while let Some((key, value)) =
+                rows.next_if(|(key, _)| next_key_range.clone().is_none_or(|range| key[..] < self.data[range]))
+            {
+                new_entries.push(self.build_entry(index, key, KnownRow::new(Some(value)), version));
+            }
+            self.reserve_entries(new_entries.len());
+            self.entries.splice(index..index, new_entries.drain(..));
+        }
+    }
+
+    /// Returns the index of the entry for `key`, which it adds if there is none.
+    fn add_bound(&mut self, key: &[u8]) -> usize {
+        let index = self.find_entry(key).unwrap_or_else(|index| {
+            let row = if self.find_gap_start(index).is_some() { KnownRow::new(None) } else { KnownRow::UNKNOWN };
+            self.insert_entry(index, key, row, 0);
+            index
+        });
+        self.entries[index].idle_count = 0;
+        index
+    }
+
+    fn check_row_room(&mut self, key: &[u8], row: KnownRow<'_>) -> bool {
+        key.len() <= MAX_KEY_BYTES && row.state != RowState::Unknown && self.check_room(1, key.len() + row.value.len())
+    }
+
+    /// Returns whether the entries fit. If not, they still count as growth, so that a full set ages and makes room.
+    fn check_room(&mut self, entry_count: usize, size_bytes: usize) -> bool {
+        let has_room =
+            self.entries.len() + entry_count <= MAX_ENTRY_COUNT && self.row_bytes + size_bytes < self.max_row_bytes;
+        if !has_room {
+            self.added_bytes += size_bytes + entry_count * size_of::<Entry>();
+            self.read_count = MIN_AGING_READ_COUNT;
+        }
+        has_room
+    }
+
+    fn insert_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
+        let entry = self.build_entry(index, key, row, version);
+        self.reserve_entries(1);
+        self.entries.insert(index, entry);
+    }
+
+    /// Stores the row of an entry that belongs at `index`. If the entry splits an empty gap, both parts stay empty.
+    fn build_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) -> Entry {
+        let gap_version = self.find_gap_start(index).map(|gap_start| gap_start.version);
+        let offset = self.append_row(key, row.value);
+        self.row_bytes += key.len() + row.value.len();
+        self.added_bytes += key.len() + row.value.len() + size_of::<Entry>();
+        Entry {
+            prefix: build_prefix(key),
+            offset,
+            version: version.max(gap_version.unwrap_or(0)),
+            value_length: row.value.len() as u16,
+            key_length: key.len() as u8,
+            state: row.state,
+            is_gap_empty: gap_version.is_some(),
+            idle_count: 0,
+        }
+    }
+
+    fn reserve_entries(&mut self, count: usize) {
+        let length = self.entries.len();
+        if length + count > self.entries.capacity() {
+            self.entries.reserve_exact(round_to_size_class(length + count + MIN_GROWTH_ENTRY_COUNT) - length);
+        }
+    }
+
+    /// May move the rows.
+    fn reserve_bytes(&mut self, size_bytes: usize) {
+        if self.data.capacity() - self.data.len() < size_bytes {
+            self.compact_rows(size_bytes);
+        }
+    }
+
+    fn replace_row(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
+        let (previous_length, value_offset) =
+            (self.entries[index].value_length.into(), self.entries[index].get_value_offset());
+        if row.value.len() <= previous_length {
+            self.data[value_offset..][..row.value.len()].copy_from_slice(row.value);
+        } else {
+            self.entries[index].offset = self.append_row(key, row.value);
+            self.added_bytes += row.value.len() - previous_length;
+        }
+        self.row_bytes = self.row_bytes + row.value.len() - previous_length;
+        let entry = &mut self.entries[index];
+        (entry.state, entry.value_length) = (row.state, row.value.len() as u16);
+        (entry.version, entry.idle_count) = (entry.version.max(version), 0);
+    }
+
+    /// Returns the offset of the row. May move the other rows.
+    fn append_row(&mut self, key: &[u8], value: &[u8]) -> u32 {
+        self.reserve_bytes(key.len() + value.len());
+        let offset = self.data.len() as u32;
+        self.data.extend_from_slice(key);
+        self.data.extend_from_slice(value);
+        offset
+    }
+
+    fn get_compact_capacity(&self, reserved_bytes: usize) -> usize {
+        let growth_bytes = MIN_GROWTH_BYTES.min(self.max_row_bytes).max(self.row_bytes / 16);
+        round_to_size_class(self.row_bytes + reserved_bytes + growth_bytes)
+    }
+
+    /// Copies the rows, in the order of their keys, to a buffer that has room to grow after `reserved_bytes`.
+    fn compact_rows(&mut self, reserved_bytes: usize) {
+        let mut data = Vec::with_capacity(self.get_compact_capacity(reserved_bytes));
+        prefetch_start(&*self.data, MAX_PREFETCH_BYTES);
+        // Most rows are still adjacent since the last call, and are copied together.
+        let mut uncopied = 0..0;
+        for entry in &mut self.entries {
+            let row = entry.get_row_range();
+            if row.start != uncopied.end {
+                data.extend_from_slice(&self.data[std::mem::replace(&mut uncopied, row.start..row.start)]);
+            }
+            entry.offset = (data.len() + uncopied.len()) as u32;
+            uncopied.end = row.end;
+        }
+        data.extend_from_slice(&self.data[uncopied]);
+        self.data = data;
+    }
+
+    /// Frees the large values and the room to grow. Small rows save the most misses per byte.
+    pub fn trim_rows(&mut self) {
+        self.history = None;
+        for entry in self.entries.iter_mut().filter(|entry| usize::from(entry.value_length) > MAX_SMALL_VALUE_BYTES) {
+            // The entry stays, because the gaps beside it answer the next insert.
+            self.row_bytes -= usize::from(std::mem::take(&mut entry.value_length));
+            (entry.state, self.complete_version) = (RowState::Unknown, self.complete_version.max(entry.version));
+        }
+        if self.data.capacity() > self.get_compact_capacity(0) {
+            self.compact_rows(0);
+        }
+        self.entries.shrink_to(round_to_size_class(self.entries.len() + MIN_GROWTH_ENTRY_COUNT / 2));
+    }
+
+    /// Once the set has grown enough, removes the entries that reads no longer use, and those within an empty range.
+    pub fn remove_idle_entries(&mut self) {
+        if self.read_count < MIN_AGING_READ_COUNT
+            || self.added_bytes < MIN_AGING_INTERVAL_BYTES.max(self.row_bytes / 8).min(self.max_row_bytes)
+        {
+            return;
+        }
+        let mut kept_count = 0;
+        for index in 0..self.entries.len() {
+            let entry = self.entries[index];
+            let idle_bytes = usize::from(entry.idle_count) * (entry.get_row_range().len() + 2 * size_of::<Entry>());
+            let is_idle = idle_bytes > MAX_IDLE_BYTES && !self.pinned_prefixes.contains(&entry.prefix);
+            match self.find_gap_start(kept_count) {
+                Some(gap_start) if entry.state == RowState::Absent && entry.is_gap_empty => {
+                    gap_start.version = gap_start.version.max(entry.version);
+                }
+                Some(gap_start) if is_idle => gap_start.is_gap_empty = false,
+                None if is_idle => {}
+                _ => {
+                    self.entries[kept_count] = Entry { idle_count: entry.idle_count.saturating_add(1), ..entry };
+                    kept_count += 1;
+                    continue;
+                }
+            }
+            self.complete_version = self.complete_version.max(entry.version);
+            self.row_bytes -= entry.get_row_range().len();
+        }
+        self.entries.truncate(kept_count);
+        self.entries.shrink_to(2 * kept_count + MIN_GROWTH_ENTRY_COUNT);
+        if self.data.capacity() > (self.row_bytes + MIN_GROWTH_BYTES) / 2 * 3 {
+            self.compact_rows(0);
+        }
+        (self.added_bytes, self.read_count) = (0, 0);
+    }
+}

@@ -1,0 +1,129 @@
+//! A snapshot that asks its keyspace's working set first, and adds to it what it had to read elsewhere.
+
+use super::WorkingSet;
+use super::rows::Version;
+use crate::layered_snapshot::LayeredSnapshot;
+use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// A longer scan is a pass over a collection, which is rarely repeated soon.
+const MAX_SCAN_ROW_COUNT: usize = 64;
+const MAX_GROUP_ROW_COUNT: usize = 512;
+/// A miss also loads this many neighbours on each side, if they are small.
+const MAX_NEIGHBOUR_COUNT: usize = 64;
+const MAX_NEIGHBOUR_BYTES: usize = 3 << 10;
+/// That takes two scans, and is a waste if the keys are random. Each neighbour costs one more unit of credit.
+const NEIGHBOUR_SEARCH_COST: usize = 24;
+
+pub(crate) struct ResidentSnapshot {
+    pub(super) working_set: Arc<WorkingSet>,
+    pub(super) version: Version,
+    /// Has all rows of `version`.
+    pub(super) layered: LayeredSnapshot,
+}
+
+/// Returns the least key above all that start with `prefix`.
+fn find_prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last_index = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+    Some([&prefix[..last_index], &[prefix[last_index] + 1]].concat())
+}
+
+impl ResidentSnapshot {
+    #[inline]
+    fn find_resident_row(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.working_set.read_rows(|rows| rows.get(key, self.version))
+    }
+
+    fn load_row(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        let value = self.layered.get(key, mode)?;
+        self.working_set.fill_rows(1, |rows| rows.add_row(key, value.as_deref(), self.version));
+        self.load_neighbours(key, key, value.as_ref().map_or(0, Bytes::len));
+        Ok(value)
+    }
+
+    /// Loads the rows before `start` and from `end` on, after a miss between them has found rows of `value_bytes`.
+    ///
+    /// The miss has paid for their blocks, and reads tend to stay close to each other. An absent key is usually about to
+    /// be inserted, and so is its neighbour later. Keys with another first byte belong to unrelated data.
+    fn load_neighbours(&self, start: &[u8], end: &[u8], value_bytes: usize) {
+        let Some(first_byte) = start.get(..1).filter(|_| value_bytes < MAX_NEIGHBOUR_BYTES / 4) else { return };
+        if !self.working_set.spend_spare_credit(NEIGHBOUR_SEARCH_COST) {
+            return;
+        }
+        let (upper_bound, mut rows) = (find_prefix_end(first_byte).unwrap_or_default(), Vec::new());
+        for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
+            let mut range = ScanRange { start, end, is_reverse, limit: MAX_NEIGHBOUR_COUNT };
+            rows.clear();
+            // The read has its answer, so a failure only leaves some neighbours unknown.
+            if self.layered.scan_prefix(range, MAX_NEIGHBOUR_BYTES, ReadMode::NonBlocking, &mut rows) != Ok(true) {
+                range.limit = rows.len();
+            }
+            if start < end && range.limit > 0 {
+                self.working_set.fill_rows(rows.len(), |resident| resident.add_scan(range, &rows, self.version));
+            }
+        }
+    }
+
+    fn load_group(&self, prefix: &[u8], mode: ReadMode) -> Result<(), ReadError> {
+        let Some(end) = find_prefix_end(prefix).filter(|_| self.working_set.should_load_group()) else { return Ok(()) };
+        let range = ScanRange { start: prefix, end: &end, is_reverse: false, limit: MAX_GROUP_ROW_COUNT };
+        let mut group = Vec::new();
+        self.layered.scan(range, mode, &mut group)?;
+        self.working_set.fill_rows(0, |rows| {
+            rows.unpin_range();
+            if group.len() < range.limit && rows.add_scan(range, &group, self.version) {
+                rows.pin_range(range.start, range.end);
+            }
+        });
+        self.working_set.delay_group_load(group.len());
+        Ok(())
+    }
+}
+
+impl Snapshot for ResidentSnapshot {
+    fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.find_resident_row(key) {
+            Some(value) => Ok(value),
+            None => self.load_row(key, mode),
+        }
+    }
+
+    fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.find_resident_row(key) {
+            Some(value) => Ok(value),
+            None => self.load_group(&key[..prefix_length], mode).and_then(|()| self.get(key, mode)),
+        }
+    }
+
+    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        if range.limit == 0 || range.start >= range.end {
+            return Ok(());
+        }
+        if self.working_set.read_rows(|resident| resident.scan(range, self.version, rows).then_some(())).is_none() {
+            let initial_row_count = rows.len();
+            self.layered.scan(range, mode, rows)?;
+            let result = &rows[initial_row_count..];
+            if result.len() <= MAX_SCAN_ROW_COUNT {
+                self.working_set.fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version));
+                let last_key = result.last().filter(|_| result.len() == range.limit).map(|(key, _)| &key[..]);
+                let start = last_key.filter(|_| range.is_reverse).unwrap_or(range.start);
+                let end = last_key.filter(|_| !range.is_reverse).unwrap_or(range.end);
+                self.load_neighbours(start, end, result.iter().map(|(_, value)| value.len()).max().unwrap_or(0));
+            }
+        }
+        Ok(())
+    }
+
+    fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
+        self.layered.estimate_size_bytes(mode)
+    }
+
+    fn is_revoked(&self) -> bool {
+        self.layered.is_revoked()
+    }
+
+    fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
+        self.layered.export_chunk(position, target_bytes)
+    }
+}

@@ -1,0 +1,128 @@
+//! Compares `ResidentRows` with a model that keeps every version.
+
+use super::rows::{ResidentRows, Version};
+use crate::ScanRange;
+use bytes::Bytes;
+use imbl::OrdMap;
+use rand::prelude::*;
+
+type Rows = OrdMap<Bytes, Bytes>;
+
+/// Short keys, keys whose prefixes tie, successors of other keys, and keys that are too long.
+fn generate_key(random: &mut SmallRng, key_count: u8) -> Bytes {
+    let number = random.random_range(0..key_count);
+    let padding_length = match number % 16 {
+        0..10 => 0,
+        15 if key_count > 32 => 300,
+        _ => 20,
+    };
+    [&vec![1; padding_length][..], &[number / 2], &[0][..usize::from(number % 2)]].concat().into()
+}
+
+fn scan_model(rows: &Rows, range: ScanRange<'_>) -> Vec<(Bytes, Bytes)> {
+    let mut rows =
+        rows.iter().filter(|(key, _)| (range.start..range.end).contains(&&key[..])).collect::<Vec<_>>().into_iter();
+    std::iter::from_fn(|| range.take_next(&mut rows))
+        .take(range.limit)
+        .map(|(key, value)| (key.clone(), value.clone()))
+        .collect()
+}
+
+#[test]
+fn answer_every_version_like_the_model_or_miss() {
+    let mut hit_counts = [0; 2];
+    for seed in 0..300 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let key_count = *[6, 24, 120].choose(random).unwrap();
+        let mut resident = ResidentRows::new(*[2000, 1 << 20].choose(random).unwrap());
+        let mut versions =
+            vec![Rows::from_iter((0..key_count / 2).map(|_| (generate_key(random, key_count), Bytes::new())))];
+        let put_probability = *[0.6, 0.6, 0.98].choose(random).unwrap();
+        for step in 0..1500_u32 {
+            let version = versions.len().saturating_sub(*[1, 1, 2, 5, 40].choose(random).unwrap());
+            let (model, version) = (&versions[version], version as Version);
+            let [key, end] = [(); 2].map(|()| generate_key(random, key_count));
+            match random.random_range(0..8) {
+                0 | 1 => {
+                    let length = *[0, 1, 1, 1, 50, 50, 500, 9000].choose(random).unwrap();
+                    let value =
+                        random.random_bool(put_probability).then(|| Bytes::from(step.to_le_bytes().repeat(length)));
+                    if seed % 2 == 0 {
+                        resident.keep_replaced_row(&key, versions.len() as Version);
+                    }
+                    resident.write_row(&key, value.as_deref(), versions.len() as Version, random.random_bool(0.9));
+                    versions.push(versions[versions.len() - 1].alter(|_| value, key));
+                }
+                2..5 => match resident.get(&key, version) {
+                    Some(value) => {
+                        hit_counts[0] += 1;
+                        assert_eq!(value.as_ref(), model.get(&key), "seed={seed} step={step}");
+                    }
+                    None => resident.add_row(&key, model.get(&key).map(|value| &value[..]), version),
+                },
+                _ if key < end => {
+                    let limit = *[1, 3, usize::MAX].choose(random).unwrap();
+                    let range = ScanRange { start: &key, end: &end, is_reverse: random.random(), limit };
+                    let (expected, mut rows) = (scan_model(model, range), Vec::new());
+                    if resident.scan(range, version, &mut rows) {
+                        hit_counts[1] += 1;
+                        assert_eq!(rows, expected, "seed={seed} step={step}");
+                    } else {
+                        assert!(rows.is_empty());
+                        resident.add_scan(range, &expected, version);
+                    }
+                }
+                _ => {}
+            }
+            resident.remove_idle_entries();
+            if step % 97 == 0 {
+                resident.trim_rows();
+            }
+        }
+    }
+    assert!(hit_counts.iter().all(|count| *count > 10_000), "hit_counts={hit_counts:?}");
+}
+
+#[test]
+fn keep_only_the_rows_that_reads_still_use() {
+    let (mut resident, value) = (ResidentRows::new(1 << 20), [7; 2000]);
+    let newest_rows = ScanRange { start: &[1], end: &[2], is_reverse: true, limit: 5 };
+    assert!(resident.add_scan(newest_rows, &[], 0));
+    for version in 1..1000 {
+        resident.write_row(&[&[1][..], &Version::to_be_bytes(version)].concat(), Some(&value), version, true);
+        for _ in 0..32 {
+            let mut rows = Vec::new();
+            assert!(resident.scan(newest_rows, version, &mut rows), "version={version}");
+            assert_eq!(rows.len(), newest_rows.limit.min(version as usize));
+        }
+        resident.remove_idle_entries();
+        assert!(resident.get_memory_bytes() < 30 * value.len(), "version={version}");
+    }
+}
+
+#[test]
+fn trimming_frees_large_values_and_keeps_small_rows_and_gaps() {
+    let mut resident = ResidentRows::new(1 << 20);
+    let rows =
+        [(vec![1, 1], vec![7; 300]), (vec![1, 2], vec![7; 30_000])].map(|(key, value)| (key.into(), value.into()));
+    assert!(resident.add_scan(ScanRange { start: &[1], end: &[2], is_reverse: false, limit: 9 }, &rows, 0));
+    resident.trim_rows();
+    assert!(resident.get_memory_bytes() < 5000, "memory_bytes={}", resident.get_memory_bytes());
+    assert_eq!([1, 2, 3].map(|id| resident.get(&[1, id], 0)), [Some(Some(rows[0].1.clone())), None, Some(None)]);
+}
+
+#[test]
+fn an_old_snapshot_finds_a_replaced_row_and_a_gap_after_a_newer_row() {
+    let mut resident = ResidentRows::new(1 << 20);
+    let rows = [(Bytes::from_static(&[1, 0]), Bytes::from_static(&[0]))];
+    assert!(resident.add_scan(ScanRange { start: &[1], end: &[2], is_reverse: false, limit: 9 }, &rows, 0));
+    for version in 1..20 {
+        resident.keep_replaced_row(&[1, 0], version.into());
+        resident.write_row(&[1, 0], Some(&[version]), version.into(), true);
+        resident.write_row(&[1, version], Some(&[]), version.into(), true);
+    }
+    for version in 0..20 {
+        assert_eq!(resident.get(&[1, 0], version.into()), Some(Some(vec![version].into())));
+        assert_eq!(resident.get(&[1, 30], version.into()), Some(None));
+    }
+}
