@@ -174,7 +174,7 @@ pub(crate) fn build_reply_key(session: [u8; 16]) -> Bytes {
 
 impl SessionOutcome {
     pub fn load(view: &View, session: SessionKey, mode: ReadMode) -> Result<Self, ReadError> {
-        Self::load_buckets(session, |key| view.get(key, mode))
+        Self::load_buckets(session, |key| view.get_in_group(key, BUCKET_PREFIX.len(), mode))
     }
 
     fn load_buckets(

@@ -45,6 +45,14 @@ impl View {
         }
     }
 
+    /// See `Snapshot::get_in_group`.
+    pub fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.snapshot.get_in_group(key, prefix_length, mode),
+        }
+    }
+
     /// Reads `key` as if `writes` had been applied to this state.
     pub fn get_after(&self, writes: &WriteSet, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         writes.get(key).map_or_else(|| self.get(key, mode), |value| Ok(value.clone()))
