@@ -39,6 +39,8 @@ const MAX_IDLE_ROUND_COUNT: u8 = 8;
 const MAX_EVICTIONS_PER_CALL: usize = 4;
 /// For a worker that has no requests.
 const MAX_EVICTIONS_PER_TICK: usize = 256;
+/// In steps of the queue that free nothing, which only touch a slot.
+const EVICTION_COST: usize = 16;
 /// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
 const TICKS_PER_ROUND: usize = 120;
 
@@ -181,6 +183,8 @@ pub(crate) struct WorkingSets {
     shards: FxHashMap<ShardId, FxHashMap<KeyspaceId, Slot>>,
     /// The order of eviction. A set that was used since it last reached the front moves to the back instead.
     queue: VecDeque<(ShardId, KeyspaceId, u16)>,
+    /// Each tick adds the length of `queue`, and each step of it takes `TICKS_PER_ROUND`.
+    aging_credit: usize,
     next_serial: u16,
     totals: Arc<Totals>,
     capacity_bytes: usize,
@@ -195,6 +199,7 @@ impl WorkingSets {
         let mut working_sets = Self {
             shards: FxHashMap::default(),
             queue: VecDeque::new(),
+            aging_credit: 0,
             next_serial: 0,
             totals: Arc::new(totals),
             capacity_bytes: 0,
@@ -277,29 +282,30 @@ impl WorkingSets {
     }
 
     pub fn handle_tick(&mut self) {
-        for _ in 0..self.queue.len().div_ceil(TICKS_PER_ROUND).min(MAX_EVICTIONS_PER_TICK) {
-            self.advance_queue();
-        }
-        self.evict_sets(MAX_EVICTIONS_PER_TICK);
+        self.advance_queue(MAX_EVICTIONS_PER_TICK);
+        self.aging_credit = (self.aging_credit + self.queue.len()).min(2 * self.queue.len().max(TICKS_PER_ROUND));
     }
 
-    /// Takes one short step towards the capacity.
+    /// Does a few microseconds of the eviction and the aging that are due.
     #[inline]
     pub fn evict_excess_sets(&mut self) {
-        self.evict_sets(MAX_EVICTIONS_PER_CALL);
+        self.advance_queue(MAX_EVICTIONS_PER_CALL);
     }
 
     #[inline]
-    fn evict_sets(&mut self, max_count: usize) {
-        // A step that frees nothing only touches a slot, so many may be taken for each eviction.
-        let mut remaining_step_count = max_count * 16;
-        while remaining_step_count > 0 && self.get_memory_bytes() > self.capacity_bytes && !self.queue.is_empty() {
-            remaining_step_count = remaining_step_count.saturating_sub(if self.advance_queue() { 16 } else { 1 });
+    fn advance_queue(&mut self, max_eviction_count: usize) {
+        let mut remaining_cost = max_eviction_count * EVICTION_COST;
+        while remaining_cost > 0
+            && (self.aging_credit >= TICKS_PER_ROUND || self.get_memory_bytes() > self.capacity_bytes)
+            && !self.queue.is_empty()
+        {
+            self.aging_credit = self.aging_credit.saturating_sub(TICKS_PER_ROUND);
+            remaining_cost = remaining_cost.saturating_sub(if self.age_oldest_set() { EVICTION_COST } else { 1 });
         }
     }
 
     /// Returns whether it has trimmed or evicted a set.
-    fn advance_queue(&mut self) -> bool {
+    fn age_oldest_set(&mut self) -> bool {
         let Some((shard, keyspace, serial)) = self.queue.pop_front() else { return false };
         let Some(slots) = self.shards.get_mut(&shard) else { return false };
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };

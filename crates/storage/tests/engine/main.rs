@@ -9,3 +9,4 @@ mod model;
 mod resource_use;
 mod shortages;
 mod staging;
+mod working_sets;

@@ -1,0 +1,96 @@
+//! Working sets, through the engine: they outlive checkpoints, and never change what a snapshot reads.
+
+use crate::driver::{Driver, SHARD, get_options, read_rows};
+use bytes::Bytes;
+use hearthdb_base::MemoryFileSystem;
+use hearthdb_storage::*;
+use imbl::OrdMap;
+use rand::prelude::*;
+use std::sync::{Arc, mpsc};
+
+type Rows = OrdMap<Bytes, Bytes>;
+
+const KEYSPACE_COUNT: usize = 12;
+
+#[test]
+fn answer_repeated_reads_from_memory_after_writes_and_checkpoints() {
+    let (disk, keyspace) = (MemoryFileSystem::new(0), KeyspaceId(1));
+    let mut driver = Driver::open(get_options(&disk, 1 << 30));
+    driver.apply_batch(|batch| (0..100).for_each(|row| batch.put(keyspace, &[1, row], &[row; 1000])));
+    driver.write_checkpoint();
+    disk.set_cache_miss_probability(1.0);
+    let newest_rows = ScanRange { start: &[1], end: &[2], is_reverse: true, limit: 3 };
+    let snapshot = driver.engine.get_snapshot(SHARD, keyspace);
+    assert_eq!(read_rows(&*snapshot, newest_rows, ReadMode::NonBlocking), Err(ReadError::WouldBlock));
+    read_rows(&*snapshot, newest_rows, ReadMode::Blocking).unwrap();
+    for row in 100..110 {
+        driver.apply_batch(|batch| batch.put(keyspace, &[1, row], &[row; 1000]));
+        driver.write_checkpoint();
+        let snapshot = driver.engine.get_snapshot(SHARD, keyspace);
+        let rows = read_rows(&*snapshot, newest_rows, ReadMode::NonBlocking).unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|(_, value)| value[0])), [row, row - 1, row - 2]);
+        assert_eq!(snapshot.get(&[1, row + 1], ReadMode::NonBlocking), Ok(None));
+    }
+}
+
+fn generate_key(random: &mut SmallRng) -> Bytes {
+    vec![random.random_range(0..3), random.random_range(0..24)].into()
+}
+
+fn check_random_reads(snapshot: &dyn Snapshot, rows: &Rows, random: &mut SmallRng) {
+    for _ in 0..3 {
+        let (start, end) = (generate_key(random), generate_key(random));
+        assert_eq!(snapshot.get(&start, ReadMode::Blocking).unwrap().as_ref(), rows.get(&start));
+        assert_eq!(snapshot.get_in_group(&end, 1, ReadMode::Blocking).unwrap().as_ref(), rows.get(&end));
+        let range =
+            ScanRange { start: &start, end: &end, is_reverse: random.random(), limit: random.random_range(1..9) };
+        let mut expected = Vec::from_iter(rows.clone().into_iter().filter(|(key, _)| (&start..&end).contains(&key)));
+        if range.is_reverse {
+            expected.reverse();
+        }
+        expected.truncate(range.limit);
+        assert_eq!(read_rows(snapshot, range, ReadMode::Blocking).unwrap(), expected, "{range:?}");
+    }
+}
+
+/// The readers contend for the locks of the sets and of the changes' indexes, as job threads do.
+#[test]
+fn old_snapshots_on_other_threads_read_their_own_version() {
+    for (seed, budget_bytes) in [(0, 256 << 10), (1, 2 << 20), (2, 1 << 30)] {
+        let mut driver = Driver::open(get_options(&MemoryFileSystem::new(seed), budget_bytes));
+        let (mut random, mut models) = (SmallRng::seed_from_u64(seed), vec![Rows::new(); KEYSPACE_COUNT]);
+        std::thread::scope(|scope| {
+            let senders = [1, 2].map(|reader_index| {
+                let (sender, receiver) = mpsc::sync_channel::<(Arc<dyn Snapshot>, Rows)>(4 * reader_index);
+                let mut random = SmallRng::seed_from_u64(seed + 100 * reader_index as u64);
+                scope.spawn(move || {
+                    receiver.iter().for_each(|(snapshot, rows)| check_random_reads(&*snapshot, &rows, &mut random))
+                });
+                sender
+            });
+            for step in 0..4000_u32 {
+                let index = random.random_range(0..KEYSPACE_COUNT).min(random.random_range(0..KEYSPACE_COUNT));
+                let (keyspace, rows) = (KeyspaceId(index as u64), &mut models[index]);
+                let snapshot = driver.engine.get_snapshot(SHARD, keyspace);
+                check_random_reads(&*snapshot, rows, &mut random);
+                senders.iter().for_each(|sender| sender.send((snapshot.clone(), rows.clone())).unwrap());
+                driver.apply_batch(|batch| {
+                    for _ in 0..random.random_range(1..4) {
+                        let key = generate_key(&mut random);
+                        if random.random_bool(0.3) {
+                            batch.delete(keyspace, &key);
+                            rows.remove(&key);
+                        } else {
+                            let value = step.to_le_bytes().repeat(*[1, 1, 20, 300].choose(&mut random).unwrap());
+                            batch.put(keyspace, &key, &value);
+                            rows.insert(key, value.into());
+                        }
+                    }
+                });
+                if random.random_ratio(1, 100) {
+                    driver.write_checkpoint();
+                }
+            }
+        });
+    }
+}
