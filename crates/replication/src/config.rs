@@ -54,7 +54,7 @@ impl ReplicationConfig {
             max_backlog_bytes: 64 << 20,
             min_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,
-            checkpoint_log_bytes: 256 << 20,
+            checkpoint_log_bytes: 768 << 20,
             max_retained_log_bytes: 1 << 30,
             max_log_age: Duration::from_secs(210),
             max_sync_interval: Duration::from_millis(2),
