@@ -7,6 +7,7 @@
 mod cleanup;
 mod export;
 mod health;
+mod pacing;
 mod recovery;
 mod replica;
 mod retention;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use cleanup::Cleanup;
 use health::Health;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
+use pacing::CheckpointPacer;
 use replica::{Replica, Role};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -53,6 +55,7 @@ pub(crate) struct Host {
     other_progress_bytes: u64,
     /// The unwritten bytes of all engines that were already on the disk at the last measurement of its free space.
     measured_progress_bytes: u64,
+    pacer: CheckpointPacer,
     cleanup: Cleanup,
     health: Health,
     events: VecDeque<EngineEvent>,

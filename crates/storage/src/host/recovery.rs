@@ -3,6 +3,7 @@
 use super::Host;
 use super::cleanup::Cleanup;
 use super::health::Health;
+use super::pacing::CheckpointPacer;
 use super::replica::{Replica, Role};
 use crate::EngineOptions;
 use crate::error::{Result, StorageError};
@@ -44,6 +45,7 @@ impl Host {
             other_unwritten_bytes: 0,
             other_progress_bytes: 0,
             measured_progress_bytes: 0,
+            pacer: CheckpointPacer::new(resources.sizes.max_unwritten_bytes),
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),

@@ -4,6 +4,7 @@
 //! while the worker's thread goes on. When the job ends, its result replaces the stored state and those changes at once.
 
 use super::export::ReplicaExport;
+use super::pacing::MIN_LARGE_CHANGE_BYTES;
 use super::scheduler::TICK_INTERVAL;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
@@ -15,7 +16,7 @@ use crate::image::readers::EvictedKeyspaces;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::staging::StagedParts;
-use crate::{Checkpoint, FormatError, KeyspaceId};
+use crate::{Checkpoint, FormatError, KeyspaceId, StorageSettings};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -33,6 +34,11 @@ const MAX_LAYER_COUNT: usize = 16;
 const MIN_RESIDENT_TABLE_COUNT: usize = 16;
 /// How much a checkpoint on a full disk may grow in order to include a drop, which comes with a few other rows.
 const MAX_DROP_OVERHEAD_BYTES: u64 = 256 << 10;
+
+pub(super) fn get_max_unwritten_tick_count(settings: &StorageSettings) -> u32 {
+    let erasure_tick_count = settings.get_erasure_step_interval().div_duration_f64(TICK_INTERVAL).ceil();
+    MAX_UNWRITTEN_TICK_COUNT.min(erasure_tick_count as u32)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -73,7 +79,7 @@ pub(super) struct Replica {
     pub staged_parts: StagedParts,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
-    unwritten_tick_count: Option<u32>,
+    pub unwritten_tick_count: Option<u32>,
     is_checkpoint_requested: bool,
     pub has_directory: bool,
     /// Orders the replicas by when their last write started.
@@ -194,6 +200,10 @@ impl Replica {
         self.active.memory_bytes
     }
 
+    pub fn has_large_changes(&self) -> bool {
+        self.active.memory_bytes >= MIN_LARGE_CHANGE_BYTES
+    }
+
     pub fn get_unwritten_bytes(&self) -> usize {
         self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.memory_bytes).sum::<usize>()
     }
@@ -222,9 +232,8 @@ impl Replica {
         self.is_waiting_for_tick = false;
         if let Some(tick_count) = &mut self.unwritten_tick_count {
             *tick_count += 1;
-            let erasure_interval = self.directory.resources.options.settings.get_erasure_step_interval();
             self.is_checkpoint_requested |=
-                *tick_count >= MAX_UNWRITTEN_TICK_COUNT || TICK_INTERVAL * *tick_count >= erasure_interval;
+                *tick_count >= get_max_unwritten_tick_count(&self.directory.resources.options.settings);
         }
     }
 

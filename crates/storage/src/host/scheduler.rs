@@ -3,7 +3,7 @@
 use super::Host;
 use super::cleanup::CleanupOutput;
 use super::health::{HealthOutput, MeasurementOutput};
-use super::replica::{FinishedWrite, Replica, Role};
+use super::replica::{FinishedWrite, Replica, Role, get_max_unwritten_tick_count};
 use crate::error::{Result, StorageError};
 use crate::image::erasure::PassUrgency;
 use crate::shard_directory::ShardDirectory;
@@ -33,9 +33,17 @@ pub(super) enum WriteReason {
 }
 
 impl Host {
-    /// Writing starts at 40% of the bound, which leaves room for what is applied meanwhile.
     pub(super) fn needs_memory(&self) -> bool {
-        self.active_bytes > self.resources.sizes.max_unwritten_bytes / 5 * 2
+        self.active_bytes > self.pacer.get_threshold_bytes()
+    }
+
+    fn pace_checkpoints(&mut self) {
+        let large_replicas = Vec::from_iter(self.replicas.values_mut().filter(|replica| replica.has_large_changes()));
+        let max_tick_count = get_max_unwritten_tick_count(&self.resources.options.settings);
+        if self.pacer.handle_tick(large_replicas.len(), max_tick_count) {
+            let oldest_replica = large_replicas.into_iter().max_by_key(|replica| replica.unwritten_tick_count);
+            oldest_replica.map(Replica::request_checkpoint);
+        }
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
@@ -48,6 +56,7 @@ impl Host {
                 replica.request_checkpoint();
             }
         }
+        self.pace_checkpoints();
         self.divide_memory();
         self.working_sets.handle_tick();
         self.cleanup.handle_tick();
@@ -130,7 +139,11 @@ impl Host {
         let write_number = self.iterate_replicas().map(|replica| replica.last_write_number).max()? + 1;
         let replica = self.find_generation(&directory)?;
         replica.last_write_number = write_number;
+        let had_large_changes = replica.has_large_changes();
         let write = replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass);
+        if had_large_changes && !replica.has_large_changes() {
+            self.pacer.start_turn(clock.now);
+        }
         self.writing_generations.insert(directory.generation);
         self.update_totals();
         Some(Job::new(JobClass::Background, move || {

@@ -1,9 +1,10 @@
 //! Bounds on the memory, disk space and files of the engine.
 
-use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, read_rows};
+use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, get_shard, read_rows};
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_storage::*;
 use rand::prelude::*;
+use std::time::Duration;
 
 fn open_driver() -> (MemoryFileSystem, Driver, SmallRng) {
     let disk = MemoryFileSystem::new(0);
@@ -184,5 +185,34 @@ fn caches_shrink_while_the_process_exceeds_the_budget() {
         assert_eq!(count_readable(ReadMode::Blocking), 32);
         let cached_count = count_readable(ReadMode::NonBlocking);
         assert_eq!(cached_count == 32, has_headroom, "cached_count={cached_count}");
+    }
+}
+
+#[test]
+fn shards_take_turns_to_write_and_replicas_write_at_different_times() {
+    const SHARD_COUNT: u32 = 6;
+    let mut batch = WriteBatch::default();
+    batch.put(KeyspaceId(1), b"key", &vec![0; 300 << 10]);
+    let batch = batch.into_bytes();
+    // The first budget leaves the age limit as the trigger, and the second the memory.
+    for budget_bytes in [1 << 30, 100 << 20] {
+        let [first, second] = [0, 1].map(|start_time_us| {
+            let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), budget_bytes));
+            driver.now = driver.now + Duration::from_micros(start_time_us);
+            let mut checkpoint_seconds = Vec::new();
+            for second in 1..=150 {
+                for shard in (0..SHARD_COUNT).map(get_shard) {
+                    driver.engine.create_shard(shard);
+                    driver.engine.apply(shard, second, &batch).unwrap();
+                }
+                driver.advance_time(1);
+                checkpoint_seconds.extend(driver.events.drain(..).map(|_| second).filter(|second| *second > 60));
+            }
+            assert!(checkpoint_seconds.array_windows().all(|[left, right]| left < right), "{checkpoint_seconds:?}");
+            assert!(checkpoint_seconds.len() >= 3 * SHARD_COUNT as usize, "{checkpoint_seconds:?}");
+            checkpoint_seconds
+        });
+        let shared_count = first.iter().filter(|time| second.contains(time)).count();
+        assert!(shared_count < first.len() * 2 / 3, "{first:?} {second:?}");
     }
 }
