@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use hearthdb_storage::HeapMeter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -44,11 +45,27 @@ fn purge_free_pages() {
     assert_eq!(error_code, 0, "cannot purge the arenas");
 }
 
+/// Returns the bytes of the pages that hold allocations.
+fn read_allocated_bytes() -> usize {
+    let (mut epoch, mut active_bytes, mut size) = (1_u64, 0_usize, size_of::<usize>());
+    // SAFETY: Writing a `uint64_t` to the first control refreshes the statistics, and the second has the type `size_t`.
+    let is_read = unsafe {
+        mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) == 0
+            && mallctl(c"stats.active".as_ptr(), (&raw mut active_bytes).cast(), &raw mut size, null_mut(), 0) == 0
+    };
+    assert!(is_read, "cannot read the allocator's statistics");
+    active_bytes
+}
+
 /// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`.
 ///
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
-pub fn limit_resident_memory(budget_bytes: usize) {
-    start_memory_thread(budget_bytes, hearthdb_runtime::read_resident_bytes);
+/// The thread also updates `meter`, so that the storage engine's caches shrink.
+pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
+    start_memory_thread(budget_bytes, move || {
+        meter.set_allocated_bytes(read_allocated_bytes());
+        hearthdb_runtime::read_resident_bytes()
+    });
 }
 
 fn start_memory_thread(budget_bytes: usize, read_resident_bytes: impl Fn() -> Option<usize> + Send + 'static) {
@@ -81,7 +98,7 @@ mod tests {
         let budget_bytes = read_resident_bytes() + PEAK_BYTES / 2;
         drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; PEAK_BYTES >> 20]));
         assert!(read_resident_bytes() > budget_bytes);
-        limit_resident_memory(budget_bytes);
+        limit_resident_memory(budget_bytes, HeapMeter::default());
         let is_released = (0..400).any(|_| {
             std::thread::sleep(RESIDENT_CHECK_INTERVAL);
             read_resident_bytes() < budget_bytes

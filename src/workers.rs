@@ -67,7 +67,7 @@ pub fn create_store_factory(
         loss_declaration: LossDeclaration::default(),
         allows_sole_voters: config.allow_sole_voters,
     };
-    crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes);
+    crate::allocator::limit_resident_memory(config.storage.memory_budget_bytes, config.storage.heap_meter.clone());
     let mut directory = DataDirectory::open(data_path).map_err(|error| KeyError::new("data_dir", error))?;
     // Only a quarter, so that most of `min_free_disk_bytes` stays free for the rest of the machine.
     directory.reserve_space(config.storage.min_free_disk_bytes / 4);

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// What a process allocates beside its data, however small the budget is.
-const PROCESS_OVERHEAD_BYTES: usize = 64 << 20;
+/// The rest of the budget is for the program, the stacks, and the allocator's metadata and free pages.
+const ALLOCATED_PERCENT: usize = 90;
+/// A process allocates about half of this beside its data, however small the budget is.
+const MIN_PROCESS_BYTES: usize = 128 << 20;
 
 /// A shared handle to the bytes that the process has allocated. Without measurements, as in the simulator, it is 0.
 #[derive(Clone, Debug, Default)]
@@ -32,7 +34,7 @@ impl HeapLimit {
     pub fn new(meter: HeapMeter, budget_bytes: usize, engine_count: usize) -> Self {
         Self {
             meter,
-            max_process_bytes: budget_bytes.saturating_add(PROCESS_OVERHEAD_BYTES),
+            max_process_bytes: (budget_bytes / 100 * ALLOCATED_PERCENT).max(MIN_PROCESS_BYTES),
             engine_count,
             last_allocated_bytes: AtomicUsize::new(0),
             max_cache_bytes: AtomicUsize::new(usize::MAX),
@@ -66,11 +68,11 @@ mod tests {
         let meter = HeapMeter::default();
         let limit = HeapLimit::new(meter.clone(), 10_000, 2);
         assert_eq!(limit.compute_max_cache_bytes(4000), usize::MAX);
-        meter.set_allocated_bytes(PROCESS_OVERHEAD_BYTES + 12_000);
+        meter.set_allocated_bytes(MIN_PROCESS_BYTES + 2000);
         assert_eq!([4000, 3500].map(|cache_bytes| limit.compute_max_cache_bytes(cache_bytes)), [3000, 3000]);
-        meter.set_allocated_bytes(PROCESS_OVERHEAD_BYTES + 9000);
+        meter.set_allocated_bytes(MIN_PROCESS_BYTES - 1000);
         assert_eq!(limit.compute_max_cache_bytes(3000), 3500);
-        meter.set_allocated_bytes(PROCESS_OVERHEAD_BYTES + 90_000);
+        meter.set_allocated_bytes(MIN_PROCESS_BYTES + 80_000);
         assert_eq!(limit.compute_max_cache_bytes(3000), 0);
     }
 }
