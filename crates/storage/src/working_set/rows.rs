@@ -3,7 +3,7 @@
 //! All snapshots of the keyspace share one instance. A *version* counts the batches that have changed the keyspace.
 //!
 //! With thousands of sets, every pointer is a CPU cache miss, which costs as much as copying 4 KiB of contiguous memory.
-//! So a set has just two allocations, and a read copies its rows out.
+//! So the small rows of a set share one buffer, and a read copies them out.
 //!
 //! # Invariants
 //! - What an entry says about its key, and about the gap after it, is true from its `version` to the newest one.
@@ -11,18 +11,20 @@
 //! - The gap after the last entry is never marked as empty.
 
 mod history;
+mod large_values;
 
 use crate::ScanRange;
 use bytes::{Bytes, BytesMut};
 use hearthdb_base::cpu_cache::{prefetch_memory, prefetch_start};
 use history::History;
+use large_values::{LargeValues, ValueId};
 use std::ops::Range;
 
 pub(super) type Version = u32;
 
 const MAX_KEY_BYTES: usize = u8::MAX as usize;
 const MAX_VALUE_BYTES: usize = 32 << 10;
-/// `trim_rows` keeps values up to this size.
+/// A larger value is in `LargeValues`.
 const MAX_SMALL_VALUE_BYTES: usize = 768;
 /// An insertion moves half of the entries on average, and `compact_rows` visits all.
 const MAX_ENTRY_COUNT: usize = 2048;
@@ -55,7 +57,9 @@ struct Entry {
     /// Where `ResidentRows::data` has the key, followed by the value.
     offset: u32,
     version: Version,
+    /// 0 if the value is large.
     value_length: u16,
+    large_value: Option<ValueId>,
     key_length: u8,
     state: RowState,
     /// No key lies between this entry's and the next one's.
@@ -63,6 +67,8 @@ struct Entry {
     /// The aging intervals since a read last used the entry.
     idle_count: u8,
 }
+
+const _: () = assert!(size_of::<Entry>() == 32);
 
 impl Entry {
     fn get_value_offset(&self) -> usize {
@@ -98,6 +104,15 @@ impl<'a> KnownRow<'a> {
             Some(_) => Self::UNKNOWN,
             None => Self { state: RowState::Absent, value: &[] },
         }
+    }
+
+    fn is_large(&self) -> bool {
+        self.value.len() > MAX_SMALL_VALUE_BYTES
+    }
+
+    /// Returns the part of the value that belongs in `ResidentRows::data`.
+    fn get_small_value(&self) -> &'a [u8] {
+        if self.is_large() { &[] } else { self.value }
     }
 }
 
@@ -137,6 +152,7 @@ pub(super) struct ResidentRows {
     data: Vec<u8>,
     /// The part of `data` that entries refer to.
     row_bytes: usize,
+    large_values: LargeValues,
     /// The growth since the entries last aged, including the insertions that did not fit.
     added_bytes: usize,
     /// Likewise. An insertion that does not fit counts as enough.
@@ -159,7 +175,28 @@ impl ResidentRows {
 
     pub fn get_memory_bytes(&self) -> usize {
         let history_bytes = self.history.as_ref().map_or(0, |history| history.size_bytes);
-        self.data.capacity() + self.entries.capacity() * size_of::<Entry>() + history_bytes
+        self.data.capacity()
+            + self.entries.capacity() * size_of::<Entry>()
+            + self.large_values.get_memory_bytes()
+            + history_bytes
+    }
+
+    fn get_used_bytes(&self) -> usize {
+        self.row_bytes + self.large_values.get_memory_bytes()
+    }
+
+    fn get_value(&self, entry: &Entry) -> &[u8] {
+        match entry.large_value {
+            Some(id) => self.large_values.get_value(id),
+            None => &self.data[entry.get_value_offset()..entry.get_row_range().end],
+        }
+    }
+
+    fn share_value(&self, entry: &Entry) -> Bytes {
+        match entry.large_value {
+            Some(id) => self.large_values.get_value(id).clone(),
+            None => Bytes::copy_from_slice(self.get_value(entry)),
+        }
     }
 
     /// Starts to load the entries with which every search begins.
@@ -205,9 +242,9 @@ impl ResidentRows {
             Ok(index) => {
                 let entry = Some(&mut self.entries[index]).filter(|entry| entry.knows_row(version))?;
                 entry.idle_count = 0;
-                let value = &self.data[entry.get_value_offset()..entry.get_row_range().end];
-                prefetch_start(value, MAX_PREFETCH_BYTES);
-                Some((entry.state == RowState::Present).then(|| Bytes::copy_from_slice(value)))
+                let entry = *entry;
+                prefetch_start(self.get_value(&entry), MAX_SMALL_VALUE_BYTES);
+                Some((entry.state == RowState::Present).then(|| self.share_value(&entry)))
             }
             Err(index) => {
                 self.entries[..index].last().filter(|entry| self.is_gap_empty_at(entry, version))?;
@@ -226,9 +263,13 @@ impl ResidentRows {
         let mut buffer = BytesMut::with_capacity(entries.clone().map(|entry| entry.get_row_range().len()).sum());
         entries.clone().for_each(|entry| buffer.extend_from_slice(&self.data[entry.get_row_range()]));
         let (mut buffer, initial_row_count) = (buffer.freeze(), rows.len());
-        rows.extend(
-            entries.map(|entry| (buffer.split_to(entry.key_length.into()), buffer.split_to(entry.value_length.into()))),
-        );
+        rows.extend(entries.map(|entry| {
+            let key = buffer.split_to(entry.key_length.into());
+            match entry.large_value {
+                Some(id) => (key, self.large_values.get_value(id).clone()),
+                None => (key, buffer.split_to(entry.value_length.into())),
+            }
+        }));
         if range.is_reverse {
             rows[initial_row_count..].reverse();
         }
@@ -260,8 +301,7 @@ impl ResidentRows {
     pub fn keep_replaced_row(&mut self, key: &[u8], version: Version) {
         let entry = self.find_entry(key).ok().map(|index| self.entries[index]);
         if let Some(entry) = entry.filter(|entry| entry.knows_row(version - 1)) {
-            let value = &self.data[entry.get_value_offset()..entry.get_row_range().end];
-            let value = (entry.state == RowState::Present).then_some(value);
+            let value = (entry.state == RowState::Present).then(|| self.share_value(&entry));
             self.history.get_or_insert_default().add_row(key, value, entry.version..version);
         }
     }
@@ -279,7 +319,7 @@ impl ResidentRows {
         }
         match self.find_entry(key) {
             Ok(index) => {
-                let growth_bytes = row.value.len().saturating_sub(self.entries[index].value_length.into());
+                let growth_bytes = row.value.len().saturating_sub(self.get_value(&self.entries[index]).len());
                 if row.state == RowState::Unknown || (growth_bytes > 0 && !self.check_room(0, growth_bytes)) {
                     (row, self.complete_version) = (KnownRow::UNKNOWN, version);
                 }
@@ -318,8 +358,8 @@ impl ResidentRows {
             return false;
         }
         match range.is_reverse {
-            true => self.merge_rows(rows.iter().rev(), size_bytes, version),
-            false => self.merge_rows(rows.iter(), size_bytes, version),
+            true => self.merge_rows(rows.iter().rev(), version),
+            false => self.merge_rows(rows.iter(), version),
         }
         let last_key = rows.last().filter(|_| rows.len() == range.limit).map(|(key, _)| &key[..]);
         let lowest_row = if range.is_reverse { rows.last() } else { rows.first() };
@@ -363,9 +403,11 @@ impl ResidentRows {
     }
 
     /// Like `merge_row` for each of the ascending `rows`, but moves the later entries once for each gap that receives rows.
-    fn merge_rows<'a>(&mut self, rows: impl Iterator<Item = &'a (Bytes, Bytes)>, size_bytes: usize, version: Version) {
+    fn merge_rows<'a>(&mut self, rows: impl Iterator<Item = &'a (Bytes, Bytes)> + Clone, version: Version) {
         // `append_row` must not move the rows of entries that are not in `entries` yet.
-        self.reserve_bytes(size_bytes);
+        self.reserve_bytes(
+            rows.clone().map(|(key, value)| key.len() + KnownRow::new(Some(value)).get_small_value().len()).sum(),
+        );
         let (mut rows, mut new_entries) = (rows.peekable(), Vec::new());
         while let Some((key, value)) = rows.peek() {
             let Err(index) = self.find_entry(key) else {
@@ -401,8 +443,8 @@ impl ResidentRows {
 
     /// Returns whether the entries fit. If not, they still count as growth, so that a full set ages and makes room.
     fn check_room(&mut self, entry_count: usize, size_bytes: usize) -> bool {
-        let has_room =
-            self.entries.len() + entry_count <= MAX_ENTRY_COUNT && self.row_bytes + size_bytes < self.max_row_bytes;
+        let has_room = self.entries.len() + entry_count <= MAX_ENTRY_COUNT
+            && self.get_used_bytes() + size_bytes < self.max_row_bytes;
         if !has_room {
             self.added_bytes += size_bytes + entry_count * size_of::<Entry>();
             self.read_count = MIN_AGING_READ_COUNT;
@@ -419,14 +461,15 @@ impl ResidentRows {
     /// Stores the row of an entry that belongs at `index`. If the entry splits an empty gap, both parts stay empty.
     fn build_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) -> Entry {
         let gap_version = self.find_gap_start(index).map(|gap_start| gap_start.version);
-        let offset = self.append_row(key, row.value);
-        self.row_bytes += key.len() + row.value.len();
+        let offset = self.append_row(key, row.get_small_value());
+        self.row_bytes += key.len() + row.get_small_value().len();
         self.added_bytes += key.len() + row.value.len() + size_of::<Entry>();
         Entry {
             prefix: build_prefix(key),
             offset,
             version: version.max(gap_version.unwrap_or(0)),
-            value_length: row.value.len() as u16,
+            value_length: row.get_small_value().len() as u16,
+            large_value: row.is_large().then(|| self.large_values.add_value(row.value)),
             key_length: key.len() as u8,
             state: row.state,
             is_gap_empty: gap_version.is_some(),
@@ -449,17 +492,18 @@ impl ResidentRows {
     }
 
     fn replace_row(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
-        let (previous_length, value_offset) =
-            (self.entries[index].value_length.into(), self.entries[index].get_value_offset());
-        if row.value.len() <= previous_length {
-            self.data[value_offset..][..row.value.len()].copy_from_slice(row.value);
+        let (previous, value) = (self.entries[index], row.get_small_value());
+        self.added_bytes += row.value.len().saturating_sub(self.get_value(&previous).len());
+        if value.len() <= previous.value_length.into() {
+            self.data[previous.get_value_offset()..][..value.len()].copy_from_slice(value);
         } else {
-            self.entries[index].offset = self.append_row(key, row.value);
-            self.added_bytes += row.value.len() - previous_length;
+            self.entries[index].offset = self.append_row(key, value);
         }
-        self.row_bytes = self.row_bytes + row.value.len() - previous_length;
+        self.row_bytes = self.row_bytes + value.len() - usize::from(previous.value_length);
+        previous.large_value.into_iter().for_each(|id| self.large_values.remove_value(id));
         let entry = &mut self.entries[index];
-        (entry.state, entry.value_length) = (row.state, row.value.len() as u16);
+        (entry.state, entry.value_length) = (row.state, value.len() as u16);
+        entry.large_value = row.is_large().then(|| self.large_values.add_value(row.value));
         (entry.version, entry.idle_count) = (entry.version.max(version), 0);
     }
 
@@ -497,10 +541,10 @@ impl ResidentRows {
 
     /// Frees the large values and the room to grow. Small rows save the most misses per byte.
     pub fn trim_rows(&mut self) {
-        self.history = None;
-        for entry in self.entries.iter_mut().filter(|entry| usize::from(entry.value_length) > MAX_SMALL_VALUE_BYTES) {
+        (self.history, self.large_values) = Default::default();
+        for entry in self.entries.iter_mut().filter(|entry| entry.large_value.is_some()) {
             // The entry stays, because the gaps beside it answer the next insert.
-            self.row_bytes -= usize::from(std::mem::take(&mut entry.value_length));
+            entry.large_value = None;
             (entry.state, self.complete_version) = (RowState::Unknown, self.complete_version.max(entry.version));
         }
         if self.data.capacity() > self.get_compact_capacity(0) {
@@ -512,14 +556,15 @@ impl ResidentRows {
     /// Once the set has grown enough, removes the entries that reads no longer use, and those within an empty range.
     pub fn remove_idle_entries(&mut self) {
         if self.read_count < MIN_AGING_READ_COUNT
-            || self.added_bytes < MIN_AGING_INTERVAL_BYTES.max(self.row_bytes / 8).min(self.max_row_bytes)
+            || self.added_bytes < MIN_AGING_INTERVAL_BYTES.max(self.get_used_bytes() / 8).min(self.max_row_bytes)
         {
             return;
         }
         let mut kept_count = 0;
         for index in 0..self.entries.len() {
             let entry = self.entries[index];
-            let idle_bytes = usize::from(entry.idle_count) * (entry.get_row_range().len() + 2 * size_of::<Entry>());
+            let row_bytes = usize::from(entry.key_length) + self.get_value(&entry).len();
+            let idle_bytes = usize::from(entry.idle_count) * (row_bytes + 2 * size_of::<Entry>());
             let is_idle = idle_bytes > MAX_IDLE_BYTES && !self.pinned_prefixes.contains(&entry.prefix);
             match self.find_gap_start(kept_count) {
                 Some(gap_start) if entry.state == RowState::Absent && entry.is_gap_empty => {
@@ -535,6 +580,7 @@ impl ResidentRows {
             }
             self.complete_version = self.complete_version.max(entry.version);
             self.row_bytes -= entry.get_row_range().len();
+            entry.large_value.into_iter().for_each(|id| self.large_values.remove_value(id));
         }
         self.entries.truncate(kept_count);
         self.entries.shrink_to(2 * kept_count + MIN_GROWTH_ENTRY_COUNT);

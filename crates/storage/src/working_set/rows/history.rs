@@ -32,8 +32,8 @@ pub(super) struct History {
 }
 
 impl History {
-    pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>, versions: Range<Version>) {
-        let row = ReplacedRow { versions, key: key.into(), value: value.map(Bytes::copy_from_slice) };
+    pub fn add_row(&mut self, key: &[u8], value: Option<Bytes>, versions: Range<Version>) {
+        let row = ReplacedRow { versions, key: key.into(), value };
         self.size_bytes += row.get_size_bytes();
         while self.rows.len() >= MAX_ROW_COUNT || self.size_bytes > MAX_SIZE_BYTES {
             self.size_bytes -= self.rows.pop_front().expect("one row is below the bounds").get_size_bytes();
