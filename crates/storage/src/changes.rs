@@ -75,6 +75,8 @@ pub(crate) struct ChangeSet {
     staging_rows: RowMap,
     /// What snapshots have allocated for indexes since the last batch.
     index_bytes: Arc<AtomicUsize>,
+    /// How many keyspaces the first batch makes room for, because growing a large map stalls the worker.
+    expected_keyspace_count: usize,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
     /// The most layers below the newest rows of any keyspace.
@@ -82,6 +84,11 @@ pub(crate) struct ChangeSet {
 }
 
 impl ChangeSet {
+    /// Returns the changes so far, and leaves none.
+    pub fn take_changes(&mut self) -> Self {
+        std::mem::replace(self, Self { expected_keyspace_count: self.keyspaces.len() / 4 * 5, ..Self::default() })
+    }
+
     /// Returns the combined effect of the frozen `sets`, which are ordered oldest first, for one checkpoint to write.
     pub fn merge_frozen<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
         let mut merged = Self::default();
@@ -152,6 +159,7 @@ impl ChangeSet {
             *staged = new_staged;
         }
         let (mut chunks, mut staged_runs) = (chunks.into_iter(), staged_runs.into_iter());
+        self.keyspaces.reserve(std::mem::take(&mut self.expected_keyspace_count));
         let (keyspace_count, arena_bytes) = (self.keyspaces.len(), self.arena.get_capacity_bytes());
         visit_mutations(batch, |keyspace, mutation| {
             if matches!(mutation, Mutation::Stage { .. } | Mutation::DiscardStaged) {

@@ -238,7 +238,7 @@ impl Replica {
     }
 
     fn freeze_changes(&mut self) {
-        let (changes, checkpoint) = (mem::take(&mut self.active), self.applied.clone());
+        let (changes, checkpoint) = (self.active.take_changes(), self.applied.clone());
         self.push_frozen(changes, checkpoint);
         (self.unwritten_tick_count, self.is_checkpoint_requested) = (None, false);
     }
