@@ -26,6 +26,8 @@ static OPTIONS: &c_char = {
 /// 4096 is `MALLCTL_ARENAS_ALL`.
 const PURGE_ALL_ARENAS: &CStr = c"arena.4096.purge";
 const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// `read_allocated_bytes` takes about 0.5 ms, so it runs this rarely while the resident size hardly changes.
+const MAX_CHECKS_PER_MEASUREMENT: u32 = 20;
 
 /// Gives the calling thread its own arena, so that it does not wait for a lock that a preempted job thread holds.
 pub fn assign_private_arena() {
@@ -62,13 +64,21 @@ fn read_allocated_bytes() -> usize {
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
 /// The thread also updates `meter`, so that the storage engine's caches shrink.
 pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
+    let (mut measured_resident_bytes, mut skipped_check_count) = (0, 0);
     start_memory_thread(budget_bytes, move || {
-        meter.set_allocated_bytes(read_allocated_bytes());
-        hearthdb_runtime::read_resident_bytes()
+        let resident_bytes = hearthdb_runtime::read_resident_bytes()?;
+        skipped_check_count += 1;
+        if resident_bytes.abs_diff(measured_resident_bytes) > budget_bytes / 64
+            || skipped_check_count >= MAX_CHECKS_PER_MEASUREMENT
+        {
+            meter.set_allocated_bytes(read_allocated_bytes());
+            (measured_resident_bytes, skipped_check_count) = (resident_bytes, 0);
+        }
+        Some(resident_bytes)
     });
 }
 
-fn start_memory_thread(budget_bytes: usize, read_resident_bytes: impl Fn() -> Option<usize> + Send + 'static) {
+fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut() -> Option<usize> + Send + 'static) {
     let check_periodically = move || {
         let mut threshold_bytes = budget_bytes;
         loop {
