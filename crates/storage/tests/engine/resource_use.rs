@@ -143,14 +143,14 @@ fn small_changes_to_many_keyspaces_are_rewritten_rarely_and_end_up_compressed() 
 #[test]
 fn non_blocking_read_refuses_to_index_many_rows_until_a_job_has() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
-    driver.apply_batch(|batch| (0..5000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
+    driver.apply_batch(|batch| (0..10_000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
     let old_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
     assert_eq!(old_snapshot.get(&[0; 8], ReadMode::NonBlocking), Err(ReadError::WouldBlock));
     driver.apply_batch(|batch| batch.put(KeyspaceId(1), &[0; 8], b"new"));
     let new_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
     assert_eq!(old_snapshot.get(&[0; 8], ReadMode::Blocking), Ok(Some("old".into())));
     let rows = read_rows(&*new_snapshot, ALL_ROWS, ReadMode::NonBlocking).unwrap();
-    assert_eq!((rows.len(), &rows[0].1[..]), (5000, &b"new"[..]));
+    assert_eq!((rows.len(), &rows[0].1[..]), (10_000, &b"new"[..]));
 }
 
 #[test]
