@@ -55,6 +55,7 @@ fn check_random_reads(snapshot: &dyn Snapshot, rows: &Rows, random: &mut SmallRn
 
 /// The readers contend for the locks of the sets and of the changes' indexes, as job threads do.
 #[test]
+#[allow(clippy::disallowed_methods)]
 fn old_snapshots_on_other_threads_read_their_own_version() {
     for (seed, budget_bytes) in [(0, 256 << 10), (1, 2 << 20), (2, 1 << 30)] {
         let mut driver = Driver::open(get_options(&MemoryFileSystem::new(seed), budget_bytes));
