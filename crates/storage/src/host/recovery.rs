@@ -3,6 +3,7 @@
 use super::Host;
 use super::cleanup::Cleanup;
 use super::health::Health;
+use super::pacing::CheckpointPacer;
 use super::replica::{Replica, Role};
 use crate::EngineOptions;
 use crate::error::{Result, StorageError};
@@ -10,6 +11,7 @@ use crate::image::ImageShard;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
 use crate::staging::StagedParts;
+use crate::working_set::WorkingSets;
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
@@ -36,11 +38,14 @@ impl Host {
             writing_generations: BTreeSet::new(),
             active_bytes: 0,
             unwritten_bytes: 0,
+            divided_unwritten_bytes: 0,
             resident_keyspace_count: 0,
+            working_sets: WorkingSets::new(resources.sizes.shared_bytes / 2, resources.sizes.max_working_set_bytes),
             has_exhausted_disk: false,
             other_unwritten_bytes: 0,
             other_progress_bytes: 0,
             measured_progress_bytes: 0,
+            pacer: CheckpointPacer::new(resources.sizes.max_unwritten_bytes),
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),
