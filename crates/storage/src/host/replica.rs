@@ -4,6 +4,7 @@
 //! while the worker's thread goes on. When the job ends, its result replaces the stored state and those changes at once.
 
 use super::export::ReplicaExport;
+use super::pacing::MIN_LARGE_CHANGE_BYTES;
 use super::scheduler::TICK_INTERVAL;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
@@ -13,13 +14,13 @@ use crate::image::erasure::Clock;
 use crate::image::lazy_image::LazyImage;
 use crate::image::readers::EvictedKeyspaces;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::result_cache::CachedKeyspace;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::staging::StagedParts;
-use crate::{Checkpoint, FormatError, KeyspaceId};
+use crate::{Checkpoint, FormatError, KeyspaceId, StorageSettings};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -29,8 +30,15 @@ use std::sync::atomic::Ordering;
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
+/// Decoding a shorter descriptor for each snapshot that needs it costs less than keeping it in memory.
+const MIN_RESIDENT_TABLE_COUNT: usize = 16;
 /// How much a checkpoint on a full disk may grow in order to include a drop, which comes with a few other rows.
 const MAX_DROP_OVERHEAD_BYTES: u64 = 256 << 10;
+
+pub(super) fn get_max_unwritten_tick_count(settings: &StorageSettings) -> u32 {
+    let erasure_tick_count = settings.get_erasure_step_interval().div_duration_f64(TICK_INTERVAL).ceil();
+    MAX_UNWRITTEN_TICK_COUNT.min(erasure_tick_count as u32)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -59,8 +67,10 @@ pub(super) struct Replica {
     pub stored: Arc<ImageShard>,
     /// The position of `stored`.
     pub written: Checkpoint,
-    /// The keyspaces of `stored` that snapshots have used.
-    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<CachedKeyspace>>,
+    /// The keyspaces of `stored` that snapshots have read, if they have many tables.
+    pub resident_keyspaces: FxHashMap<KeyspaceId, Arc<LazyImage>>,
+    /// The other keyspaces of `stored`, once for each snapshot that may still exist.
+    private_images: VecDeque<Arc<LazyImage>>,
     /// Oldest first. Only an export, or a drop on a full disk, adds a second element.
     frozen: VecDeque<Arc<FrozenChanges>>,
     /// The number of elements of `frozen` that the last write job received.
@@ -69,7 +79,7 @@ pub(super) struct Replica {
     pub staged_parts: StagedParts,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
-    unwritten_tick_count: Option<u32>,
+    pub unwritten_tick_count: Option<u32>,
     is_checkpoint_requested: bool,
     pub has_directory: bool,
     /// Orders the replicas by when their last write started.
@@ -97,6 +107,7 @@ impl Replica {
             stored,
             written: checkpoint.clone(),
             resident_keyspaces: FxHashMap::default(),
+            private_images: VecDeque::new(),
             frozen: VecDeque::new(),
             writing_set_count: 0,
             active: ChangeSet::default(),
@@ -152,17 +163,29 @@ impl Replica {
 
     pub fn get_snapshot(&mut self, keyspace: KeyspaceId) -> LayeredSnapshot {
         let mut snapshot = LayeredSnapshot::new(&self.directory);
-        if let Some(changes) = self.active.keyspaces.get_mut(&keyspace) {
-            snapshot.add_changes(changes.get_active_rows().clone(), changes);
+        snapshot.add_changes(&self.active, keyspace);
+        self.frozen.iter().rev().for_each(|frozen| snapshot.add_changes(&frozen.changes, keyspace));
+        self.release_private_images();
+        let stored = self.resident_keyspaces.get(&keyspace).cloned().unwrap_or_else(|| {
+            let image = Arc::new(LazyImage::new(self.stored.clone(), keyspace));
+            self.private_images.push_back(image.clone());
+            image
+        });
+        snapshot.add_stored(stored)
+    }
+
+    /// Frees the oldest ones whose snapshots have ended, while they are still in the CPU cache.
+    fn release_private_images(&mut self) {
+        for _ in 0..2 {
+            let Some(image) = self.private_images.pop_front() else { return };
+            if image.count_loaded_tables() >= MIN_RESIDENT_TABLE_COUNT
+                && let Entry::Vacant(entry) = self.resident_keyspaces.entry(image.get_keyspace())
+            {
+                entry.insert(image);
+            } else if Arc::strong_count(&image) > 1 {
+                self.private_images.push_back(image);
+            }
         }
-        for changes in self.frozen.iter().rev().filter_map(|frozen| frozen.changes.keyspaces.get(&keyspace)) {
-            snapshot.add_changes(changes.get_frozen_rows().clone(), changes);
-        }
-        let stored = self
-            .resident_keyspaces
-            .entry(keyspace)
-            .or_insert_with(|| Arc::new(CachedKeyspace::new(LazyImage::new(self.stored.clone(), keyspace))));
-        snapshot.add_stored(stored.clone())
     }
 
     pub fn start_export(&mut self) -> ReplicaExport {
@@ -175,6 +198,10 @@ impl Replica {
 
     pub fn get_active_bytes(&self) -> usize {
         self.active.memory_bytes
+    }
+
+    pub fn has_large_changes(&self) -> bool {
+        self.active.memory_bytes >= MIN_LARGE_CHANGE_BYTES
     }
 
     pub fn get_unwritten_bytes(&self) -> usize {
@@ -205,14 +232,13 @@ impl Replica {
         self.is_waiting_for_tick = false;
         if let Some(tick_count) = &mut self.unwritten_tick_count {
             *tick_count += 1;
-            let erasure_interval = self.directory.resources.options.settings.get_erasure_step_interval();
             self.is_checkpoint_requested |=
-                *tick_count >= MAX_UNWRITTEN_TICK_COUNT || TICK_INTERVAL * *tick_count >= erasure_interval;
+                *tick_count >= get_max_unwritten_tick_count(&self.directory.resources.options.settings);
         }
     }
 
     fn freeze_changes(&mut self) {
-        let (changes, checkpoint) = (mem::take(&mut self.active), self.applied.clone());
+        let (changes, checkpoint) = (self.active.take_changes(), self.applied.clone());
         self.push_frozen(changes, checkpoint);
         (self.unwritten_tick_count, self.is_checkpoint_requested) = (None, false);
     }
@@ -237,7 +263,7 @@ impl Replica {
                     total_bytes -= mem::take(bytes);
                 }
                 let ingested_bytes: u64 = changes.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
-                let added_bytes = changes.estimate_row_bytes() + ingested_bytes;
+                let added_bytes = set.estimate_row_bytes(*keyspace, changes) + ingested_bytes;
                 *bytes += added_bytes;
                 total_bytes += added_bytes;
             }
@@ -304,6 +330,10 @@ impl Replica {
 
     /// A job must drop the result.
     pub fn evict_resident_keyspaces(&mut self) -> EvictedKeyspaces {
-        EvictedKeyspaces { shard: self.stored.clone(), keyspaces: mem::take(&mut self.resident_keyspaces) }
+        EvictedKeyspaces {
+            shard: self.stored.clone(),
+            keyspaces: mem::take(&mut self.resident_keyspaces),
+            private_images: mem::take(&mut self.private_images),
+        }
     }
 }
