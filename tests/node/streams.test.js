@@ -23,11 +23,9 @@ test("a stream in another region follows its database through a move and a drop"
   assert.deepEqual([update.updateDescription.updatedFields, update.fullDocument?.mood], [{ mood: 2 }, 2]);
 
   await writer.db(name).dropDatabase();
-  const kinds = [];
-  for await (const event of stream) {
-    kinds.push(event.operationType);
+  for (const expectedType of ["drop", "dropDatabase", "invalidate"]) {
+    assert.equal((await stream.next()).operationType, expectedType);
   }
-  assert.deepEqual(kinds, ["drop", "dropDatabase", "invalidate"]);
 });
 
 test("a Mongoose model emits its changes", async (context) => {
