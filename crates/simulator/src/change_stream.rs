@@ -1,7 +1,7 @@
 //! Clients that follow a change stream through any front, and the check of their events against the committed history.
 
 use crate::driver::{Driver, Failure, RECOVERY_TIMEOUT, list_documents};
-use crate::history::{Attempt, Key, Lists, Outcome, Value};
+use crate::history::{Exposure, History, Key, Lists, Outcome, Value};
 use crate::network::{MILLISECOND, SECOND};
 use crate::workload::COLLECTION;
 use bson::{Document, Timestamp, doc};
@@ -167,16 +167,14 @@ pub async fn verify_streams(driver: &mut Driver, database: &str, final_lists: &L
         if record.is_lost && simulation.history.borrow().may_have_lost_commit(0) {
             continue;
         }
-        if let Err(problem) =
-            check_events(&record, &simulation.history.borrow().databases[database].attempts, final_lists)
-        {
+        if let Err(problem) = check_events(&record, &simulation.history.borrow(), database, final_lists) {
             panic!("change stream of {database}: {problem}");
         }
         simulation.count_event(if record.is_lost { "StreamErased" } else { "StreamVerified" });
     }
 }
 
-fn check_events(record: &StreamRecord, attempts: &[Attempt], final_lists: &Lists) -> Result<(), String> {
+fn check_events(record: &StreamRecord, history: &History, database: &str, final_lists: &Lists) -> Result<(), String> {
     let (mut next_indexes, mut positions) = (BTreeMap::new(), FxHashMap::<_, Vec<usize>>::default());
     for (position, event) in record.events.iter().enumerate() {
         if final_lists.get(&event.key).and_then(|values| values.get(event.index)) != Some(&event.value) {
@@ -193,7 +191,7 @@ fn check_events(record: &StreamRecord, attempts: &[Attempt], final_lists: &Lists
         return Err(format!("the last events of key={key} are missing"));
     }
     let mut commits = Vec::new();
-    for attempt in attempts {
+    for attempt in &history.databases[database].attempts {
         let count_applications =
             |(key, value)| final_lists.get(&key).into_iter().flatten().filter(|item| **item == value).count();
         // A retry after the expiry of its outcome record is a commit of its own.
@@ -216,7 +214,11 @@ fn check_events(record: &StreamRecord, attempts: &[Attempt], final_lists: &Lists
         if index > 0 && record.events[commits[index - 1].0].time >= record.events[*position].time {
             return Err(format!("the time of a commit does not increase: {attempt:?}"));
         }
-        if attempt.outcome == Outcome::Committed && attempt.end_time < latest_start_time {
+        // As in `remove_lost_attempts`, a later delivery may repeat a single write that an override has lost.
+        let may_be_repeated = attempt.is_single_write
+            && history.find_store_loss().is_some_and(|loss| attempt.start_time <= loss.end_time)
+            && history.determine_exposure(database) != Exposure::None;
+        if attempt.outcome == Outcome::Committed && !may_be_repeated && attempt.end_time < latest_start_time {
             return Err(format!("a commit follows one that began after its acknowledgement: {attempt:?}"));
         }
         latest_start_time = latest_start_time.max(attempt.start_time);
