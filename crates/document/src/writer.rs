@@ -249,3 +249,13 @@ pub(crate) fn trim_capacity(bytes: Vec<u8>) -> Vec<u8> {
     let max_spare_bytes = bytes.len().min(256).max(bytes.len() / 8);
     if bytes.capacity() - bytes.len() > max_spare_bytes { bytes.as_slice().to_vec() } else { bytes }
 }
+
+/// Above this size, `copy_or_share` shares.
+pub const MAX_COPIED_BYTES: usize = 4096;
+
+/// Like `clone`, for a value that is in the CPU cache now and will not be when the result is dropped. Sharing would
+/// allocate a reference count, and dropping it would then wait for memory.
+#[inline]
+pub fn copy_or_share(bytes: &bytes::Bytes) -> bytes::Bytes {
+    if bytes.len() <= MAX_COPIED_BYTES { bytes::Bytes::copy_from_slice(bytes) } else { bytes.clone() }
+}

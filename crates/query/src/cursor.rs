@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, IndexName, MemoryReservation, Result, Writer};
+use hearthdb_document::{Document, IndexName, MAX_COPIED_BYTES, MemoryReservation, Result, Writer};
 
 use crate::scan::Scan;
 use crate::statement::Statement;
@@ -109,7 +109,8 @@ pub(crate) struct Batch<'s, 'a> {
 impl<'s, 'a> Batch<'s, 'a> {
     #[inline]
     pub fn new(statement: &'s Statement<'a>, array_name: &str, max_count: usize) -> Self {
-        let mut reply = Writer::with_capacity(1024);
+        // A reply that fits is copied if it must be kept, so the same buffer serves the next statement.
+        let mut reply = Writer::with_capacity(MAX_COPIED_BYTES);
         let (cursor_start, array_start) = (reply.begin_document("cursor"), reply.begin_array(array_name));
         Self {
             statement,

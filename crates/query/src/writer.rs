@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::path::split_path;
-use hearthdb_document::{Document, Element, MemoryReservation, Result, Value, measure_key_comparison, to_text};
+use hearthdb_document::{
+    Document, Element, MemoryReservation, Result, Value, copy_or_share, measure_key_comparison, to_text,
+};
 use smallvec::SmallVec;
 
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
@@ -152,7 +154,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             version.inspect(|version| self.statement.record_row_change(&document_key, version.as_bytes(), sign));
         }
         match stored {
-            Some(stored) => keyspace.put(document_key, stored.clone()),
+            Some(stored) => keyspace.put(document_key, copy_or_share(stored)),
             None => keyspace.delete(document_key),
         }
     }
@@ -173,7 +175,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 
     fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
         self.statement.record_row_change(&key, document_key, 1);
-        self.statement.keyspace.put_index_entry(key, document_key.clone())
+        self.statement.keyspace.put_index_entry(key, copy_or_share(document_key))
     }
 
     fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {

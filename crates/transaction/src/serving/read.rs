@@ -10,7 +10,7 @@ use crate::state::view::View;
 use crate::task::{Blocked, Progress, Reservation};
 use bytes::Bytes;
 use hearthdb_base::Instant;
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, ErrorCode, copy_or_share};
 use hearthdb_protocol::data::{CursorPosition, DataResponse, Statement, TransactionState};
 use hearthdb_query::Cursor;
 
@@ -96,7 +96,7 @@ impl ServingCopy {
             let pin = pin.unwrap_or_else(|| self.versions.pin_applied_state());
             let open = OpenCursor {
                 previous_position: None,
-                last_reply: reply.clone(),
+                last_reply: copy_or_share(&reply),
                 opened_at: progress.timer.received_at,
                 last_used_at: shard.now,
                 memory: shard.resources.transaction_bytes.add_charge(cursor.get_memory_bytes() + reply.len()),
@@ -144,7 +144,7 @@ impl ServingCopy {
             }
             None => open.next_batch = None,
         }
-        (open.previous_position, open.last_reply) = (Some(position), output.reply.into());
+        (open.previous_position, open.last_reply) = (Some(position), copy_or_share(&output.reply.into()));
         Ok(open.repeat_last_batch())
     }
 }

@@ -98,7 +98,7 @@ impl ServingCopy {
             }
             Err(interruption @ (Interruption::WouldBlock | Interruption::NeedsQueryThread)) => {
                 let open = self.transactions.get_mut(&session).expect("the transaction was found above");
-                let kind = ProgramKind::Repair(open.statement_log.take().expect("the statement log was found above"));
+                let kind = ProgramKind::Repair(open.take_statement_log().expect("the statement log was found above"));
                 self.write_priority.acquire(progress.id);
                 Err(self.start_commit_job(shard, session, progress.id, kind, interruption))
             }

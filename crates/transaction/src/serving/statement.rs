@@ -10,7 +10,7 @@ use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
-use hearthdb_document::CommandError;
+use hearthdb_document::{CommandError, copy_or_share};
 use hearthdb_protocol::service::ProposalId;
 use hearthdb_query::{
     Interrupt, KeyValueAccess, KnownDefinitions, Maintenance, QueryCache, StatementOutput, get_command_properties,
@@ -44,7 +44,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
     let now_ms = shard.context.get_unix_time_ms();
     Program {
         kind,
-        command: command.clone(),
+        command: copy_or_share(command),
         cursor_id,
         now_ms,
         index_in_millisecond: shard.resources.allocate_statement_index(now_ms),

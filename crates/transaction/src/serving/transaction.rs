@@ -17,6 +17,7 @@ use crate::state::view::View;
 use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_document::copy_or_share;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
     CursorPosition, DataOperation, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId,
@@ -59,6 +60,7 @@ pub(crate) struct Transaction {
     needs_early_conflicts: bool,
     /// With `needs_early_conflicts`, set from the reply to its first write on.
     pub footprint: Option<Rc<Footprint>>,
+    /// Unused while `statement_log` has it.
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
     cursor_bytes: usize,
@@ -118,7 +120,17 @@ impl Transaction {
         (self.read_write_set, self.undo_log_bytes) = (read_write_set, 0);
     }
 
-    fn record_statement(&mut self, program: Program, output: StatementOutput) {
+    pub(super) fn take_statement_log(&mut self) -> Option<Vec<ExecutedStatement>> {
+        self.last_reply = self.get_last_reply().clone();
+        self.statement_log.take()
+    }
+
+    fn get_last_reply(&self) -> &Bytes {
+        self.statement_log.iter().flatten().next_back().map_or(&self.last_reply, |statement| &statement.reply)
+    }
+
+    /// Returns the statement's reply.
+    fn record_statement(&mut self, program: Program, output: StatementOutput) -> Bytes {
         if !self.is_repairable_after(&program, &output) {
             self.statement_log = None;
         }
@@ -126,8 +138,8 @@ impl Transaction {
         self.has_written |= self.footprint.is_some() || !self.read_write_set.writes.is_empty();
         self.index_entry_bytes = self.read_write_set.index_entry_bytes;
         self.may_report_indexes |= output.may_report_indexes;
-        self.last_reply = output.reply.into();
-        self.statement_log_bytes += compute_log_bytes(&program, &self.last_reply);
+        let reply = Bytes::from(output.reply);
+        self.statement_log_bytes += compute_log_bytes(&program, &reply);
         let undo_log = std::mem::take(&mut self.read_write_set.undo_log);
         let undo_log =
             Some(undo_log).filter(|log| self.undo_log_bytes + log.get_memory_bytes() <= MAX_STATEMENT_LOG_BYTES);
@@ -142,12 +154,15 @@ impl Transaction {
         match &mut self.statement_log {
             Some(statement_log) => statement_log.push(ExecutedStatement {
                 program,
-                reply: self.last_reply.clone(),
+                reply: copy_or_share(&reply),
                 reads_clock: output.reads_clock,
                 first_read_index,
                 undo_log,
             }),
-            None => (self.statement_log_bytes, self.undo_log_bytes) = (self.last_reply.len(), 0),
+            None => {
+                (self.last_reply, self.statement_log_bytes, self.undo_log_bytes) =
+                    (copy_or_share(&reply), reply.len(), 0)
+            }
         }
         let footprint_bytes = self.read_write_set.reads.get_size_bytes()
             + self.read_write_set.writes.get_memory_bytes()
@@ -155,12 +170,13 @@ impl Transaction {
         self.memory.set_amount(
             size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + footprint_bytes,
         );
+        reply
     }
 
     /// Responds to the latest statement. A later leader may have dropped or moved the database, so each needs a probe.
-    fn build_result(&self, cursor_id: i64) -> HandlerResult {
+    fn build_result(&self, reply: Bytes, cursor_id: i64) -> HandlerResult {
         let response = DataResponse::Executed {
-            reply: self.last_reply.clone(),
+            reply,
             cursor: self.cursors.contains_key(&cursor_id).then_some(CursorPosition(self.statement_count.into())),
             transaction: TransactionState::Open {
                 handle: self.handle,
@@ -249,7 +265,7 @@ impl ServingCopy {
             is_committing: false,
             is_repaired: false,
             user: statement.user,
-            origin: statement.origin.clone(),
+            origin: copy_or_share(&statement.origin),
             started_at: shard.now,
             timeout_started_at: shard.now,
             memory: shard.resources.transaction_bytes.add_charge(0),
@@ -293,7 +309,7 @@ impl ServingCopy {
                 (finished.program, finished.output)
             }
             None if statement_index.checked_add(1) == Some(open.statement_count) && open.running_task.is_none() => {
-                return Ok(open.build_result(statement.cursor_id));
+                return Ok(open.build_result(open.get_last_reply().clone(), statement.cursor_id));
             }
             None if open.running_task == Some(progress.id) => {
                 self.close_transaction(id, handle);
@@ -349,19 +365,15 @@ impl ServingCopy {
                 Verdict::Abort(error) => return Ok(error),
             }
         }
-        open.record_statement(program, output);
+        let reply = open.record_statement(program, output);
         let response = if has_failed {
-            DataResponse::Executed {
-                reply: open.last_reply.clone(),
-                cursor: None,
-                transaction: TransactionState::Closed,
-            }
+            DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed }
         } else if let memory_bytes @ MAX_STATEMENT_LOG_BYTES.. = open.memory.get_amount()
             && shard.resources.is_memory_exhausted(|| memory_bytes, memory_bytes, shard.now)
         {
             build_lost_transaction_response(&shard.resources.limits)
         } else {
-            return Ok(open.build_result(statement.cursor_id));
+            return Ok(open.build_result(reply, statement.cursor_id));
         };
         self.close_transaction(id, handle);
         Ok(HandlerResult::Respond(response, Validity::CurrentTerm))

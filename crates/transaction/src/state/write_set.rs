@@ -9,6 +9,7 @@ pub(crate) use cursor_snapshots::CursorSerial;
 use bytes::Bytes;
 use cursor_snapshots::CursorSnapshots;
 use hearthdb_base::drop_in_background;
+use hearthdb_document::copy_or_share;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{METADATA_KEY, is_data_key};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
@@ -107,7 +108,7 @@ impl WriteSet {
 
     /// Must precede a write to `key`, whose current value has `value_bytes`.
     pub fn record_replaced_value(&mut self, key: &Bytes, value_bytes: usize) {
-        if !self.entries.contains_key(key) && self.replaced_bytes.insert(key.clone(), value_bytes).is_none() {
+        if !self.entries.contains_key(key) && self.replaced_bytes.insert(copy_or_share(key), value_bytes).is_none() {
             self.replaced_total_bytes += value_bytes;
         }
     }
@@ -225,7 +226,7 @@ impl UndoLog {
         if self.entries.is_none() {
             return drop(writes.insert(key, value));
         }
-        let replaced = writes.insert(key.clone(), value);
+        let replaced = writes.insert(copy_or_share(&key), value);
         self.add_entry(key, replaced);
     }
 
@@ -238,7 +239,8 @@ impl UndoLog {
 
     fn add_entry(&mut self, key: Bytes, replaced: Option<Option<Bytes>>) {
         let Some(entries) = &mut self.entries else { return };
-        self.memory_bytes += size_of::<UndoEntry>() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
+        self.memory_bytes +=
+            size_of::<UndoEntry>() + key.len() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
         entries.push((key, replaced));
     }
 
