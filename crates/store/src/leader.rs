@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// An entry of this size takes no further writes.
 const MAX_OPEN_PROPOSAL_BYTES: usize = 256 << 10;
+/// The log keeps an entry's unused capacity until the entry is replicated.
+const MAX_RESERVED_PROPOSAL_BYTES: usize = 32 << 10;
 
 /// The work that the services of one worker have requested, so that a flush visits only those with any.
 #[derive(Default)]
@@ -35,6 +37,8 @@ pub(crate) struct LeaderState {
     last_proposal: ProposalId,
     /// The entry of `last_proposal`, until it is handed to the log.
     open_batch: Option<WriteBatch>,
+    /// The size of the previous entry, which predicts that of the next.
+    last_batch_bytes: usize,
     /// Log indexes of the proposals that are being replicated.
     unapplied_proposals: VecDeque<(u64, ProposalId)>,
 }
@@ -48,13 +52,14 @@ impl LeaderState {
             has_placement_response,
             last_proposal: ProposalId(0),
             open_batch: None,
+            last_batch_bytes: 0,
             unapplied_proposals: VecDeque::new(),
         }
     }
 
     pub fn propose_open_batch(&mut self, host: &mut Host) {
         // A proposal fails only once the term has ended, and then so do all later ones.
-        if let Some(batch) = self.open_batch.take()
+        if let Some(batch) = self.open_batch.take().inspect(|batch| self.last_batch_bytes = batch.get_size_bytes())
             && let Ok(index) = host.replication.propose(self.id.shard, self.id.term, batch.into_bytes())
         {
             assert!(
@@ -156,7 +161,11 @@ impl LeaderContext for ServiceContext<'_> {
                 self.pending_work.proposing_shards.push(self.state.id.shard);
             }
         }
-        (self.state.last_proposal, self.state.open_batch.get_or_insert_default())
+        let capacity_bytes = (2 * self.state.last_batch_bytes).min(MAX_RESERVED_PROPOSAL_BYTES);
+        (
+            self.state.last_proposal,
+            self.state.open_batch.get_or_insert_with(|| WriteBatch::with_capacity(capacity_bytes)),
+        )
     }
 
     fn list_quorum_overrides(&self) -> &[QuorumOverride] {

@@ -14,10 +14,10 @@ use crate::task::MaintenanceStep;
 use crate::work_meter::{RunTime, WorkMeter};
 use bytes::Bytes;
 use hearthdb_base::{JobClass, WorkClock};
-use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_document::{CommandError, Document, ErrorCode, to_text};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, KnownDefinitions, QueryCache, SchemaContext, StatementOutput};
+use hearthdb_query::{CommandClass, Cursor, KnownDefinitions, QueryCache, SchemaContext, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -61,6 +61,19 @@ pub(crate) struct Program {
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
     pub schema: SchemaContext,
+}
+
+impl Program {
+    fn is_read_only(&self) -> bool {
+        match self.kind {
+            ProgramKind::Command => {
+                let name = to_text(Document::new(&self.command).get_first_name());
+                hearthdb_query::classify_command(name, &self.command) == Some(CommandClass::Read)
+            }
+            ProgramKind::GetMore(_) => true,
+            _ => false,
+        }
+    }
 }
 
 /// A statement and the reply that its client has seen.

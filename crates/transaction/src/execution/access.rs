@@ -61,6 +61,8 @@ pub(crate) struct Access<'a> {
     read_value_bytes: FxHashMap<u64, usize>,
     /// False for maintenance, whose scans delete dropped rows. No later snapshot can read those.
     tracks_scanned_values: bool,
+    /// The running program replaces no row, so it needs no `read_value_bytes`.
+    is_read_only: bool,
     /// That of the running program.
     cursor_id: i64,
     stop: Option<Stop>,
@@ -86,6 +88,7 @@ impl<'a> Access<'a> {
             savepoint: Default::default(),
             read_value_bytes: FxHashMap::default(),
             tracks_scanned_values: false,
+            is_read_only: false,
             cursor_id: 0,
             stop: None,
         }
@@ -119,6 +122,7 @@ impl<'a> Access<'a> {
         let (command, initial_index_entry_bytes) = (&program.command, self.read_write_set.index_entry_bytes);
         self.cursor_id = program.cursor_id;
         self.tracks_scanned_values = !matches!(program.kind, ProgramKind::Maintain(_));
+        self.is_read_only = program.is_read_only();
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
@@ -264,7 +268,7 @@ impl<'a> Access<'a> {
 
     #[inline]
     fn record_value_size(&mut self, key: &[u8], value: &Bytes) {
-        if value.len() >= MIN_TRACKED_VALUE_BYTES {
+        if value.len() >= MIN_TRACKED_VALUE_BYTES && !self.is_read_only {
             // A write follows its read within one batch of a scan, so this loses the sizes of at most 1 in 16 rows.
             if self.read_value_bytes.len() == MAX_TRACKED_VALUE_COUNT {
                 self.read_value_bytes.clear();

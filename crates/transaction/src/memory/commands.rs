@@ -23,16 +23,16 @@ impl CommandTotal {
     }
 }
 
-/// The commands of one database.
+/// The commands of one database. The counter is allocated for the first large one.
 #[derive(Default)]
-pub(crate) struct HeldCommands(Arc<AtomicUsize>);
+pub(crate) struct HeldCommands(Option<Arc<AtomicUsize>>);
 
 pub(crate) struct CommandLimitExceeded;
 
 impl HeldCommands {
     /// Above twice a database's limit in the store, each database may hold one command. Above four times, none is added.
     pub fn charge_command(
-        &self,
+        &mut self,
         store: &CommandTotal,
         size_bytes: usize,
     ) -> Result<Option<CommandCharge>, CommandLimitExceeded> {
@@ -44,11 +44,12 @@ impl HeldCommands {
             2..4 => 1,
             _ => 0,
         };
-        let database_bytes = self.0.load(Ordering::Relaxed);
+        let database_counter = self.0.get_or_insert_default();
+        let database_bytes = database_counter.load(Ordering::Relaxed);
         if database_bytes >= limit_bytes && database_bytes + size_bytes > MAX_SMALL_DATABASE_BYTES {
             return Err(CommandLimitExceeded);
         }
-        let counters = [self.0.clone(), store.total_bytes.clone()];
+        let counters = [database_counter.clone(), store.total_bytes.clone()];
         counters.iter().for_each(|counter| _ = counter.fetch_add(size_bytes, Ordering::Relaxed));
         Ok(Some(CommandCharge { counters, size_bytes }))
     }

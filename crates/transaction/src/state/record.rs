@@ -160,8 +160,10 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
 
 /// Returns the byte `version` followed by the postcard encoding of `value`.
 pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Bytes {
-    let buffer = postcard::to_extend(&(version, value), Vec::with_capacity(256));
-    buffer.expect("postcard encodes every stored type").into()
+    match postcard::to_slice(&(version, value), &mut [0; 512]) {
+        Ok(encoded) => Bytes::copy_from_slice(encoded),
+        Err(_too_long) => postcard::to_stdvec(&(version, value)).expect("postcard encodes every stored type").into(),
+    }
 }
 
 /// Returns the default for a missing value.

@@ -91,7 +91,8 @@ pub(crate) struct Versions {
     pending_bytes: usize,
     /// The length of the prefix of `pending` that is in `history` and `pending_writes`.
     indexed_count: usize,
-    pending_writes: Arc<WriteSet>,
+    /// Allocated on demand.
+    pending_writes: Option<Arc<WriteSet>>,
     history: BTreeMap<Bytes, LastWrite>,
     /// With their sequence numbers, in ascending order. Each counts toward `memory` once it is applied.
     large_commits: VecDeque<(u64, Arc<WriteSet>)>,
@@ -119,7 +120,7 @@ impl Versions {
             pending: VecDeque::new(),
             pending_bytes: 0,
             indexed_count: 0,
-            pending_writes: Arc::default(),
+            pending_writes: None,
             history: BTreeMap::new(),
             large_commits: VecDeque::new(),
             large_index_position: None,
@@ -161,7 +162,7 @@ impl Versions {
     /// Returns the writes that turn the applied state into the newest state, except for a large commit.
     pub fn get_pending_writes(&mut self) -> Option<Arc<WriteSet>> {
         self.index_pending_commits();
-        self.has_pending_commits().then(|| self.pending_writes.clone())
+        self.pending_writes.as_ref().filter(|_| self.has_pending_commits()).cloned()
     }
 
     pub fn get_pending_large_writes(&self) -> Option<&Arc<WriteSet>> {
@@ -254,7 +255,7 @@ impl Versions {
                 self.indexed_count -= 1;
                 for (key, _) in commit.writes.iter() {
                     if self.history[key].sequence == self.applied_sequence {
-                        Arc::make_mut(&mut self.pending_writes).remove(key);
+                        Arc::make_mut(self.pending_writes.get_or_insert_default()).remove(key);
                     }
                 }
             } else if has_pins {
@@ -384,7 +385,7 @@ impl Versions {
             let (writes, sequence) =
                 (std::mem::take(&mut commit.writes), self.applied_sequence + self.indexed_count as u64 + 1);
             let replaced_versions = self.record_writes(&writes, writes.iter(), sequence);
-            Arc::make_mut(&mut self.pending_writes).insert_all(&writes);
+            Arc::make_mut(self.pending_writes.get_or_insert_default()).insert_all(&writes);
             let commit = &mut self.pending[self.indexed_count];
             (commit.writes, commit.replaced_versions) = (writes, replaced_versions);
             self.indexed_count += 1;
