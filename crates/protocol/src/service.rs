@@ -12,7 +12,7 @@ use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId, ShardId, WorkClock};
-use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
+use hearthdb_storage::{Engine, KeyspaceId, Snapshot, WriteBatch};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,7 +141,27 @@ pub trait LeaderContext: Environment {
     }
 }
 
+/// The state of more requests would evict itself from the CPU cache before it is used.
+pub const MAX_PREFETCHED_REQUEST_COUNT: usize = 16;
+
+/// Each step follows the pointers that the previous one has loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefetchStep {
+    First,
+    Second,
+    Third,
+    Fourth,
+}
+
+impl PrefetchStep {
+    pub const ALL: [Self; 4] = [Self::First, Self::Second, Self::Third, Self::Fourth];
+}
+
 pub trait ShardService {
+    /// Starts to load into the CPU cache what `handle_request` will use, and has no other effect. The store runs each
+    /// step for a batch of requests, so that their cache misses overlap.
+    fn prefetch_request(&self, _engine: &dyn Engine, _shard: ShardId, _request: &Request, _step: PrefetchStep) {}
+
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request);
 
     /// All proposals up to and including `proposal` are on a quorum's disks and applied here.

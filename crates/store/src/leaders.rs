@@ -8,7 +8,7 @@ use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Message, Request};
-use hearthdb_protocol::service::{Caller, LeaderContext, ShardService};
+use hearthdb_protocol::service::{Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ShardService};
 use hearthdb_protocol::worker::Context;
 use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ pub(crate) struct Leaders {
     pending_work: PendingWork,
     /// Requests that arrived between winning an election and applying the term's first entry.
     held_requests: Vec<(ShardId, Caller, Request)>,
+    /// Requests that are handled together, before any other event and before the flush.
+    request_batch: Vec<(ShardId, Caller, Request)>,
     transaction_resources: WorkerResources,
     has_placement_response: bool,
 }
@@ -40,6 +42,7 @@ impl Leaders {
             leaders: BTreeMap::new(),
             pending_work: PendingWork::default(),
             held_requests: Vec::new(),
+            request_batch: Vec::with_capacity(MAX_PREFETCHED_REQUEST_COUNT),
             has_placement_response: false,
             transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
         }
@@ -157,6 +160,39 @@ impl Leaders {
             context.send_message(caller.address, &Message::NotAccepted { call: caller.call });
             host.send_not_leader(context, shard, caller);
         }
+    }
+
+    /// Like `handle_request`, but may leave the request to `handle_request_batch`.
+    pub fn batch_request(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut Host,
+        shard: ShardId,
+        caller: Caller,
+        request: Request,
+    ) {
+        self.request_batch.push((shard, caller, request));
+        if self.request_batch.len() == MAX_PREFETCHED_REQUEST_COUNT {
+            self.handle_request_batch(context, host);
+        }
+    }
+
+    /// Handles the batched requests in their order. Their state has left the CPU cache, so it is first loaded together.
+    pub fn handle_request_batch(&mut self, context: &mut dyn Context, host: &mut Host) {
+        if self.request_batch.is_empty() {
+            return;
+        }
+        let mut batch = std::mem::take(&mut self.request_batch);
+        for step in PrefetchStep::ALL {
+            for (shard, _, request) in &batch {
+                self.get_service(*shard)
+                    .inspect(|service| service.prefetch_request(&*host.engine, *shard, request, step));
+            }
+        }
+        for (shard, caller, request) in batch.drain(..) {
+            self.handle_request(context, host, shard, caller, request);
+        }
+        self.request_batch = batch;
     }
 
     pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut Host) {

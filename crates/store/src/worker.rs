@@ -123,6 +123,9 @@ impl StoreWorker {
             Message::Request { call, shard, request: Request::Placement(request) } => {
                 self.handle_placement_request(context, shard, Caller { address: from, call }, request);
             }
+            Message::Request { call, shard, request: request @ Request::Data(_) } => {
+                self.leaders.batch_request(context, host, shard, Caller { address: from, call }, request);
+            }
             Message::Request { call, shard, request } => {
                 self.leaders.handle_request(context, host, shard, Caller { address: from, call }, request);
             }
@@ -384,6 +387,9 @@ fn send_topology(context: &mut dyn Context, host: &Host, to: Address) {
 
 impl Worker for StoreWorker {
     fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
+        if !matches!(event, Event::Message { message: Message::Request { request: Request::Data(_), .. }, .. }) {
+            self.leaders.handle_request_batch(context, &mut self.host);
+        }
         match event {
             Event::Message { from, message } => self.handle_message(context, from, message),
             Event::JobCompleted { job, output } => self.handle_job(context, job, output),
@@ -400,6 +406,7 @@ impl Worker for StoreWorker {
     }
 
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
+        self.leaders.handle_request_batch(context, &mut self.host);
         self.handle_engine_events(context);
         let mut has_more_work = false;
         for role in [Role::Leader, Role::Follower] {

@@ -9,12 +9,16 @@ use crate::state::database::Database;
 use crate::summary::Summaries;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
-use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput};
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
-use hearthdb_protocol::data::DatabaseContention;
+use hearthdb_protocol::data::{DataRequest, DatabaseContention};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
+use hearthdb_protocol::service::{
+    CallError, Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ProposalId, ShardService,
+};
 use hearthdb_protocol::transfer::TransferResponse;
+use hearthdb_storage::Engine;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -28,6 +32,8 @@ const CLEANUP_SCHEDULING_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_FIRED_TIMER_COUNT: usize = 256;
 /// The table of active databases keeps this capacity after a burst.
 const MIN_ACTIVE_CAPACITY: usize = 1024;
+/// A commit has two actions.
+const MAX_PREFETCHED_ACTION_COUNT: usize = 2 * MAX_PREFETCHED_REQUEST_COUNT;
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CONTENTION_REPORT_LENGTH: usize = 100;
 /// After a pass for `killOp`, the next one waits 1 ms for each this many operations and databases that it has examined.
@@ -137,6 +143,24 @@ impl DataService {
         let ids: Vec<_> = self.databases.iter().filter(|(_, database)| is_match(database)).map(|(id, _)| *id).collect();
         for id in ids {
             self.dispatch_event(context, id, &handle);
+        }
+    }
+
+    fn prefetch_applied_actions(&self) {
+        let actions = self.state.applied_actions.iter().take(MAX_PREFETCHED_ACTION_COUNT);
+        let actions = actions.take_while(|(required, _)| *required <= self.state.applied_proposal);
+        for step in [PrefetchStep::First, PrefetchStep::Second, PrefetchStep::Third] {
+            for (_, action) in actions.clone() {
+                let AppliedAction::Notify(id) = action else { continue };
+                match (self.databases.get(id), step) {
+                    (Some(database), PrefetchStep::First) => {
+                        prefetch_memory::<Database>(database);
+                        self.summaries.prefetch_summary(*id, step);
+                    }
+                    (Some(database), _) => database.copy.iter().for_each(|copy| copy.prefetch_applied_commit(step)),
+                    (None, _) => {}
+                }
+            }
         }
     }
 
@@ -277,6 +301,23 @@ impl DataService {
 }
 
 impl ShardService for DataService {
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
+        let Request::Data(DataRequest { database: id, operation, .. }) = request else { return };
+        let identity = match self.databases.get(id) {
+            Some(database) if step == PrefetchStep::First => return prefetch_memory::<Database>(database),
+            Some(database) => database
+                .get_copy()
+                .inspect(|copy| copy.prefetch_operation(operation, step))
+                .map(ServingCopy::get_identity),
+            None => self.summaries.prefetch_summary(*id, step).map(|summary| summary.copy.identity),
+        };
+        match (identity.filter(|_| operation.get_statement().is_some()), step) {
+            (Some(identity), PrefetchStep::Second) => engine.prefetch_keyspace(shard, identity.keyspace, 0),
+            (Some(identity), PrefetchStep::Third) => engine.prefetch_keyspace(shard, identity.keyspace, 1),
+            _ => {}
+        }
+    }
+
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
         let (id, kind) = match request {
             Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
@@ -300,7 +341,14 @@ impl ShardService for DataService {
     fn handle_applied(&mut self, context: &mut dyn LeaderContext, proposal: ProposalId) {
         self.state.applied_proposal = proposal;
         let mut now = None;
-        while let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal) {
+        for index in 0.. {
+            if index % MAX_PREFETCHED_ACTION_COUNT == 0 {
+                self.prefetch_applied_actions();
+            }
+            let Some((_, action)) = self.state.applied_actions.pop_front_if(|(required, _)| *required <= proposal)
+            else {
+                break;
+            };
             match action {
                 AppliedAction::Respond(caller, response, validity, None) => {
                     send_response(context, caller, response, validity)

@@ -7,6 +7,7 @@ mod early_conflicts;
 mod expiry;
 mod inherited_sessions;
 mod maintenance;
+mod prefetch;
 mod read;
 mod repair;
 mod schema;

@@ -12,7 +12,9 @@
 use crate::resources::{Charge, Resources};
 use crate::scheduler::SchedulerSummary;
 use crate::serving::CopySummary;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
+use hearthdb_protocol::service::PrefetchStep;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -77,6 +79,14 @@ impl Summaries {
             self.memory.set_amount(self.memory.get_amount() - removed_bytes);
         }
         (self.memory.get_amount() > 0).then_some(self.next_scan_at)
+    }
+
+    pub fn prefetch_summary(&self, id: DatabaseId, step: PrefetchStep) -> Option<&Summary> {
+        self.partitions[select_partition(id)].get(&id).inspect(|summary| match step {
+            PrefetchStep::First => prefetch_memory::<Summary>(summary),
+            PrefetchStep::Second => prefetch_memory::<str>(&summary.copy.name),
+            _ => {}
+        })
     }
 }
 

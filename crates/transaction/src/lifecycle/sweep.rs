@@ -6,11 +6,11 @@
 use super::ownership::get_override_term;
 use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, scan_records};
 use crate::{DataService, WorkerResources};
-use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput, ShardId};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ProposalId, ShardService};
-use hearthdb_storage::{ReadError, ReadMode};
+use hearthdb_protocol::service::{CallError, Caller, LeaderContext, PrefetchStep, ProposalId, ShardService};
+use hearthdb_storage::{Engine, ReadError, ReadMode};
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 
@@ -69,6 +69,10 @@ impl OverriddenDataService {
 }
 
 impl ShardService for OverriddenDataService {
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
+        self.service.prefetch_request(engine, shard, request, step);
+    }
+
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
         self.service.handle_request(context, caller, request);
     }

@@ -17,6 +17,7 @@ use crate::state::view::View;
 use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::Instant;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_document::copy_or_share;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
@@ -24,6 +25,7 @@ use hearthdb_protocol::data::{
     TransactionState,
 };
 use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::PrefetchStep;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
@@ -84,6 +86,24 @@ fn compute_log_bytes(program: &Program, reply: &[u8]) -> usize {
 }
 
 impl Transaction {
+    /// `is_ending` tells a commit or a release from a statement.
+    pub(super) fn prefetch_state(&self, step: PrefetchStep, is_ending: bool) {
+        match step {
+            PrefetchStep::First | PrefetchStep::Second => prefetch_memory(self),
+            PrefetchStep::Third => {
+                prefetch_memory(&*self.view.snapshot);
+                self.read_write_set.writes.prefetch_entries();
+                if is_ending {
+                    prefetch_memory(self.statement_log.as_deref().unwrap_or_default());
+                    self.outcome.prefetch_records();
+                } else {
+                    self.read_write_set.reads.prefetch_ends();
+                }
+            }
+            PrefetchStep::Fourth => self.read_write_set.writes.prefetch_rows(is_ending),
+        }
+    }
+
     /// Returns how many of the reads belong to recorded statements, unless they have lost their order.
     pub(super) fn get_recorded_read_count(&self) -> Option<usize> {
         (!self.read_write_set.reads.is_merged()).then_some(self.read_count)

@@ -25,6 +25,7 @@ use super::record::{decode_with, encode_with_version};
 use super::view::View;
 use super::write_set::WriteSet;
 use bytes::Bytes;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;
 use hearthdb_protocol::data::{RetryIdentity, SessionKey, TransactionId};
@@ -238,6 +239,10 @@ impl SessionOutcome {
             .map_or((number, Numbering::Unknown), |record| (record.number, record.evidence.numbering));
         let reported_numbering = self.identity.map(|identity| identity.numbering).unwrap_or_default();
         numbering.derive_numbering(known_number, number).max(reported_numbering)
+    }
+
+    pub fn prefetch_records(&self) {
+        self.buckets.iter().for_each(|bucket| prefetch_memory(&bucket.records[..]));
     }
 
     /// Returns the `txnNumber` of the session's latest commit or write.

@@ -1,6 +1,7 @@
 //! The keys and key ranges that a transaction has read.
 
 use super::write_set::WriteSet;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use std::ops::{Bound, Range};
 
 /// Above this count, neighbouring ranges are merged. That bounds memory and validation time, and can only add
@@ -29,6 +30,12 @@ impl ReadSet {
     pub fn add_range(&mut self, start: &[u8], end: &[u8], includes_end: bool) {
         let (start, end) = (self.append_key(start, false), self.append_key(end, includes_end));
         self.push_range(start, end);
+    }
+
+    /// Prepares the next additions.
+    pub fn prefetch_ends(&self) {
+        prefetch_memory(&self.keys[self.keys.len().saturating_sub(1)..]);
+        self.ranges.last().into_iter().for_each(prefetch_memory);
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> + Clone {

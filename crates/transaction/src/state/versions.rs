@@ -20,7 +20,8 @@ use super::write_set::{MAX_INLINE_DROP_COUNT, WriteSet, compute_write_bytes, to_
 use crate::resources::{Account, Charge};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
-use hearthdb_protocol::service::ProposalId;
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_protocol::service::{PrefetchStep, ProposalId};
 use pins::Pins;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, Range};
@@ -149,6 +150,21 @@ impl Versions {
     /// Returns the part of `get_version_bytes` that is charged to individual snapshots.
     pub fn get_pinned_bytes(&self) -> usize {
         self.pins.get_version_bytes()
+    }
+
+    pub fn prefetch_pins(&self) {
+        self.pins.prefetch_states();
+    }
+
+    pub fn prefetch_oldest_commit(&self, step: PrefetchStep) {
+        match (self.pending.front(), step) {
+            (Some(commit), PrefetchStep::Second) => {
+                prefetch_memory(commit);
+                self.prefetch_pins();
+            }
+            (Some(commit), PrefetchStep::Third) => commit.writes.prefetch_entries(),
+            _ => {}
+        }
     }
 
     pub fn pin_applied_state(&self) -> Pin {

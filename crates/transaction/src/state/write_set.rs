@@ -8,6 +8,7 @@ pub(crate) use cursor_snapshots::CursorSerial;
 
 use bytes::Bytes;
 use cursor_snapshots::CursorSnapshots;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::drop_in_background;
 use hearthdb_document::copy_or_share;
 use hearthdb_protocol::limits::Limits;
@@ -22,6 +23,7 @@ const WRITE_OVERHEAD_BYTES: usize = 12;
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Option<Bytes>)>();
 /// Freeing this many entries takes about 50 microseconds.
 pub(crate) const MAX_INLINE_DROP_COUNT: usize = 1024;
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 8;
 
 /// Returns the bounds of `start..end` for `BTreeMap::range`, which panics if `start > end`.
 pub(crate) fn to_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
@@ -132,6 +134,20 @@ impl WriteSet {
 
     pub fn iter_range(&self, bounds: (Bound<&[u8]>, Bound<&[u8]>)) -> btree_map::Range<'_, Bytes, Option<Bytes>> {
         self.entries.range::<[u8], _>(bounds)
+    }
+
+    pub fn prefetch_entries(&self) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory(key);
+            prefetch_memory(value);
+        }
+    }
+
+    pub fn prefetch_rows(&self, includes_values: bool) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory::<[u8]>(key);
+            value.iter().filter(|_| includes_values).for_each(|value| prefetch_memory::<[u8]>(value));
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The pinned states of one database, and the memory of the replaced versions that only they retain.
 
 use crate::resources::Charge;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +25,10 @@ pub(super) struct Pins(Rc<RefCell<PinnedStates>>);
 impl Pins {
     pub fn new(memory: Charge) -> Self {
         Self(Rc::new(RefCell::new(PinnedStates { by_sequence: BTreeMap::new(), memory })))
+    }
+
+    pub fn prefetch_states(&self) {
+        prefetch_memory(&*self.0);
     }
 
     pub fn create_pin(&self, sequence: u64) -> Pin {
