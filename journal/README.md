@@ -107,6 +107,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 ## Operations
 
+- [Rolling upgrades](operations/cluster-version.md): one cluster version that spreads over the connections, not through the catalog.
 - [Bugs](operations/bugs.md)
 
 ## Performance

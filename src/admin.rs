@@ -6,6 +6,7 @@ mod listing;
 mod operations;
 mod regions;
 mod status;
+mod upgrade;
 mod users;
 
 pub use regions::build_add_region_command;
@@ -74,6 +75,9 @@ pub enum AdminCommand {
     /// Move all replicas off a store, so that it can be switched off
     #[command(alias = "decommissionStore")]
     DecommissionStore(Remote<regions::DecommissionArgs>),
+    /// Follow and finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Show the databases of a region with the most transaction conflicts
     #[command(alias = "listContendedDatabases")]
     ListContendedDatabases(Remote<regions::ContentionArgs>),
@@ -114,6 +118,7 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::AddRegion(remote) => remote.run_with(regions::add_region).await,
         AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
         AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
+        AdminCommand::Upgrade(command) => upgrade::run_command(command).await,
         AdminCommand::ListContendedDatabases(remote) => remote.run_with(regions::print_contention).await,
         AdminCommand::ListTopDatabases(remote) => remote.run_with(operations::print_top_databases).await,
         AdminCommand::ListOperations(remote) => remote.run_with(operations::print_operations).await,

@@ -18,6 +18,7 @@ mod layout;
 mod process;
 
 use crate::config::{CpuList, Override, parse_name, parse_range};
+use anyhow::Context;
 use control::ControlRequest;
 use std::num::NonZeroU8;
 use std::ops::RangeInclusive;
@@ -35,6 +36,9 @@ pub enum ClusterCommand {
         node: String,
         #[command(flatten)]
         loss: crate::quorum_override::LossArgs,
+        /// Run this executable instead of the launcher's, to try a rolling upgrade
+        #[arg(long, value_name = "FILE")]
+        binary: Option<PathBuf>,
         #[command(flatten)]
         cluster: DirectoryArg,
     },
@@ -110,7 +114,11 @@ pub struct StartArgs {
 pub async fn run_command(command: ClusterCommand) -> anyhow::Result<()> {
     let (cluster, request) = match command {
         ClusterCommand::Start(args) => return launcher::run_cluster(*args).await,
-        ClusterCommand::Restart { node, loss, cluster } => (cluster, ControlRequest::Restart { node, loss }),
+        ClusterCommand::Restart { node, loss, binary, cluster } => {
+            let resolve =
+                |path: PathBuf| path.canonicalize().with_context(|| format!("cannot find {}", path.display()));
+            (cluster, ControlRequest::Restart { node, loss, binary: binary.map(resolve).transpose()? })
+        }
         ClusterCommand::Isolate { node_or_region, cluster } => (cluster, ControlRequest::Isolate(node_or_region)),
         ClusterCommand::Heal(cluster) => (cluster, ControlRequest::Heal),
         ClusterCommand::AddStore { region, zone, cluster } => (cluster, ControlRequest::AddStore { region, zone }),

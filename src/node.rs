@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
-use hearthdb_runtime::{Node, NodeOptions, WorkerFactory, listen_for_shutdown_signal};
+use hearthdb_runtime::{Node, NodeOptions, VersionFile, WorkerFactory, listen_for_shutdown_signal};
 use rustix::fs::{FileType, fstat};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::backtrace::Backtrace;
@@ -121,7 +121,13 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         threads = options.worker_count,
         "starting"
     );
-    crate::run_async(async { Node::bind_ports(options)?.run_workers(factory, listen_for_shutdown_signal()?).await })
+    let data_path = config.data_dir.as_deref().filter(|_| role != NodeRole::Front);
+    let version_file = data_path.map(VersionFile::open).transpose();
+    let version_file = version_file.map_err(|error| source.locate_error(KeyError::new("data_dir", error)))?;
+    crate::run_async(async {
+        let node = Node::bind_ports(options)?.with_version_file(version_file).reload_on_hangup()?;
+        node.run_workers(factory, listen_for_shutdown_signal()?).await
+    })
 }
 
 /// Also makes a panic on any thread end the process, because the node's state may be inconsistent after it.

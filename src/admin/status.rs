@@ -12,13 +12,17 @@ const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store and every shard are healthy, no schema adoption fails, and no index is damaged
+    /// Exit with code 1 unless the catalog, every store and every shard are healthy, no schema adoption fails, no index is damaged, and no certificate is about to expire
     #[arg(long)]
     check: bool,
 }
 
 pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> anyhow::Result<()> {
-    let mut status = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
+    let [status, nodes] = [doc! {"describeCluster": 1}, doc! {"describeNodes": 1}];
+    let (mut status, nodes) =
+        tokio::try_join!(connection.run_admin_command(status), connection.run_admin_command(nodes))?;
+    let is_expiring = |node: &&Document| node.get_str("certificateState").is_ok_and(|state| state != "valid");
+    let expiring_nodes = Vec::from_iter(list_documents(&nodes, "nodes").filter(is_expiring).cloned());
     let catalog = status.get_document("catalog")?.clone();
     if !catalog.contains_key("error") {
         let reply = connection.run_admin_command(doc! {"listMoves": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
@@ -29,9 +33,12 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         let reply = connection.run_admin_command(doc! {"listSchemaFailures": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
         status.insert("schemaFailures", reply.get("failures"));
     }
-    let is_healthy =
-        is_catalog_healthy(&catalog) && failure_count == 0 && list_documents(&status, "regions").all(is_region_healthy);
+    let is_healthy = is_catalog_healthy(&catalog)
+        && failure_count == 0
+        && expiring_nodes.is_empty()
+        && list_documents(&status, "regions").all(is_region_healthy);
     if connection.prints_json {
+        status.insert("expiringCertificates", expiring_nodes);
         status.insert("isHealthy", is_healthy);
         print_reply(status, true)?;
     } else {
@@ -44,6 +51,11 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
             let rows = list_documents(&status, "schemaFailures").map(|row| format_fields(row, SCHEMA_FAILURES.columns));
             print_table(&["DATABASE", "SCHEMA", "ADOPTED", "FAILED", "REASON"], rows)?;
         }
+        let certificates = expiring_nodes.iter().map(|node| {
+            let expiry = node.get_datetime("certificateExpiry").and_then(|time| time.try_to_rfc3339_string());
+            [format_fields(node, &["node", "certificateState"]), vec![expiry.unwrap_or_default()]].concat()
+        });
+        print_table(&["NODE", "CERTIFICATE", "EXPIRY"], certificates)?;
         for region in list_documents(&status, "regions") {
             print_line("")?;
             print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(region, shard))?;

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
@@ -16,7 +16,7 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {
-    Restart { node: String, loss: LossArgs },
+    Restart { node: String, loss: LossArgs, binary: Option<PathBuf> },
     Isolate(String),
     Heal,
     AddStore { region: String, zone: Option<String> },

@@ -22,6 +22,7 @@ use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::net::UnixListener;
@@ -110,7 +111,7 @@ impl Launcher {
     /// Returns the text that the requesting command prints.
     async fn handle_request(self: &Rc<Self>, request: ControlRequest) -> anyhow::Result<String> {
         match request {
-            ControlRequest::Restart { node, loss } => self.restart_node(&node, loss).await,
+            ControlRequest::Restart { node, loss, binary } => self.restart_node(&node, loss, binary).await,
             ControlRequest::Isolate(name) => self.isolate_target(name),
             ControlRequest::Heal => {
                 self.conditions.take();
@@ -133,7 +134,7 @@ impl Launcher {
         self.files.write_layout(&layout)?;
         self.layout.replace(layout);
         self.publish_conditions()?;
-        let processes = new_nodes.iter().map(|node| self.start_node(node)).collect::<anyhow::Result<Vec<_>>>()?;
+        let processes = new_nodes.iter().map(|node| self.start_node(node, None)).collect::<anyhow::Result<Vec<_>>>()?;
         let wait_for_endpoints = |path| try_join_all(processes.iter().map(|process| process.wait_for_endpoint(path)));
         // The bootstrap binds ephemeral ports, which must not precede the nodes' own.
         wait_for_endpoints("/health").await?;
@@ -149,9 +150,9 @@ impl Launcher {
         self.files.remove_pending_init()
     }
 
-    fn start_node(self: &Rc<Self>, node: &LocalNode) -> anyhow::Result<NodeProcess> {
+    fn start_node(self: &Rc<Self>, node: &LocalNode, binary: Option<PathBuf>) -> anyhow::Result<NodeProcess> {
         let config_path = self.files.write_node_config(&self.layout.borrow(), node)?;
-        let process = NodeProcess::spawn_node(&self.files, node, &config_path)?;
+        let process = NodeProcess::spawn_node(&self.files, node, &config_path, binary)?;
         self.processes.borrow_mut().insert(node.name.clone(), process.clone());
         let (launcher, monitored_process) = (Rc::downgrade(self), process.clone());
         tokio::task::spawn_local(async move {
@@ -164,7 +165,12 @@ impl Launcher {
         self.update_description().map(|()| process)
     }
 
-    async fn restart_node(self: &Rc<Self>, name: &str, loss: LossArgs) -> anyhow::Result<String> {
+    async fn restart_node(
+        self: &Rc<Self>,
+        name: &str,
+        loss: LossArgs,
+        binary: Option<PathBuf>,
+    ) -> anyhow::Result<String> {
         let node = self.layout.borrow().find_node(name).with_context(|| format!("there is no node {name:?}"))?.clone();
         let get_running_process = || self.processes.borrow().get(name).filter(|process| process.is_running()).cloned();
         let mut readiness_timeout = RESTART_READINESS_TIMEOUT;
@@ -179,7 +185,7 @@ impl Launcher {
                 .with_context(|| format!("{name} is stopped"))?;
         }
         // A concurrent request may have started the node in the meantime.
-        let process = get_running_process().map_or_else(|| self.start_node(&node), Ok)?;
+        let process = get_running_process().map_or_else(|| self.start_node(&node, binary), Ok)?;
         process.wait_for_endpoint("/health").await?;
         timeout(readiness_timeout, process.wait_for_endpoint("/ready")).await.unwrap_or(Ok(()))?;
         let note = process.check_endpoint("/ready").await.err().map(|reason| format!(", but is not ready: {reason}"));

@@ -31,7 +31,12 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Must be called on the main thread, because the kernel kills the node when the spawning thread exits.
-    pub fn spawn_node(files: &ClusterFiles, node: &LocalNode, config_path: &Path) -> anyhow::Result<Self> {
+    pub fn spawn_node(
+        files: &ClusterFiles,
+        node: &LocalNode,
+        config_path: &Path,
+        binary: Option<PathBuf>,
+    ) -> anyhow::Result<Self> {
         let (name, log_path) = (node.name.clone(), files.get_log_path(node));
         let log = fs::OpenOptions::new().create(true).append(true).open(&log_path)?;
         let subcommand = match node.role {
@@ -40,7 +45,7 @@ impl NodeProcess {
             NodeRole::Catalog => "catalog",
         };
         // `/proc/self/exe` still names the launcher's own executable after the file has been replaced.
-        let executable = std::env::current_exe().ok().filter(|path| path.exists());
+        let executable = binary.or_else(|| std::env::current_exe().ok().filter(|path| path.exists()));
         let mut child = tokio::process::Command::new(executable.unwrap_or_else(|| "/proc/self/exe".into()))
             .args([subcommand, "--launcher-pid", &std::process::id().to_string(), "--config"])
             .arg(config_path)

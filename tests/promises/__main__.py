@@ -18,6 +18,7 @@ from promises.history import Fault, Plan, append_record, get_record_path, read_h
 from promises.loss_faults import LossInjector
 from promises.recorder import Recording
 from promises.stalls import StallIndex, describe_slowdown
+from promises.upgrade_faults import UpgradeInjector
 from promises.workload import record_clients
 
 SMALL_BUFFER_SETTINGS = (
@@ -54,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
         load.add_argument("--load-percent", type=float, help="the same, at this share of the measured saturation rate")
         command.add_argument("--load-databases", type=int, default=500, help="its databases per region (default: 500)")
     run.add_argument("--lossy", action="store_true", help="inject only the faults that lose commits")
+    run.add_argument("--upgrade-to", type=Path, metavar="BINARY", help="instead of faults, upgrade and roll back")
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
     run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
     run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
@@ -103,7 +105,10 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
         else:
             cleanup.enter_context(record_clients(directory, uris, arguments.seed, arguments.max_slowdown))
         with run_load(directory, uris, get_load_options(arguments)):
-            injector.run_schedule(arguments.duration_s, arguments.fault)
+            if arguments.upgrade_to:
+                UpgradeInjector(cluster, directory, arguments.seed, arguments.upgrade_to).run_upgrade()
+            else:
+                injector.run_schedule(arguments.duration_s, arguments.fault)
 
 
 def record_external_cluster(directory: Path, arguments: argparse.Namespace) -> None:

@@ -227,9 +227,9 @@ class Cluster:
     def resume_node(self, name: str) -> None:
         self._signal_node(name, signal.SIGCONT)
 
-    def restart_node(self, name: str) -> None:
+    def restart_node(self, name: str, binary: str | Path | None = None) -> None:
         """Starts a dead node on the current contents of its data directory."""
-        run_hearthdb("cluster", "restart", name, "--dir", self.directory)
+        run_hearthdb("cluster", "restart", name, "--dir", self.directory, *(["--binary", binary] if binary else []))
 
     def restart_nodes(self, *names: str, interval_s: float = 0) -> None:
         """Starts dead nodes `interval_s` apart, without waiting for the readiness of the earlier ones.

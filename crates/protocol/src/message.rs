@@ -1,6 +1,7 @@
 //! The envelope of everything that nodes send to each other.
 //!
 //! Delivery is unreliable: a message may be lost, delayed, duplicated or reordered. Every request is idempotent.
+//! The cluster version gates changes of the encoding: see `hearthdb_base::cluster_version`.
 
 use crate::activity::{ActivityRequest, ActivityResponse, RequestTrace};
 use crate::catalog::{CatalogRequest, CatalogResponse, DirectoryRequest, DirectoryResponse};
@@ -15,9 +16,6 @@ use crate::store::StoreMessage;
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
-
-/// The version of the message encoding. Nodes compare it when they connect.
-pub const PROTOCOL_VERSION: u16 = 4;
 
 /// Matches a response to its request. A worker counts up from a random value, so ids are unique across its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +78,8 @@ pub enum Request {
     ListContention,
     /// For a data shard.
     Activity(ActivityRequest),
+    /// For any shard. Answered with `Nodes`.
+    DescribeNodes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +97,7 @@ pub enum Response {
     /// Not a response but an unreliable notice: the statement has used so much time or memory that it must not be
     /// sent to another leader if this one is lost. Repeated for each resend.
     LongRunning,
+    Nodes(crate::node_report::NodeListing),
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.

@@ -5,8 +5,10 @@
 //! when the node is idle.
 
 use crate::message::Message;
+use crate::node_report::NodeReport;
 use crate::topology::NodeDescriptor;
 use bytes::Bytes;
+use hearthdb_base::cluster_version::ClusterVersion;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId, WorkClock};
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
@@ -103,6 +105,16 @@ pub trait Context: Environment {
     /// accepts a new process tries to connect back. Also true while accepting connections fails.
     fn is_unreachable(&self) -> bool {
         false
+    }
+
+    /// Returns the reports of this process and of those that are connected to any of its workers.
+    fn list_node_reports(&self) -> Vec<NodeReport> {
+        Vec::new()
+    }
+
+    /// Activates `version` for good. It spreads to every node, ahead of this worker's later messages.
+    fn finalize_cluster_version(&mut self, _version: ClusterVersion) -> Result<(), String> {
+        Err("the node's driver has no cluster version".to_owned())
     }
 
     fn send_message(&mut self, to: Address, message: &Message);

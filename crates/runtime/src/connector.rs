@@ -8,9 +8,9 @@ use crate::clock;
 use crate::handshake::{Authenticator, Hello, Transport};
 use crate::inbox::{Command, Inbox};
 use crate::listener::{accept_connections, configure_socket};
+use crate::node_state::NodeState;
 use crate::peers::LinkKey;
 use crate::stream::Stream;
-use crate::tls::TlsContext;
 use anyhow::Context;
 use hearthdb_base::NodeId;
 use rustls::pki_types::ServerName;
@@ -60,7 +60,7 @@ impl Reachability {
 pub struct Connector {
     pub reachability: Reachability,
     pub authenticator: Authenticator,
-    pub tls: Option<TlsContext>,
+    pub state: Arc<NodeState>,
     pub address_overrides: BTreeMap<String, String>,
     /// The configured addresses, for nodes that have announced none.
     pub fallback_addresses: BTreeMap<NodeId, String>,
@@ -178,7 +178,12 @@ impl Connector {
     }
 
     /// Without a `worker`, the connection is a probe.
-    async fn try_address(&self, worker: Option<u8>, link: LinkKey, address: &str) -> anyhow::Result<(Hello, Stream)> {
+    pub async fn try_address(
+        &self,
+        worker: Option<u8>,
+        link: LinkKey,
+        address: &str,
+    ) -> anyhow::Result<(Hello, Stream)> {
         timeout(ATTEMPT_TIMEOUT, self.open_connection(worker, link, address))
             .await
             .context("the handshake timed out")?
@@ -194,12 +199,12 @@ impl Connector {
         let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(&socket_addresses[..]));
         let mut socket = connection.await.context("the connection timed out")??;
         configure_socket(&socket, PEER_STALL_TIMEOUT)?;
-        let Some(tls) = &self.tls else {
+        let Some(tls) = &self.state.tls else {
             let remote = self.authenticate_acceptor(&mut socket, worker, link).await?;
             return Ok((remote, Stream::from_tcp(socket)?));
         };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let mut stream = tls.peer_connector.connect(ServerName::try_from(host.to_owned())?, socket).await?;
+        let mut stream = tls.get_peer_connector().connect(ServerName::try_from(host.to_owned())?, socket).await?;
         let remote = self.authenticate_acceptor(&mut stream, worker, link).await?;
         Ok((remote, Stream::from_tls(stream.into())?))
     }
@@ -244,10 +249,10 @@ impl Connector {
 
     async fn accept_connection(&self, mut socket: TcpStream) -> anyhow::Result<(Hello, Stream)> {
         configure_socket(&socket, PEER_STALL_TIMEOUT)?;
-        let Some(tls) = &self.tls else {
+        let Some(tls) = &self.state.tls else {
             return Ok((self.authenticator.accept_handshake(&mut socket).await?, Stream::from_tcp(socket)?));
         };
-        let mut stream = tls.peer_acceptor.accept(socket).await?;
+        let mut stream = tls.get_peer_acceptor().accept(socket).await?;
         Ok((self.authenticator.accept_handshake(&mut stream).await?, Stream::from_tls(stream.into())?))
     }
 }

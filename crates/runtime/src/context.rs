@@ -6,8 +6,10 @@ use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, WORK_CLOCK};
 use crate::peers::Peers;
 use bytes::Bytes;
+use hearthdb_base::cluster_version::ClusterVersion;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, WorkClock};
 use hearthdb_protocol::message::Message;
+use hearthdb_protocol::node_report::NodeReport;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::{ConnectionId, Context, Environment};
 use rand::RngCore;
@@ -69,6 +71,14 @@ impl Context for LoopContext {
 
     fn is_unreachable(&self) -> bool {
         self.peers.is_unreachable()
+    }
+
+    fn list_node_reports(&self) -> Vec<NodeReport> {
+        self.peers.get_node_state().list_reports()
+    }
+
+    fn finalize_cluster_version(&mut self, version: ClusterVersion) -> Result<(), String> {
+        self.peers.get_node_state().finalize_version(version).map_err(|error| format!("{error:#}"))
     }
 
     fn register_peer(&mut self, node: &NodeDescriptor) {

@@ -1,4 +1,4 @@
-//! The framing of messages between nodes. The handshake carries the format's version.
+//! The framing of messages between nodes. The handshake carries the cluster version.
 //!
 //! ```text
 //! payload length: u32 LE | CRC-32C of the payload: u32 LE | payload: one postcard-encoded `Frame`
@@ -12,7 +12,7 @@ const HEADER_BYTES: usize = 8;
 /// Well above the largest message without segments, such as a region's map. A receiver allocates only for bytes that have arrived.
 const MAX_PAYLOAD_BYTES: usize = 1 << 30;
 
-/// `M` is a `Message` or a reference to one. All variants but the first belong to `segmentation`.
+/// `M` is a `Message` or a reference to one. All variants but the first and `Report` belong to `segmentation`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame<'a, M> {
     Message(M),
@@ -30,6 +30,8 @@ pub enum Frame<'a, M> {
     Acknowledgement {
         byte_count: usize,
     },
+    /// See `node_state`.
+    Report(Box<hearthdb_protocol::node_report::NodeReport>),
 }
 
 /// Serde would otherwise serialize a slice one byte at a time.

@@ -1,5 +1,5 @@
 use crate::frame::{Frame, decode_frame, encode_frame};
-use crate::handshake::{Authenticator, NodeIdentity};
+use crate::handshake::tests::create_authenticator;
 use crate::secret::Secret;
 use crate::segmentation::Reassembly;
 use hearthdb_base::{Address, NodeId, RegionId, ShardId};
@@ -46,9 +46,7 @@ fn fuzz_peer_frames() {
 #[test]
 fn fuzz_peer_handshakes() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let identity = NodeIdentity { name: "store".into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
-    let authenticator =
-        Authenticator { identity, cluster_id: None, peer_address: String::new(), secret: Secret::generate() };
+    let authenticator = create_authenticator("store", &Secret::generate());
     let mut transport = tokio::io::join(tokio::io::empty(), Vec::new());
     let destination = Address { node: NodeId::from_name("store"), worker: 1 };
     runtime.block_on(authenticator.initiate_handshake(&mut transport, 0, destination, Channel::Bulk)).unwrap_err();

@@ -6,21 +6,28 @@
 //! initiator -> acceptor: HMAC-SHA-256(secret, "initiator" | both hellos)
 //! acceptor -> initiator: HMAC-SHA-256(secret, "acceptor" | both hellos)
 //!
-//! hello: "HRTH" | protocol version: u16 LE | length: u16 LE | postcard-encoded `Hello`
+//! hello: "HRTH" | 4: u16 LE | length: u16 LE | postcard-encoded `Hello`
 //! ```
 //! Each hello contains a random challenge, so a proof cannot be replayed, and the labels prevent reflection. The
 //! acceptor proves itself last, so an unauthenticated initiator obtains nothing that depends on the secret.
+//!
+//! The proofs cover the hellos as they were sent, and a reader ignores trailing bytes, so a release can append fields.
 
+use crate::node_state::{IncompatiblePeerError, check_peer_versions};
 use crate::secret::Secret;
 use anyhow::{Context, ensure};
 use hearthdb_base::{Address, NodeId};
-use hearthdb_protocol::message::{Channel, PROTOCOL_VERSION};
+use hearthdb_protocol::message::Channel;
+use hearthdb_protocol::node_report::NodeVersions;
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
+use std::io::ErrorKind;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: [u8; 4] = *b"HRTH";
+/// Permanent. The releases up to abacb91 sent the version of their node protocol here, and accept no other.
+const HELLO_FORMAT: u16 = 4;
 const INITIATOR_LABEL: &str = "initiator";
 const ACCEPTOR_LABEL: &str = "acceptor";
 
@@ -49,6 +56,7 @@ pub struct Hello {
     pub peer_address: String,
     /// The initiator only shows the acceptor that it is reachable. The connection ends with the handshake.
     pub is_probe: bool,
+    versions: NodeVersions,
 }
 
 impl Hello {
@@ -72,12 +80,12 @@ impl Hello {
         Ok(())
     }
 
-    fn check_cluster_id(&self, remote: &Self) -> anyhow::Result<()> {
+    fn check_cluster(&self, remote: &Self) -> anyhow::Result<()> {
         if let (Some(own_id), Some(remote_id)) = (&self.cluster_id, &remote.cluster_id) {
             let name = &remote.node.name;
             ensure!(own_id == remote_id, "node {name:?} has cluster_id={remote_id:?}, expected {own_id:?}");
         }
-        Ok(())
+        check_peer_versions(self.versions, &remote.node.name, remote.versions)
     }
 }
 
@@ -86,6 +94,7 @@ pub struct Authenticator {
     pub cluster_id: Option<String>,
     pub peer_address: String,
     pub secret: Secret,
+    pub get_versions: Box<dyn Fn() -> NodeVersions + Send + Sync>,
 }
 
 impl Authenticator {
@@ -107,24 +116,24 @@ impl Authenticator {
     }
 
     async fn send_handshake(&self, transport: &mut impl Transport, local: Hello) -> anyhow::Result<Hello> {
-        write_hello(transport, &local).await?;
-        let remote = read_hello(transport).await?;
+        let local_bytes = write_hello(transport, &local).await?;
+        let (remote, remote_bytes) = read_hello(transport).await?;
         remote.check_source(local.destination)?;
-        local.check_cluster_id(&remote)?;
-        write_proof(transport, self.build_mac(INITIATOR_LABEL, &local, &remote)?).await?;
-        verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local, &remote)?).await?;
+        local.check_cluster(&remote)?;
+        write_proof(transport, self.build_mac(INITIATOR_LABEL, &local_bytes, &remote_bytes)?).await?;
+        verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local_bytes, &remote_bytes)?).await?;
         Ok(remote)
     }
 
     /// Returns the initiator's authenticated hello, whose destination is a worker of this node.
     pub async fn accept_handshake(&self, transport: &mut impl Transport) -> anyhow::Result<Hello> {
-        let remote = read_hello(transport).await?;
+        let (remote, remote_bytes) = read_hello(transport).await?;
         let local = self.build_hello(remote.destination.worker, remote.get_source(), remote.channel);
-        write_hello(transport, &local).await?;
+        let local_bytes = write_hello(transport, &local).await?;
         local.check_source(remote.destination)?;
-        local.check_cluster_id(&remote)?;
-        verify_proof(transport, self.build_mac(INITIATOR_LABEL, &remote, &local)?).await?;
-        write_proof(transport, self.build_mac(ACCEPTOR_LABEL, &remote, &local)?).await?;
+        local.check_cluster(&remote)?;
+        verify_proof(transport, self.build_mac(INITIATOR_LABEL, &remote_bytes, &local_bytes)?).await?;
+        write_proof(transport, self.build_mac(ACCEPTOR_LABEL, &remote_bytes, &local_bytes)?).await?;
         Ok(remote)
     }
 
@@ -139,31 +148,40 @@ impl Authenticator {
             cluster_id,
             peer_address: self.peer_address.clone(),
             is_probe: false,
+            versions: (self.get_versions)(),
         }
     }
 
-    fn build_mac(&self, label: &str, initiator: &Hello, acceptor: &Hello) -> anyhow::Result<Hmac<Sha256>> {
+    fn build_mac(&self, label: &str, initiator: &[u8], acceptor: &[u8]) -> anyhow::Result<Hmac<Sha256>> {
         let mac = Hmac::<Sha256>::new_from_slice(self.secret.expose_text().as_bytes()).expect("HMAC accepts any key");
         Ok(mac.chain_update(postcard::to_stdvec(&(label, initiator, acceptor))?))
     }
 }
 
-async fn write_hello(transport: &mut impl Transport, hello: &Hello) -> anyhow::Result<()> {
+/// Returns the encoded `hello`.
+async fn write_hello(transport: &mut impl Transport, hello: &Hello) -> anyhow::Result<Vec<u8>> {
     let body = postcard::to_stdvec(hello)?;
     let length = u16::try_from(body.len()).context("the node's name or region is too long")?;
-    transport.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &length.to_le_bytes(), &body].concat()).await?;
-    Ok(transport.flush().await?)
+    transport.write_all(&[&MAGIC[..], &HELLO_FORMAT.to_le_bytes(), &length.to_le_bytes(), &body].concat()).await?;
+    transport.flush().await?;
+    Ok(body)
 }
 
-async fn read_hello(transport: &mut impl Transport) -> anyhow::Result<Hello> {
+async fn read_hello(transport: &mut impl Transport) -> anyhow::Result<(Hello, Vec<u8>)> {
     let mut magic = [0; MAGIC.len()];
-    transport.read_exact(&mut magic).await.context("the peer sent no hello")?;
+    transport.read_exact(&mut magic).await.map_err(|error| match error.kind() {
+        ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => {
+            let message = "the peer closed the connection without a hello, as the releases up to abacb91 do";
+            anyhow::Error::new(error).context(IncompatiblePeerError(message.to_owned()))
+        }
+        _ => anyhow::Error::new(error).context("the peer sent no hello"),
+    })?;
     ensure!(magic == MAGIC, "the peer is not a HearthDB node, or only one side uses TLS");
     let version = transport.read_u16_le().await?;
-    ensure!(version == PROTOCOL_VERSION, "the peer uses protocol version {version}, expected {PROTOCOL_VERSION}");
+    ensure!(version == HELLO_FORMAT, "the peer uses protocol version {version}, expected {HELLO_FORMAT}");
     let mut body = vec![0; transport.read_u16_le().await?.into()];
     transport.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).context("cannot decode the peer's hello")
+    Ok((postcard::from_bytes(&body).context("cannot decode the peer's hello")?, body))
 }
 
 async fn write_proof(transport: &mut impl Transport, mac: Hmac<Sha256>) -> anyhow::Result<()> {
@@ -178,12 +196,14 @@ async fn verify_proof(transport: &mut impl Transport, mac: Hmac<Sha256>) -> anyh
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
+    use hearthdb_base::cluster_version::{ClusterVersion, SUPPORTED_VERSIONS, VersionRange};
 
-    fn create_authenticator(name: &str, secret: &Secret) -> Authenticator {
+    pub fn create_authenticator(name: &str, secret: &Secret) -> Authenticator {
         let identity = NodeIdentity { name: name.into(), region: "us-east".into(), start_id: 1, worker_count: 2 };
-        Authenticator { identity, cluster_id: None, peer_address: String::new(), secret: secret.clone() }
+        let get_versions = Box::new(|| NodeVersions { supported: SUPPORTED_VERSIONS, finalized: None });
+        Authenticator { identity, cluster_id: None, peer_address: String::new(), secret: secret.clone(), get_versions }
     }
 
     /// Connects node `a` to node `b`, and returns both results, the initiator's first.
@@ -237,6 +257,43 @@ mod tests {
                 assert!(result.err().is_none_or(|error| error.to_string().contains("cluster_id")));
             }
         }
+    }
+
+    #[tokio::test]
+    async fn reject_an_unsupported_finalized_version_on_both_sides() {
+        let (secret, max) = (Secret::generate(), ClusterVersion(SUPPORTED_VERSIONS.max.0 + 1));
+        for finalized in [None, Some(max)] {
+            let (mut initiator_end, mut acceptor_end) = tokio::io::duplex(1024);
+            let destination = Address { node: NodeId::from_name("b"), worker: 0 };
+            let versions = NodeVersions { supported: VersionRange { max, ..SUPPORTED_VERSIONS }, finalized };
+            let initiator = create_authenticator("a", &secret);
+            let acceptor =
+                Authenticator { get_versions: Box::new(move || versions), ..create_authenticator("b", &secret) };
+            let results = tokio::join!(
+                async move { initiator.initiate_handshake(&mut initiator_end, 0, destination, Channel::Bulk).await },
+                async move { acceptor.accept_handshake(&mut acceptor_end).await }
+            );
+            for result in <[_; 2]>::from(results) {
+                assert_eq!(result.err().map(|error| error.is::<IncompatiblePeerError>()), finalized.map(|_| true));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn authenticate_a_hello_with_an_appended_field() {
+        let secret = Secret::generate();
+        let [initiator, acceptor] = ["a", "b"].map(|name| create_authenticator(name, &secret));
+        let (mut initiator_end, mut acceptor_end) = tokio::io::duplex(1024);
+        let hello = initiator.build_hello(0, Address { node: NodeId::from_name("b"), worker: 0 }, Channel::Bulk);
+        let body = postcard::to_stdvec(&(hello, "a later field")).unwrap();
+        let initiate = async {
+            let header = [HELLO_FORMAT, body.len() as u16].map(u16::to_le_bytes);
+            initiator_end.write_all(&[&MAGIC[..], header.as_flattened(), &body].concat()).await?;
+            let (_, remote_bytes) = read_hello(&mut initiator_end).await?;
+            write_proof(&mut initiator_end, initiator.build_mac(INITIATOR_LABEL, &body, &remote_bytes)?).await?;
+            verify_proof(&mut initiator_end, initiator.build_mac(ACCEPTOR_LABEL, &body, &remote_bytes)?).await
+        };
+        tokio::try_join!(initiate, acceptor.accept_handshake(&mut acceptor_end)).unwrap();
     }
 
     #[tokio::test]

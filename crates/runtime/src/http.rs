@@ -1,9 +1,12 @@
 //! Serves `/metrics`, `/health` and `/ready` on the control thread.
 
+use crate::certificate_watch::explain_expired_certificate;
 use crate::clock;
 use crate::handshake::Transport;
 use crate::inbox::{Command, Inbox};
 use crate::listener::accept_connections;
+use crate::node_state::NodeState;
+use crate::tls::TlsContext;
 use hearthdb_protocol::worker::WorkerStatus;
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
@@ -14,7 +17,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
-use tokio_rustls::TlsAcceptor;
 
 const MAX_CONNECTION_COUNT: usize = 64;
 /// A worker that does not report its status within this time counts as unhealthy.
@@ -43,19 +45,25 @@ pub async fn run_metrics_upkeep() {
     }
 }
 
-pub async fn serve_http(listener: TcpListener, tls_acceptor: Option<TlsAcceptor>, inboxes: Arc<[Arc<Inbox>]>) {
+pub async fn serve_http(
+    listener: TcpListener,
+    tls: Option<TlsContext>,
+    state: Arc<NodeState>,
+    inboxes: Arc<[Arc<Inbox>]>,
+) {
     accept_connections(
         listener,
         "http",
         MAX_CONNECTION_COUNT,
         || (),
         |socket, permit| {
-            let (tls_acceptor, inboxes) = (tls_acceptor.clone(), inboxes.clone());
+            let (state, inboxes) = (state.clone(), inboxes.clone());
+            let tls_acceptor = tls.as_ref().map(TlsContext::get_client_acceptor);
             async move {
                 let _permit = permit;
                 match tls_acceptor {
-                    Some(acceptor) => serve_connection(acceptor.accept(socket).await?, &inboxes).await,
-                    None => serve_connection(socket, &inboxes).await,
+                    Some(acceptor) => serve_connection(acceptor.accept(socket).await?, &state, &inboxes).await,
+                    None => serve_connection(socket, &state, &inboxes).await,
                 }
             }
         },
@@ -63,11 +71,11 @@ pub async fn serve_http(listener: TcpListener, tls_acceptor: Option<TlsAcceptor>
     .await;
 }
 
-async fn serve_connection(transport: impl Transport, inboxes: &[Arc<Inbox>]) -> anyhow::Result<()> {
+async fn serve_connection(transport: impl Transport, state: &NodeState, inboxes: &[Arc<Inbox>]) -> anyhow::Result<()> {
     let service = hyper::service::service_fn(|request: Request<_>| async move {
         let (status, body) = match request.uri().path() {
             "/metrics" => (StatusCode::OK, render_metrics()),
-            path @ ("/health" | "/ready") => match find_problem(inboxes, path == "/ready").await {
+            path @ ("/health" | "/ready") => match find_problem(state, inboxes, path == "/ready").await {
                 None => (StatusCode::OK, "ok\n".to_owned()),
                 Some(problem) => (StatusCode::SERVICE_UNAVAILABLE, problem),
             },
@@ -78,8 +86,14 @@ async fn serve_connection(transport: impl Transport, inboxes: &[Arc<Inbox>]) -> 
     Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(transport), service).await?)
 }
 
-/// Describes the first worker that is unresponsive or, if `requires_readiness`, not ready.
-async fn find_problem(inboxes: &[Arc<Inbox>], requires_readiness: bool) -> Option<String> {
+/// Describes the first worker that is unresponsive or, if `requires_readiness`, anything that is not ready.
+async fn find_problem(state: &NodeState, inboxes: &[Arc<Inbox>], requires_readiness: bool) -> Option<String> {
+    if let Some(reason) = state.get_startup_wait_reason() {
+        return requires_readiness.then(|| reason + "\n");
+    }
+    if let Some(reason) = explain_expired_certificate(state).filter(|_| requires_readiness) {
+        return Some(reason + "\n");
+    }
     for (worker_index, inbox) in inboxes.iter().enumerate() {
         let (sender, receiver) = oneshot::channel();
         inbox.send_command(Command::GetStatus(sender));

@@ -3,6 +3,7 @@
 use crate::clients::ClientPermit;
 use crate::inbox::{Command, Inbox};
 use crate::stream::Stream;
+use crate::tls::TlsContext;
 use anyhow::Context;
 use rustix::net::sockopt;
 use std::io;
@@ -11,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_rustls::TlsAcceptor;
 
 const LISTEN_BACKLOG: u32 = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -83,7 +83,7 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
 pub async fn accept_clients(
     listener: TcpListener,
     max_connection_count: usize,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<TlsContext>,
     inboxes: Arc<[Arc<Inbox>]>,
 ) {
     let workers: Vec<_> = inboxes.iter().map(|inbox| (inbox.clone(), Arc::new(()))).collect();
@@ -96,7 +96,7 @@ pub async fn accept_clients(
             let least_loaded = workers.iter().min_by_key(|(_, reference)| Arc::strong_count(reference));
             let (inbox, worker_reference) = least_loaded.expect("a node has at least one worker").clone();
             let permit = ClientPermit { _node_permit: node_permit, _worker_reference: worker_reference };
-            let tls_acceptor = tls_acceptor.clone();
+            let tls_acceptor = tls.as_ref().map(TlsContext::get_client_acceptor);
             async move {
                 configure_socket(&socket, CLIENT_STALL_TIMEOUT)?;
                 socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;

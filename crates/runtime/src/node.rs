@@ -1,8 +1,10 @@
 //! Starts the threads and listeners of one node, and shuts them down.
 
+use crate::certificate_watch::watch_certificates;
 use crate::clients::Clients;
 use crate::connector::Connector;
 use crate::context::LoopContext;
+use crate::conversion_gate::wait_for_peer_agreement;
 use crate::delivery_queue::DeliveryQueue;
 use crate::event_loop::EventLoop;
 use crate::handshake::{Authenticator, NodeIdentity};
@@ -11,11 +13,13 @@ use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
 use crate::listener::{accept_clients, bind_listener};
 use crate::network_conditions::ConditionsReader;
+use crate::node_state::NodeState;
 use crate::pacing::Pacer;
 use crate::peers::Peers;
 use crate::secret::Secret;
 use crate::settings::RuntimeSettings;
 use crate::tls::TlsContext;
+use crate::version_file::VersionFile;
 use anyhow::Context as _;
 use hearthdb_base::{Address, JobId, NodeId};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
@@ -30,7 +34,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -69,6 +73,8 @@ pub struct Node {
     options: NodeOptions,
     listener: TcpListener,
     metrics_listener: TcpListener,
+    version_file: Option<VersionFile>,
+    hangup: Option<Signal>,
 }
 
 impl Node {
@@ -77,7 +83,19 @@ impl Node {
             listener: bind_listener(options.listen_address)?,
             metrics_listener: bind_listener(options.metrics_address)?,
             options,
+            version_file: None,
+            hangup: None,
         })
+    }
+
+    /// A node with a data directory needs that directory's file.
+    pub fn with_version_file(self, version_file: Option<VersionFile>) -> Self {
+        Self { version_file, ..self }
+    }
+
+    /// Makes SIGHUP reload the certificates instead of ending the process.
+    pub fn reload_on_hangup(self) -> io::Result<Self> {
+        Ok(Self { hangup: Some(signal(SignalKind::hangup())?), ..self })
     }
 
     pub fn get_listen_address(&self) -> io::Result<SocketAddr> {
@@ -90,30 +108,39 @@ impl Node {
 
     /// Runs the workers until all have stopped or one has failed. `shutdown_request` starts a graceful shutdown.
     pub async fn run_workers(self, factory: WorkerFactory, shutdown_request: impl Future) -> anyhow::Result<()> {
-        let Self { mut options, listener, metrics_listener } = self;
+        let Self { mut options, listener, metrics_listener, version_file, hangup } = self;
         let descriptor_limit = reserve_descriptors(&listener)?;
         let max_connection_count = (options.max_client_connections as u64)
             .min(descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR)
             as usize;
         options.max_client_connections = max_connection_count;
         let options = Arc::new(options);
-        let connector = Arc::new(create_connector(&options)?);
+        let state = Arc::new(NodeState::new(options.descriptor.clone(), options.tls.clone(), version_file));
+        let connector = Arc::new(create_connector(&options, state.clone())?);
         let inboxes = connector.inboxes.clone();
-        let mut workers = pin!(start_workers(&options, &connector, &factory)?);
 
         let mut tasks = JoinSet::new();
         tasks.spawn(run_metrics_upkeep());
-        let client_acceptor = options.tls.as_ref().map(|tls| tls.client_acceptor.clone());
-        let metrics_acceptor = client_acceptor.clone().filter(|_| !options.metrics_address.ip().is_loopback());
-        tasks.spawn(serve_http(metrics_listener, metrics_acceptor, inboxes.clone()));
+        if let Some(hangup) = hangup {
+            tasks.spawn(watch_certificates(state.clone(), hangup));
+        }
+        let metrics_tls = options.tls.clone().filter(|_| !options.metrics_address.ip().is_loopback());
+        tasks.spawn(serve_http(metrics_listener, metrics_tls, state.clone(), inboxes.clone()));
         let client_task = if options.descriptor.role == NodeRole::Front {
             tracing::info!(max_connection_count, descriptor_limit, "accepting clients");
-            Some(tasks.spawn(accept_clients(listener, max_connection_count, client_acceptor, inboxes.clone())))
+            Some(tasks.spawn(accept_clients(listener, max_connection_count, options.tls.clone(), inboxes.clone())))
         } else {
-            tasks.spawn(connector.accept_peers(listener));
+            tasks.spawn(connector.clone().accept_peers(listener));
             None
         };
 
+        let mut shutdown_request = pin!(shutdown_request);
+        tokio::select! {
+            biased;
+            () = wait_for_peer_agreement(&connector) => state.store_active_version()?,
+            _ = &mut shutdown_request => return Ok(()),
+        }
+        let mut workers = pin!(start_workers(&options, &connector, &factory)?);
         tokio::select! {
             result = &mut workers => return result,
             _ = shutdown_request => tracing::info!("shutting down"),
@@ -147,7 +174,7 @@ fn reserve_descriptors(any_socket: &TcpListener) -> anyhow::Result<u64> {
     Ok(limit)
 }
 
-fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
+fn create_connector(options: &NodeOptions, state: Arc<NodeState>) -> io::Result<Connector> {
     let identity = NodeIdentity {
         name: options.descriptor.name.clone(),
         region: options.descriptor.region.clone(),
@@ -161,8 +188,12 @@ fn create_connector(options: &NodeOptions) -> io::Result<Connector> {
             cluster_id: options.cluster_id.clone(),
             peer_address: options.descriptor.peer_address.clone(),
             secret: options.cluster_secret.clone(),
+            get_versions: Box::new({
+                let state = state.clone();
+                move || state.get_versions()
+            }),
         },
-        tls: options.tls.clone(),
+        state,
         address_overrides: options.peer_address_overrides.clone(),
         fallback_addresses: options.fallback_peer_addresses.clone(),
         reachability: Default::default(),

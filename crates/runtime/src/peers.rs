@@ -16,10 +16,12 @@ use crate::connector::{Connector, PEER_STALL_TIMEOUT};
 use crate::delivery_queue::DeliveryQueue;
 use crate::frame::{Frame, decode_frame, encode_frame};
 use crate::handshake::{Hello, NodeIdentity};
+use crate::node_state::NodeState;
 use crate::segmentation::{Reassembly, SendQueue};
 use crate::stream::{Stream, Token};
 use hearthdb_base::{Address, Instant, NodeId};
 use hearthdb_protocol::message::{Channel, Message};
+use hearthdb_protocol::node_report::NodeReport;
 use hearthdb_protocol::topology::NodeDescriptor;
 use hearthdb_protocol::worker::Event;
 use metrics::{Counter, counter};
@@ -79,6 +81,8 @@ struct RegisteredAddress {
 struct Connection {
     link: LinkKey,
     remote: NodeIdentity,
+    /// Keeps the peer in `NodeState::list_reports`.
+    report: Option<Arc<NodeReport>>,
     handshake_start_time: Instant,
     /// An address at which the remote process listens.
     confirmed_address: String,
@@ -145,6 +149,8 @@ pub struct Peers {
     /// Connections to write to at the end of this iteration.
     pending_indexes: Vec<usize>,
     next_stall_check_time: Instant,
+    /// Every connection has had the node's report with this number.
+    sent_report_number: u64,
     metrics: PeerMetrics,
 }
 
@@ -160,6 +166,7 @@ impl Peers {
             connections: Slab::new(),
             pending_indexes: Vec::new(),
             next_stall_check_time: Instant::default(),
+            sent_report_number: 0,
             metrics: PeerMetrics::new(local_address.worker),
         }
     }
@@ -172,6 +179,28 @@ impl Peers {
         self.connector.is_unreachable()
     }
 
+    pub fn get_node_state(&self) -> &NodeState {
+        &self.connector.state
+    }
+
+    fn encode_report(&self) -> Vec<u8> {
+        let (frame, mut output) = (Frame::Report(Box::new(self.connector.state.build_report())), Vec::new());
+        encode_frame(&frame, &mut output).expect("a report is small");
+        output
+    }
+
+    /// Must precede every message, because one may depend on a cluster version that another thread has just activated.
+    fn send_changed_report(&mut self) {
+        let number = self.connector.state.get_report_number();
+        if mem::replace(&mut self.sent_report_number, number) != number {
+            let frame = self.encode_report();
+            for index in Vec::from_iter(self.connections.iter().map(|(index, _)| index)) {
+                self.connections[index].stream.get_output_buffer().extend_from_slice(&frame);
+                self.mark_pending(index);
+            }
+        }
+    }
+
     pub fn register_peer(&mut self, node: &NodeDescriptor) {
         let address = self.connector.address_overrides.get(&node.name).unwrap_or(&node.peer_address);
         if !address.is_empty() {
@@ -182,6 +211,7 @@ impl Peers {
     }
 
     pub fn send_message(&mut self, to: Address, message: &Message) {
+        self.send_changed_report();
         let key = LinkKey { address: to, channel: message.get_channel() };
         match self.prepare_output(key).map(|(output, large_messages)| large_messages.add_message(message, output)) {
             Some(Ok(())) => return self.metrics.sent_messages.increment(1),
@@ -244,16 +274,18 @@ impl Peers {
         if let Some(old_index) = self.links.get(&key).and_then(|link| link.connection_indexes[slot]) {
             self.remove_connection(old_index, "a new connection replaces it");
         }
+        let report_frame = self.encode_report();
         let link = self.links.entry(key).or_default();
         link.is_connecting &= !is_outbound;
         link.failure_count = 0;
-        *stream.get_output_buffer() = mem::take(&mut link.queued_frames);
+        *stream.get_output_buffer() = [report_frame, mem::take(&mut link.queued_frames)].concat();
         let is_latency_critical =
             key.channel == Channel::Interactive && remote.node.region == self.connector.authenticator.identity.region;
         let address = self.connector.address_overrides.get(&remote.node.name).unwrap_or(&remote.peer_address);
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
+            report: None,
             handshake_start_time,
             confirmed_address: address.clone(),
             unanswered_write_time: None,
@@ -339,7 +371,7 @@ impl Peers {
 
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
         self.connections[index].unanswered_write_time = None;
-        let Connection { link, stream, partial_frame, large_messages, window_bytes, reassembly, .. } =
+        let Connection { link, stream, partial_frame, large_messages, window_bytes, reassembly, report, .. } =
             &mut self.connections[index];
         // The rest of a long frame is received in place, so that it is not copied for every read.
         let is_in_place = partial_frame.len() > MAX_MOVED_FRAME_BYTES;
@@ -362,6 +394,10 @@ impl Peers {
                 Frame::Segment { id, data } => {
                     segment_bytes += data.len();
                     reassembly.add_segment(id, data)?
+                }
+                Frame::Report(new_report) => {
+                    *report = Some(self.connector.state.accept_report(*new_report)?);
+                    None
                 }
                 Frame::Acknowledgement { byte_count } => {
                     large_messages.handle_acknowledgement(clock::get_time(), byte_count)?;
@@ -400,6 +436,7 @@ impl Peers {
 
     /// Writes once to each connection that has new output or has become writable.
     pub fn write_connections(&mut self, poller: &OwnedFd) {
+        self.send_changed_report();
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
             self.write_connection(index, poller);

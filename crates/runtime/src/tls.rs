@@ -2,6 +2,7 @@
 
 use crate::secret::{Secret, write_private_file};
 use anyhow::{Context, ensure};
+use hearthdb_protocol::node_report::CertificateExpiry;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
@@ -13,13 +14,17 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::{Duration, SystemTime};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_cert::der::Decode;
 
 const DAY: Duration = Duration::from_hours(24);
 const AUTHORITY_VALIDITY_DAYS: u32 = 3650;
 const NODE_VALIDITY_DAYS: u32 = 730;
+/// The warning starts this long before the expiry, or for a short-lived certificate in the last tenth of its validity.
+const MAX_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
+const VALIDITY_PER_WARNING_PERIOD: u32 = 10;
 
 /// The `[tls]` table of a node's configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,25 +45,73 @@ pub struct CertificateFiles {
     pub key_file: PathBuf,
 }
 
+/// All clones share the configurations, which a reload replaces for new connections.
 #[derive(Clone)]
 pub struct TlsContext {
-    pub(crate) client_acceptor: TlsAcceptor,
-    /// Requires a certificate from the connecting node.
-    pub(crate) peer_acceptor: TlsAcceptor,
-    pub(crate) peer_connector: TlsConnector,
+    files: Arc<TlsFiles>,
+    configurations: Arc<RwLock<Configurations>>,
 }
 
 impl TlsContext {
     pub fn load(files: &TlsFiles) -> anyhow::Result<Self> {
+        Ok(Self { configurations: Arc::new(Configurations::load(files)?.into()), files: Arc::new(files.clone()) })
+    }
+
+    /// Changes nothing on failure.
+    pub(crate) fn reload_files(&self) -> anyhow::Result<()> {
+        *self.configurations.write().expect("a panic ends the process") = Configurations::load(&self.files)?;
+        Ok(())
+    }
+
+    pub(crate) fn get_client_acceptor(&self) -> TlsAcceptor {
+        self.lock_configurations().client_acceptor.clone()
+    }
+
+    pub(crate) fn get_peer_acceptor(&self) -> TlsAcceptor {
+        self.lock_configurations().peer_acceptor.clone()
+    }
+
+    pub(crate) fn get_peer_connector(&self) -> TlsConnector {
+        self.lock_configurations().peer_connector.clone()
+    }
+
+    /// Returns the configuration key and the expiry of each certificate file.
+    pub(crate) fn list_expiries(&self) -> Vec<(&'static str, CertificateExpiry)> {
+        self.lock_configurations().expiries.clone()
+    }
+
+    pub(crate) fn get_earliest_expiry(&self) -> CertificateExpiry {
+        let expiries = self.list_expiries().into_iter().map(|(_, expiry)| expiry);
+        expiries.reduce(select_earlier_times).expect("a node has a certificate")
+    }
+
+    fn lock_configurations(&self) -> RwLockReadGuard<'_, Configurations> {
+        self.configurations.read().expect("a panic ends the process")
+    }
+}
+
+struct Configurations {
+    client_acceptor: TlsAcceptor,
+    /// Requires a certificate from the connecting node.
+    peer_acceptor: TlsAcceptor,
+    peer_connector: TlsConnector,
+    expiries: Vec<(&'static str, CertificateExpiry)>,
+}
+
+impl Configurations {
+    fn load(files: &TlsFiles) -> anyhow::Result<Self> {
         let mut roots = RootCertStore::empty();
-        for certificate in load_certificates(&files.ca_file).context("tls.ca_file")? {
-            roots.add(certificate).context("tls.ca_file")?;
+        let authorities = load_certificates(&files.ca_file).context("tls.ca_file")?;
+        for certificate in &authorities {
+            roots.add(certificate.clone()).context("tls.ca_file")?;
         }
         let roots = Arc::new(roots);
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let (mut chain, mut key) = load_identity("tls", &files.certificate_file, &files.key_file)?;
+        let mut expiries = vec![("tls.certificate_file", find_chain_expiry(&chain).context("tls.certificate_file")?)];
+        expiries.extend(find_authority_expiry(&authorities, &chain).map(|expiry| ("tls.ca_file", expiry)));
         let peer_server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
@@ -70,6 +123,8 @@ impl TlsContext {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         if let Some(clients) = &files.clients {
             (chain, key) = load_identity("tls.clients", &clients.certificate_file, &clients.key_file)?;
+            const KEY: &str = "tls.clients.certificate_file";
+            expiries.push((KEY, find_chain_expiry(&chain).context(KEY)?));
         }
         let client_server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -80,8 +135,42 @@ impl TlsContext {
             client_acceptor: Arc::new(client_server).into(),
             peer_acceptor: Arc::new(peer_server).into(),
             peer_connector: Arc::new(peer_client).into(),
+            expiries,
         })
     }
+}
+
+fn parse_certificate(certificate: &CertificateDer<'_>) -> Option<x509_cert::TbsCertificate> {
+    x509_cert::Certificate::from_der(certificate).ok().map(|certificate| certificate.tbs_certificate)
+}
+
+fn get_expiry(certificate: x509_cert::TbsCertificate) -> CertificateExpiry {
+    let [start, end] =
+        [certificate.validity.not_before, certificate.validity.not_after].map(|time| time.to_unix_duration());
+    let warning_period = (end.saturating_sub(start) / VALIDITY_PER_WARNING_PERIOD).min(MAX_WARNING_PERIOD);
+    CertificateExpiry { expiry_time: end.as_secs() as i64, warning_time: (end - warning_period).as_secs() as i64 }
+}
+
+fn select_earlier_times(first: CertificateExpiry, second: CertificateExpiry) -> CertificateExpiry {
+    CertificateExpiry {
+        expiry_time: first.expiry_time.min(second.expiry_time),
+        warning_time: first.warning_time.min(second.warning_time),
+    }
+}
+
+fn find_chain_expiry(chain: &[CertificateDer<'_>]) -> anyhow::Result<CertificateExpiry> {
+    let expiries = chain.iter().filter_map(parse_certificate).map(get_expiry);
+    expiries.reduce(select_earlier_times).context("cannot parse the certificate")
+}
+
+/// rustls accepts an expired authority, but OpenSSL does not. The file may also hold a former and a future one.
+fn find_authority_expiry(
+    authorities: &[CertificateDer<'_>],
+    chain: &[CertificateDer<'_>],
+) -> Option<CertificateExpiry> {
+    let issuer = parse_certificate(chain.last()?)?.issuer;
+    let candidates = authorities.iter().filter_map(parse_certificate).filter(|authority| authority.subject == issuer);
+    candidates.map(get_expiry).max_by_key(|expiry| expiry.expiry_time)
 }
 
 fn load_identity(
@@ -138,6 +227,12 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
             files.ca_file.display()
         )
     })?;
+    let expiry = find_authority_expiry(&load_certificates(&files.ca_file)?, std::slice::from_ref(certificate.der()));
+    ensure!(
+        expiry.is_none_or(|expiry| expiry.expiry_time >= UnixTime::now().as_secs() as i64),
+        "the authority in {} has expired; use an empty directory for a new one",
+        files.ca_file.display()
+    );
     write_private_file(&files.key_file, key.serialize_pem())?;
     write_private_file(&files.certificate_file, certificate.pem())?;
     Ok(files)
@@ -147,7 +242,7 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
 fn verify_certificate(certificate: &CertificateDer<'_>, ca_file: &Path) -> anyhow::Result<()> {
     let mut roots = RootCertStore::empty();
     load_certificates(ca_file)?.into_iter().try_for_each(|authority| roots.add(authority))?;
-    #[allow(deprecated, reason = "the same provider as in `TlsContext::load`")]
+    #[allow(deprecated, reason = "the same provider as in `Configurations::load`")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?;
     verifier.verify_client_cert(certificate, &[], UnixTime::now())?;

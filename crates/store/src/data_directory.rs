@@ -28,8 +28,8 @@ use std::time::Duration;
 use stored_view::StoredView;
 
 const FORMAT_VERSION: u32 = 1;
-/// Has the layout of version 1. It makes release 6d89d5c refuse the directory, whose replicas it cannot read.
-const IDENTITY_VERSION: u32 = 2;
+/// Has the layout of version 1. It makes the releases up to abacb91, which know no cluster version, refuse the directory.
+const IDENTITY_VERSION: u32 = 3;
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const VIEW_FILE_NAME: &str = "cluster-view";
 const MIN_VIEW_WRITE_INTERVAL: Duration = Duration::from_secs(1);
@@ -269,7 +269,7 @@ mod tests {
         let file = file_system.open_file("worker-0/identity.0", OpenOptions::default()).unwrap();
         let mut contents = vec![0; file.get_length().unwrap() as usize];
         file.read_exact_at(&mut contents, 0).unwrap();
-        let body = b"\x02\0\0\0\x01n\x01r\x01c\xac\x02";
+        let body = b"\x03\0\0\0\x01n\x01r\x01c\xac\x02";
         assert_eq!(contents, [&crc32c::crc32c(body).to_le_bytes()[..], body].concat());
     }
 
@@ -286,7 +286,7 @@ mod tests {
         }
         for name in IDENTITY_FILE_NAMES {
             let error = directory.read_value::<Identity>(name).err().expect("a reader of version 1 refuses the file");
-            assert!(error.to_string().ends_with("the format version is 2, but this release reads 1"), "{error}");
+            assert!(error.to_string().ends_with("the format version is 3, but this release reads 1"), "{error}");
         }
     }
 

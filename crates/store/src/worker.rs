@@ -123,6 +123,9 @@ impl StoreWorker {
             Message::Request { call, shard, request: Request::Placement(request) } => {
                 self.handle_placement_request(context, shard, Caller { address: from, call }, request);
             }
+            Message::Request { call, shard, request: Request::DescribeNodes } => {
+                crate::node_listing::describe_nodes(context, host, shard, Caller { address: from, call });
+            }
             Message::Request { call, shard, request } => {
                 self.leaders.handle_request(context, host, shard, Caller { address: from, call }, request);
             }

@@ -6,6 +6,7 @@ mod bulk;
 mod databases;
 mod late_commands;
 mod listing;
+mod nodes;
 mod regions;
 mod staging;
 mod users;
@@ -81,6 +82,8 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "describeRegion" => (Read, regions::describe_region),
         "describeCatalog" => (Read, regions::describe_catalog),
         "describeCluster" => (Read, regions::describe_cluster),
+        "describeNodes" => (Read, nodes::describe_nodes),
+        "finalizeUpgrade" => (Write, nodes::finalize_upgrade),
         "listContendedDatabases" => (Read, regions::list_contended_databases),
         "addRegion" => (Write, regions::add_region),
         "configureRegion" => (Write, regions::configure_region),

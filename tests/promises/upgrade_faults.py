@@ -1,0 +1,37 @@
+"""A schedule that upgrades every node, rolls all back, upgrades them again, and finalizes the upgrade."""
+
+from functools import partial
+from pathlib import Path
+
+from harness import BINARY_PATH, Cluster, run_hearthdb
+from promises.faults import FaultInjector
+
+
+class UpgradeInjector(FaultInjector):
+    """Each step is a scenario of its own in one region, so that the other regions must stay available."""
+
+    def __init__(self, cluster: Cluster, directory: Path, seed: int, next_binary: Path) -> None:
+        super().__init__(cluster, directory, seed)
+        self.scenarios["upgrade"] = ("front", partial(self._replace_binaries, next_binary))
+        self.scenarios["rollback"] = ("front", partial(self._replace_binaries, BINARY_PATH))
+        self.scenarios["finalize"] = ("minority", self._finalize_upgrade)
+
+    def run_upgrade(self) -> None:
+        self._wait_for_recovery()
+        steps = [(name, region) for name in ("upgrade", "rollback", "upgrade") for region in self._cluster.regions]
+        for name, region in [*steps, ("finalize", self._cluster.regions[0])]:
+            self._region = region
+            self._run_fault(name)
+            if self._fault.error:
+                return
+
+    def _replace_binaries(self, binary: Path) -> None:
+        for name in self._list_nodes(region=self._region):
+            self._cluster.restart_node(name, binary)
+            self._wait_for_recovery()
+
+    def _finalize_upgrade(self) -> None:
+        version = self._admins[self._region].command("describeNodes")["clusterVersion"]
+        output = run_hearthdb("upgrade", "finalize", "--dir", self._cluster.directory).stdout
+        assert output == f"clusterVersion: {version + 1}\n", output
+        self._hold_state(15)
