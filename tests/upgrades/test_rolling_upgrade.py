@@ -40,7 +40,7 @@ def test_upgrade_roll_back_and_finalize_without_a_failed_request() -> None:
             replace_binaries(cluster, names[::-1], BINARY_PATH)
             last_name = "eu-west-front-1"
             replace_binaries(cluster, [name for name in names if name != last_name], next_binary)
-            with expect_error(20, f"without cluster version {version + 1}: {last_name}$"):
+            with expect_error(20, f"without cluster version {version + 1}: {last_name}, full error"):
                 admin.command("finalizeUpgrade")
             replace_binaries(cluster, [last_name], next_binary)
             assert cluster.sum_metric(NEW_MESSAGE_METRIC) == 0
