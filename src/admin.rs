@@ -57,6 +57,12 @@ pub enum AdminCommand {
     /// Change the password, roles or automatic region of a user
     #[command(alias = "updateUser")]
     UpdateUser(Remote<users::UserArgs>),
+    /// Add roles to a user
+    #[command(alias = "grantRolesToUser")]
+    GrantRoles(Remote<users::RoleArgs>),
+    /// Remove roles from a user, which revokes its open connections
+    #[command(alias = "revokeRolesFromUser")]
+    RevokeRoles(Remote<users::RoleArgs>),
     /// Delete a user and revoke its open connections
     #[command(alias = "dropUser")]
     DropUser(Remote<NameArg>),
@@ -112,6 +118,8 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::ListSchemaFailures(remote) => print_listing(remote, &listing::SCHEMA_FAILURES).await,
         AdminCommand::CreateUser(remote) => remote.run_with(users::create_user).await,
         AdminCommand::UpdateUser(remote) => remote.run_with(users::update_user).await,
+        AdminCommand::GrantRoles(remote) => users::change_roles(remote, "grantRolesToUser").await,
+        AdminCommand::RevokeRoles(remote) => users::change_roles(remote, "revokeRolesFromUser").await,
         AdminCommand::DropUser(remote) => run_name_command(remote, "dropUser").await,
         AdminCommand::ListUsers(remote) => print_listing(remote, &listing::USERS).await,
         AdminCommand::DescribeRegion(remote) => remote.run_with(status::print_region_status).await,

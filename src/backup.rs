@@ -8,6 +8,7 @@ mod fill;
 #[cfg(test)]
 mod fuzz_tests;
 mod insert_window;
+mod pipes;
 mod restore;
 mod schemas;
 mod snapshot;

@@ -1,5 +1,6 @@
 //! The configuration of a node: a TOML file, overridden by flags. See `docs/reference/configuration.md`.
 
+mod container;
 mod cpu_list;
 #[cfg(test)]
 mod fuzz_tests;
@@ -8,6 +9,7 @@ mod source;
 mod tests;
 mod topology;
 
+pub use container::ContainerLimits;
 pub use cpu_list::{CpuList, parse_range};
 pub use source::{ConfigError, ConfigSource, KeyError, Override};
 pub use topology::{CatalogNodeEntry, Membership, RegionEntry, StoreEntry, parse_name};

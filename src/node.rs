@@ -1,10 +1,13 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
-use crate::config::{ConfigSource, KeyError, LogFormat, Membership, NodeConfig, Override, require_value};
+use crate::config::{
+    ConfigSource, ContainerLimits, KeyError, LogFormat, Membership, NodeConfig, Override, require_value,
+};
 use crate::exit_code::UsageError;
 use crate::log_writer::LogWriter;
 use crate::workers::{create_front_factory, create_store_factory};
 use anyhow::{Context, ensure};
+use hearthdb_front::FrontOptions;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::TlsContext;
@@ -106,11 +109,17 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         return Err(UsageError(message.to_owned()).into());
     }
     let source = args.into_source();
-    let config = source.load_config()?;
+    let mut config = source.load_config()?;
     install_logging(&config)?;
+    let container_limits = ContainerLimits::read_from_kernel();
+    container_limits.lower_defaults(&mut config, &source.load_table()?);
+    log_container_limits(role, &config, &container_limits);
     hearthdb_runtime::install_metrics_recorder();
     let membership = config.build_membership(role).map_err(|error| source.locate_error(error))?;
     let listen_address = config.listen.map_or_else(|| get_default_listen_address(&membership.node), Ok)?;
+    if role == NodeRole::Front {
+        complete_replica_set(&mut config.front, listen_address).map_err(|error| source.locate_error(error))?;
+    }
     let (options, factory) = prepare_node(&config, source.file.as_deref(), membership, listen_address)
         .map_err(|error| source.locate_error(error))?;
     tracing::info!(
@@ -128,6 +137,45 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
         let node = Node::bind_ports(options)?.with_version_file(version_file).reload_on_hangup()?;
         node.run_workers(factory, listen_for_shutdown_signal()?).await
     })
+}
+
+fn log_container_limits(role: NodeRole, config: &NodeConfig, limits: &ContainerLimits) {
+    let memory_budget_bytes = config.storage.memory_budget_bytes;
+    if *limits != ContainerLimits::default() {
+        tracing::info!(
+            memory_limit_bytes = limits.memory_bytes,
+            cpu_limit_millis = limits.cpu_millis,
+            memory_budget_bytes,
+            max_request_memory_bytes = config.front.max_request_memory_bytes,
+            query_threads = config.runtime.query_threads.get(),
+            "the defaults follow the limits of the control group"
+        );
+    }
+    if role != NodeRole::Front
+        && limits.memory_bytes.is_some_and(|limit_bytes| memory_budget_bytes > limit_bytes / 4 * 3)
+    {
+        tracing::warn!("storage.memory_budget_bytes exceeds 3/4 of the memory limit, so the kernel may kill the node");
+    }
+}
+
+/// A driver connects to the member that `hello` lists, whatever its connection string names.
+fn complete_replica_set(options: &mut FrontOptions, listen_address: SocketAddr) -> Result<(), KeyError> {
+    const KEY: &str = "front.replica_set_address";
+    let has_port = |address: &str| {
+        address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+    };
+    match (&options.replica_set, &options.replica_set_address) {
+        (None, None) => {}
+        (None, Some(_)) => return Err(KeyError::new(KEY, "needs front.replica_set")),
+        (Some(name), _) if name.is_empty() => return Err(KeyError::new("front.replica_set", "must not be empty")),
+        (Some(_), Some(address)) if has_port(address) => {}
+        (Some(_), Some(address)) => return Err(KeyError::new(KEY, format!("expected HOST:PORT, found {address:?}"))),
+        (Some(_), None) if listen_address.ip().is_unspecified() => {
+            return Err(KeyError::new(KEY, format!("missing; clients cannot connect to {listen_address}")));
+        }
+        (Some(_), None) => options.replica_set_address = Some(listen_address.to_string()),
+    }
+    Ok(())
 }
 
 /// Also makes a panic on any thread end the process, because the node's state may be inconsistent after it.

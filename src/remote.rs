@@ -4,7 +4,7 @@ use crate::cluster::read_connection_string;
 use crate::output::list_documents;
 use bson::{Document, RawDocumentBuf, doc};
 use futures_util::{Stream, TryStreamExt, stream};
-use hearthdb_client::{Client, Error, retry_request};
+use hearthdb_client::{Client, ConnectionString, Error, retry_request};
 use hearthdb_document::ErrorCode;
 use std::path::PathBuf;
 
@@ -29,7 +29,14 @@ pub struct Remote<T: clap::Args> {
 impl<T: clap::Args> Remote<T> {
     pub async fn run_with(self, run: impl AsyncFnOnce(&Connection, T) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let uri = self.dir.as_deref().map(read_connection_string).transpose()?.or(self.uri).unwrap_or_default();
-        run(&Connection { client: Client::connect(&uri).await?, prints_json: self.json }, self.args).await
+        let options: ConnectionString = uri.parse()?;
+        for name in &options.ignored_options {
+            eprintln!(
+                "warning: ignoring the connection string's option {name:?}, because it or its value is not supported"
+            );
+        }
+        run(&Connection { client: Client::connect_with_options(options).await?, prints_json: self.json }, self.args)
+            .await
     }
 }
 

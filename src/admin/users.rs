@@ -3,7 +3,7 @@
 use super::run_and_print;
 use crate::input::check_characters;
 use crate::output::print_reply;
-use crate::remote::{Connection, remove_null_fields};
+use crate::remote::{Connection, Remote, remove_null_fields};
 use bson::{Document, doc};
 use hearthdb_runtime::secret::Secret;
 use icu_normalizer::ComposingNormalizerBorrowed;
@@ -24,6 +24,14 @@ pub struct UserArgs {
     /// Create missing databases in this region on the user's first write. An empty value turns that off
     #[arg(long, value_name = "REGION")]
     auto_create_region: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RoleArgs {
+    name: String,
+    /// The roles, as for create-user
+    #[arg(long, alias = "role", required = true, value_name = "ROLE@DATABASE", value_delimiter = ',', value_parser = parse_role)]
+    roles: Vec<Document>,
 }
 
 fn parse_role(text: &str) -> Result<Document, String> {
@@ -75,6 +83,11 @@ pub async fn update_user(connection: &Connection, args: UserArgs) -> anyhow::Res
     let command = args.build_command("updateUser")?;
     anyhow::ensure!(command.len() > 1, "update-user needs --password-file, --roles or --auto-create-region");
     run_and_print(connection, command).await
+}
+
+pub async fn change_roles(remote: Remote<RoleArgs>, command_name: &str) -> anyhow::Result<()> {
+    let build_command = |args: RoleArgs| doc! {command_name: args.name, "roles": args.roles};
+    remote.run_with(async |connection, args| run_and_print(connection, build_command(args)).await).await
 }
 
 #[cfg(test)]

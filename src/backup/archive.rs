@@ -9,6 +9,8 @@
 //! payload:  an LZ4 frame of BSON documents: one database, one schema, or several users
 //! manifest: an entry whose documents are the label of each other entry
 //! ```
+//! In a file that was written to a pipe, the first boundary has `UNKNOWN_ENTRY_COUNT`.
+//!
 //! After a corrupt header, the reader searches for the next marker, and the manifest names the entries that it skipped.
 //! The marker is 16 random bytes per file, so no stored document can pass as an entry. Before version 4, the
 //! checksum of a header did not cover the format version, and readers restored any entry that they found. Version 2
@@ -32,6 +34,7 @@ use std::fmt;
 
 const MAGIC: [u8; 8] = *b"HEARTHBK";
 const FORMAT_VERSION: u32 = 4;
+const UNKNOWN_ENTRY_COUNT: u64 = u64::MAX;
 const BOUNDARY_BYTES: usize = 40;
 const MAX_NAME_BYTES: usize = 1024;
 const MAX_HEADER_BYTES: usize = 43 + MAX_NAME_BYTES;

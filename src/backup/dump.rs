@@ -2,11 +2,12 @@
 
 use super::DEFAULT_CONCURRENCY;
 use super::archive::ArchiveWriter;
+use super::pipes::open_output_stream;
 use super::schemas::SchemaReader;
 use super::snapshot::{Dump, MAX_LARGE_DATABASE_COUNT, read_database};
 use super::users::dump_users;
 use crate::input::DatabaseNames;
-use crate::output::{create_progress_bar, print_reply};
+use crate::output::{create_progress_bar, format_json, print_reply};
 use crate::remote::{Connection, MAX_PAGE_SIZE, has_cause, remove_null_fields};
 use anyhow::Context;
 use bson::{Document, doc};
@@ -38,7 +39,7 @@ pub struct BackupArgs {
     /// Back up the whole cluster: all databases, schemas and users
     #[arg(long, conflicts_with_all = ["names", "file", "region", "prefix"])]
     all: bool,
-    /// The backup file, which must not exist
+    /// The backup file, which must not exist, or a pipe, or - for standard output
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
     /// The number of databases to read at a time
@@ -63,7 +64,11 @@ pub async fn write_backup(connection: &Connection, mut args: BackupArgs) -> anyh
     args.concurrency = args.concurrency.min(reserve_descriptors());
     args.prefix.iter().try_for_each(|prefix| args.names.check_argument(prefix))?;
     let describe_error = || format!("cannot write {}", args.output.display());
-    let mut archive = ArchiveWriter::create(&args.output).with_context(describe_error)?;
+    let stream = open_output_stream(&args.output).with_context(describe_error)?;
+    let is_stream = stream.is_some();
+    let archive =
+        stream.map_or_else(|| ArchiveWriter::create(&args.output), |stream| Ok(ArchiveWriter::from_stream(stream)?));
+    let mut archive = archive.with_context(describe_error)?;
     let mut cluster_counts = Document::new();
     let schemas = SchemaReader::new(connection);
     if args.all {
@@ -97,6 +102,11 @@ pub async fn write_backup(connection: &Connection, mut args: BackupArgs) -> anyh
     let mut summary =
         doc! {"databases": progress.position() as i64, "documents": document_count, "sizeBytes": size_bytes};
     summary.extend(cluster_counts);
+    if is_stream {
+        // The stream may be standard output.
+        eprintln!("{}", format_json(summary));
+        return Ok(());
+    }
     print_reply(summary, connection.prints_json)
 }
 

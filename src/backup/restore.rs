@@ -154,7 +154,7 @@ impl TargetSchema {
 pub struct RestoreArgs {
     #[command(flatten)]
     names: DatabaseNames,
-    /// The backup file. Without names, all its databases and schemas are restored
+    /// The backup file, a pipe, or - for standard input. Without names, all its databases and schemas are restored
     #[arg(long, short, value_name = "FILE")]
     input: PathBuf,
     /// Restore one database under this name, beside the live one
@@ -229,7 +229,8 @@ struct Restorer<'a> {
     fatal_error: OnceCell<anyhow::Error>,
 }
 
-pub async fn restore_backup(connection: &Connection, args: RestoreArgs) -> anyhow::Result<()> {
+pub async fn restore_backup(connection: &Connection, mut args: RestoreArgs) -> anyhow::Result<()> {
+    let _spooled_input = super::pipes::spool_input_stream(&mut args.input).context("cannot read the input")?;
     let selected_names = select_names(&args)?;
     ensure!(
         !args.with_users || selected_names.is_none(),

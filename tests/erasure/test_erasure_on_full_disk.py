@@ -68,6 +68,8 @@ def test_dropped_database_leaves_a_full_disk(tmp_path: Path, reserve_bytes: int,
             with contextlib.suppress(TimeoutError):
                 wait_until(lambda: not list_marked_files(stores, marker), "no file has the marker", 2 * DEADLINE_S, 0.5)
             paths = list_marked_files(stores, marker)
+            lag_s = cluster.sum_metric("hearthdb_storage_erasure_lag_seconds", "store")
+            assert lag_s >= DEADLINE_S or not paths, "the metric shows a missed deadline"
             assert retained.notes.count_documents({}) == 31
         if paths:
             wait_for_erasure(stores, {"dropped": marker})

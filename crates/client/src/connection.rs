@@ -22,10 +22,16 @@ const KEEPALIVE: TcpKeepalive =
 trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
 
-pub(crate) fn build_tls_connector(ca_file: &Path) -> std::result::Result<TlsConnector, Box<dyn std::error::Error>> {
+pub(crate) fn build_tls_connector(
+    ca_file: Option<&Path>,
+) -> std::result::Result<TlsConnector, Box<dyn std::error::Error>> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(ca_file)? {
-        roots.add(certificate?)?;
+    if let Some(ca_file) = ca_file {
+        for certificate in CertificateDer::pem_file_iter(ca_file)? {
+            roots.add(certificate?)?;
+        }
+    } else if roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs).0 == 0 {
+        return Err("the system has no certificate authorities".into());
     }
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
     let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));

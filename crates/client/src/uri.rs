@@ -17,12 +17,15 @@ pub struct ConnectionString {
     /// At least one `host:port`.
     pub hosts: Vec<String>,
     pub credentials: Option<Credentials>,
-    /// The PEM file of trusted certificate authorities. TLS is enabled if and only if it is set.
+    pub uses_tls: bool,
+    /// The PEM file of trusted certificate authorities, in place of the system's.
     pub tls_ca_file: Option<PathBuf>,
     /// The limit for one connection attempt, authentication included.
     pub connect_timeout: Duration,
     /// How long a command waits for any host to accept a connection.
     pub server_selection_timeout: Duration,
+    /// The names of the unsupported options and of those with an invalid value, of which the user should be warned.
+    pub ignored_options: Vec<String>,
 }
 
 fn decode_component(text: &str) -> Result<String> {
@@ -63,30 +66,48 @@ impl FromStr for ConnectionString {
         let mut parsed = Self {
             hosts: hosts.split(',').map(parse_host).collect::<Result<_>>()?,
             credentials,
+            uses_tls: false,
             tls_ca_file: None,
+            ignored_options: Vec::new(),
             connect_timeout: Duration::from_secs(10),
             server_selection_timeout: Duration::from_secs(30),
         };
         let mut is_tls_requested = None;
         for option in query.split('&').filter(|option| !option.is_empty()) {
-            let (name, value) = option.split_once('=').unwrap_or((option, ""));
+            let (name, value) = option.split_once('=').filter(|(name, _)| !name.contains('@')).ok_or_else(|| {
+                Error::Configuration("each option must be NAME=VALUE, and a password must be percent-encoded".into())
+            })?;
             let value = decode_component(value)?;
-            let parse_duration = || parse_option(name, &value).map(Duration::from_millis);
-            match (name.to_ascii_lowercase().as_str(), value.as_str()) {
-                ("tls" | "ssl", _) => is_tls_requested = Some(parse_option::<bool>(name, &value)?),
-                ("tlscafile", path) => parsed.tls_ca_file = Some(path.into()),
-                ("connecttimeoutms", _) => parsed.connect_timeout = parse_duration()?,
-                ("serverselectiontimeoutms", _) => parsed.server_selection_timeout = parse_duration()?,
+            let duration = value.parse::<u32>().ok().map(|milliseconds| Duration::from_millis(milliseconds.into()));
+            match (name.to_ascii_lowercase().as_str(), value.as_str(), duration) {
+                // The specification would ignore an invalid value, and so send the data unencrypted.
+                ("tls" | "ssl", ..) => {
+                    let is_requested: bool = parse_option(name, &value)?;
+                    if is_tls_requested.replace(is_requested) == Some(!is_requested) {
+                        return Err(Error::Configuration("the options tls and ssl contradict each other".into()));
+                    }
+                }
+                ("tlscafile", path, _) => parsed.tls_ca_file = Some(path.into()),
+                ("connecttimeoutms", _, Some(Duration::ZERO)) => parsed.connect_timeout = Duration::MAX,
+                ("connecttimeoutms", _, Some(timeout)) => parsed.connect_timeout = timeout,
+                ("serverselectiontimeoutms", _, Some(timeout)) if !timeout.is_zero() => {
+                    parsed.server_selection_timeout = timeout
+                }
                 // These values describe the only behavior that this client has.
-                ("authsource", "admin")
-                | ("authmechanism", "SCRAM-SHA-256")
-                | ("retrywrites" | "directconnection", "true") => {}
-                _ => return Err(Error::Configuration(format!("option {name} or its value is not supported"))),
+                ("authsource", "admin", _)
+                | ("authmechanism", "SCRAM-SHA-256", _)
+                | ("retrywrites" | "directconnection", "true", _) => {}
+                // Without one of these, the client would log in or connect in another way than the user expects.
+                ("authsource" | "authmechanism" | "proxyhost", ..) => {
+                    return Err(Error::Configuration(format!("option {name} or its value is not supported")));
+                }
+                _ => parsed.ignored_options.push(name.to_owned()),
             }
         }
-        if is_tls_requested.is_some_and(|is_requested| is_requested != parsed.tls_ca_file.is_some()) {
-            return Err(Error::Configuration("tls=true requires tlsCAFile, and tls=false excludes it".into()));
+        if is_tls_requested == Some(false) && parsed.tls_ca_file.is_some() {
+            return Err(Error::Configuration("tls=false excludes tlsCAFile".into()));
         }
+        parsed.uses_tls = is_tls_requested.unwrap_or(parsed.tls_ca_file.is_some());
         Ok(parsed)
     }
 }
@@ -105,12 +126,24 @@ mod tests {
     }
 
     #[test]
+    fn ignore_unsupported_options_and_invalid_values() {
+        let parsed: ConnectionString =
+            "mongodb://a?w=1&connectTimeoutMS=0&serverSelectionTimeoutMS=-2&tls=true".parse().unwrap();
+        assert_eq!(parsed.ignored_options, ["w", "serverSelectionTimeoutMS"]);
+        assert_eq!((parsed.connect_timeout, parsed.server_selection_timeout.as_secs()), (Duration::MAX, 30));
+        assert!(parsed.uses_tls && parsed.tls_ca_file.is_none());
+    }
+
+    #[test]
     fn name_the_cause_without_the_password() {
         for (uri, expected) in [
             ("http://app:secret@a", "mongodb://"),
             ("mongodb://app:secret/1@a", "percent-encoded"),
-            ("mongodb://app:secret@a/?tls=true", "tlsCAFile"),
-            ("mongodb://app:secret@a/?compressors=zstd", "compressors"),
+            ("mongodb://app:1?secret@a/?w=1", "percent-encoded"),
+            ("mongodb://app:secret@a/?tls=false&tlsCAFile=ca.pem", "tlsCAFile"),
+            ("mongodb://app:secret@a/?tls=true&ssl=false", "contradict"),
+            ("mongodb://app:secret@a/?tls=yes", "invalid value"),
+            ("mongodb://app:secret@a/?authMechanism=PLAIN", "authMechanism"),
         ] {
             let message = uri.parse::<ConnectionString>().err().unwrap().to_string();
             assert!(message.contains(expected) && !message.contains("secret"), "{message}");

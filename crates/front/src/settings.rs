@@ -40,6 +40,11 @@ pub struct FrontOptions {
     pub max_burst_wait_ms: u16,
     /// The PBKDF2 iterations for new passwords. At least 4096 are used.
     pub scram_iteration_count: u32,
+    /// Presents the front as the only member of a replica set of this name, for software that otherwise disables
+    /// transactions. Off because a driver then uses one front only. See `journal/front/replica-set-mode.md`.
+    pub replica_set: Option<String>,
+    /// The `host:port` by which clients reach that member.
+    pub replica_set_address: Option<String>,
     /// Accepts `configureFailPoint`, which the drivers' test suites need. Off because it lets a `root` user make the
     /// front fail other users' commands. Turn it on only in test clusters. See `journal/front/front.md`.
     pub enable_test_commands: bool,
@@ -60,6 +65,8 @@ impl Default for FrontOptions {
             max_burst_wait_ms: 3000,
             fairness_target_delay_us: 500,
             scram_iteration_count: 15_000,
+            replica_set: None,
+            replica_set_address: None,
             enable_test_commands: false,
         }
     }

@@ -6,7 +6,7 @@ mod users;
 
 pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
-pub use users::{Actor, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
+pub use users::{Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
 
 use crate::data::{Home, TransactionId};
 use crate::lifecycle::{DatabaseStatus, MoveId};
@@ -193,6 +193,10 @@ pub enum UserChange {
         auto_create_region: Option<Option<String>>,
     },
     Drop,
+    /// Adds the roles that the user lacks.
+    GrantRoles(Vec<RoleGrant>),
+    /// Removes the roles that the user has with exactly these patterns.
+    RevokeRoles(Vec<RoleGrant>),
 }
 
 /// Selects up to `limit` names that start with `prefix` and sort after `after`.

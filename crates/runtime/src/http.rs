@@ -36,6 +36,7 @@ static METRICS_RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
 /// Call this before any metric handle is created, because earlier handles record nothing.
 pub fn install_metrics_recorder() {
     LazyLock::force(&METRICS_RECORDER);
+    crate::metric_descriptions::describe_metrics();
 }
 
 pub async fn run_metrics_upkeep() {
@@ -115,6 +116,7 @@ async fn find_problem(state: &NodeState, inboxes: &[Arc<Inbox>], requires_readin
 
 fn render_metrics() -> String {
     metrics::counter!("hearthdb_process_cpu_microseconds_total").absolute(clock::get_process_cpu_time_us());
+    metrics::gauge!("hearthdb_cluster_version").set(hearthdb_base::cluster_version::get_active_version().0);
     if let Some(resident_bytes) = read_resident_bytes() {
         metrics::gauge!("hearthdb_process_resident_bytes").set(resident_bytes as f64);
     }

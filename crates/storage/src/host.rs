@@ -5,6 +5,7 @@
 //!   manifest while one of them is pending. A crash therefore never revives a generation that an event has superseded.
 
 mod cleanup;
+mod erasure_lag;
 mod export;
 mod health;
 mod recovery;
@@ -53,6 +54,7 @@ pub(crate) struct Host {
     should_schedule: bool,
     next_tick: Instant,
     clock: Clock,
+    erasure_lag: erasure_lag::ErasureLag,
     /// The generation whose write job runs for an erasure.
     erasing_generation: Option<u64>,
     /// No paced step of a purge pass has started since the last tick.

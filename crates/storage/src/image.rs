@@ -152,6 +152,10 @@ impl ImageShard {
         self.keyspace_table.is_purging() || self.erasure.is_job_due(clock, &self.directory.resources.options.settings)
     }
 
+    pub fn get_last_job_time(&self) -> Option<hearthdb_base::Instant> {
+        self.erasure.last_job_time
+    }
+
     pub fn get_pass_urgency(&self, clock: Clock) -> PassUrgency {
         self.erasure.get_pass_urgency(clock, &self.directory.resources.options.settings)
     }

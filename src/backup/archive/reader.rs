@@ -1,7 +1,8 @@
 //! Iterates over the entries of a backup file, and continues after corrupt, unreadable or missing bytes.
 
 use super::{
-    BOUNDARY_BYTES, Boundary, EntryKind, FORMAT_VERSION, Header, Label, MAGIC, MAX_HEADER_BYTES, Marker, version_1,
+    BOUNDARY_BYTES, Boundary, EntryKind, FORMAT_VERSION, Header, Label, MAGIC, MAX_HEADER_BYTES, Marker,
+    UNKNOWN_ENTRY_COUNT, version_1,
 };
 use anyhow::{Context, bail, ensure};
 use bson::RawDocumentBuf;
@@ -132,7 +133,11 @@ impl ArchiveReader {
             },
         };
         let boundaries = boundaries.map(|boundary| boundary.filter(|boundary| boundary.marker == marker));
-        let entry_count = boundaries.iter().flatten().next().map(|boundary| boundary.entry_count);
+        let entry_count = boundaries
+            .iter()
+            .flatten()
+            .map(|boundary| boundary.entry_count)
+            .find(|count| *count != UNKNOWN_ENTRY_COUNT);
         let offset = BOUNDARY_BYTES as u64;
         let mut scanner =
             Scanner { file, marker, offset, search_offset: 0, next_index: 0, gaps: Vec::new(), manifest: None };

@@ -59,7 +59,7 @@ pub fn get_region_name(topology: &Topology, region: RegionId) -> &str {
 }
 
 fn may_revoke_credential(command: &Command) -> bool {
-    matches!(command, Command::ChangeUser { change: UserChange::Update { .. } | UserChange::Drop, .. })
+    matches!(command, Command::ChangeUser { change, .. } if !matches!(change, UserChange::Create { .. }))
 }
 
 impl Catalog {

@@ -5,8 +5,8 @@ use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Actor, Entry, EntryKey, Feed, History, Reply, Role, RoleGrant, ScramVerifier, User, UserChange, UserFieldVersions,
-    UserId,
+    Actor, Entry, EntryKey, Feed, History, MAX_ROLE_COUNT, Reply, Role, RoleGrant, ScramVerifier, User, UserChange,
+    UserFieldVersions, UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
 use std::sync::Arc;
@@ -23,7 +23,20 @@ fn can_manage_user(actor: &User, user: &User) -> bool {
 
 /// Returns `old_user` as `change` leaves it, or `None` if `change` is not an update.
 fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -> Option<User> {
-    let UserChange::Update { verifier, roles: new_roles, auto_create_region } = change else { return None };
+    let (verifier, new_roles, auto_create_region) = match change {
+        UserChange::Create { .. } | UserChange::Drop => return None,
+        UserChange::Update { verifier, roles, auto_create_region } => (verifier, roles.clone(), auto_create_region),
+        UserChange::GrantRoles(grants) => {
+            let mut roles = old_user.roles.clone();
+            for grant in grants {
+                roles.extend((!roles.contains(grant)).then(|| grant.clone()));
+            }
+            (&None, Some(roles), &None)
+        }
+        UserChange::RevokeRoles(grants) => {
+            (&None, Some(old_user.roles.iter().filter(|grant| !grants.contains(grant)).cloned().collect()), &None)
+        }
+    };
     let roles = new_roles.as_ref().unwrap_or(&old_user.roles).clone();
     let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
     let next_revocation_count = increment_in_history(old_user.revocation_count, history);
@@ -144,6 +157,12 @@ impl Catalog {
                 let user = build_updated_user(&old_user, change, &self.state.metadata.history);
                 let region = user.as_ref().and_then(|user| user.auto_create_region.as_ref());
                 region.map(|region| self.find_region(region)).transpose()?;
+                if let Some(count) = user.as_ref().map(|user| user.roles.len()).filter(|count| *count > MAX_ROLE_COUNT)
+                {
+                    let message =
+                        format!("a user may have {MAX_ROLE_COUNT} roles, and user {name:?} would have {count}");
+                    return refuse_command(ErrorCode::BadValue, message);
+                }
                 self.replace_user(&old_user, user)
             }
         }

@@ -78,6 +78,7 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "createUser" => (Write, users::create_user),
         "createUsers" => (Write, users::create_users),
         "updateUser" => (Write, users::update_user),
+        "grantRolesToUser" | "revokeRolesFromUser" => (Write, users::change_roles),
         "dropUser" => (Write, users::drop_user),
         "describeRegion" => (Read, regions::describe_region),
         "describeCatalog" => (Read, regions::describe_catalog),

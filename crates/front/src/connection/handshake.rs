@@ -73,7 +73,6 @@ impl FrontWorker {
         let connection_id = self.find_connection(request).map_or(0, |connection| connection.number);
         let mut reply = rawdoc! {
             "helloOk": true,
-            "msg": "isdbgrid",
             "maxBsonObjectSize": self.get_max_document_bytes(),
             "maxMessageSizeBytes": MAX_MESSAGE_BYTES as i32,
             "maxWriteBatchSize": MAX_WRITE_BATCH_SIZE as i32,
@@ -83,6 +82,17 @@ impl FrontWorker {
             "minWireVersion": 0,
             "maxWireVersion": MAX_WIRE_VERSION,
         };
+        let options = &self.shared.settings.options;
+        match options.replica_set.as_deref().zip(options.replica_set_address.as_deref()) {
+            None => reply.append(cstr!("msg"), "isdbgrid"),
+            Some((name, address)) => {
+                let member = rawdoc! {
+                    "setName": name, "setVersion": 1, "hosts": [address], "primary": address, "me": address, "secondary": false,
+                    "lastWrite": { "lastWriteDate": DateTime::from_millis(context.get_unix_time_ms()) },
+                };
+                member.iter().flatten().for_each(|(name, value)| reply.append(name, value));
+            }
+        }
         reply.append(if command.name == "hello" { cstr!("isWritablePrimary") } else { cstr!("ismaster") }, true);
         if command.body.get_str("saslSupportedMechs").is_ok() {
             reply.append(cstr!("saslSupportedMechs"), RawArrayBuf::from_iter([MECHANISM]));

@@ -62,6 +62,9 @@ impl RoleGrant {
     }
 }
 
+/// Every request scans its user's roles.
+pub const MAX_ROLE_COUNT: usize = 1000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
     pub id: UserId,

@@ -88,6 +88,7 @@ impl Health {
         metrics::gauge!("hearthdb_storage_cache_bytes", &labels)
             .set(self.resources.block_cache.get_memory_bytes() as f64);
         metrics::gauge!("hearthdb_storage_disk_bytes", &labels).set(disk_bytes as f64);
+        metrics::gauge!("hearthdb_storage_available_bytes", &labels).set(self.available_bytes as f64);
         metrics::counter!("hearthdb_storage_applied_bytes_total").increment(std::mem::take(&mut self.applied_bytes));
     }
 

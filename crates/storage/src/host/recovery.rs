@@ -47,6 +47,7 @@ impl Host {
             should_schedule: true,
             next_tick: Instant::default(),
             clock: Default::default(),
+            erasure_lag: Default::default(),
             erasing_generation: None,
             can_advance_pass: true,
         };

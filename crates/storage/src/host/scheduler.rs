@@ -52,6 +52,13 @@ impl Host {
             self.evict_resident_keyspaces();
         }
         self.cleanup.handle_tick();
+        let due_replicas =
+            self.replicas.values().filter(|replica| replica.has_exhausted_disk || self.needs_erasure(replica));
+        let due_replicas = Vec::from_iter(
+            due_replicas.map(|replica| (replica.directory.generation, replica.stored.get_last_job_time())),
+        );
+        metrics::gauge!("hearthdb_storage_erasure_lag_seconds", "directory" => self.resources.options.directory.clone())
+            .set(self.erasure_lag.measure_lag(due_replicas.into_iter(), now));
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
         self.health.handle_tick(self.unwritten_bytes, disk_bytes);
     }

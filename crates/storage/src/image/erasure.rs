@@ -83,7 +83,7 @@ pub(super) struct ErasureState {
     #[serde(skip)]
     stale_time: Option<Instant>,
     #[serde(skip)]
-    last_job_time: Option<Instant>,
+    pub last_job_time: Option<Instant>,
 }
 
 /// A time in the future precedes a restart with a clock that has gone back. Its age is unknown, so it is due.

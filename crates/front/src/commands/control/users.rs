@@ -11,12 +11,10 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use bson::raw::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{Command, EntryKey, Role, RoleGrant, ScramVerifier, User, UserChange};
+use hearthdb_protocol::catalog::{Command, EntryKey, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserChange};
 use hearthdb_protocol::worker::Context;
 use std::ops::RangeInclusive;
 
-/// Every request scans its user's roles.
-const MAX_ROLE_COUNT: usize = 1000;
 const MAX_PASSWORD_BYTES: usize = 1024;
 const SALT_BYTES: usize = 28;
 const IMPORTED_SALT_BYTES: RangeInclusive<usize> = 8..=256;
@@ -144,6 +142,21 @@ pub fn update_user(worker: &mut FrontWorker, context: &mut dyn Context, request:
         Some(secret) => secret.run_command(worker, context, client, respond, |verifier| build_command(Some(verifier))),
         None => worker.run_catalog_command(context, client, build_command(None), respond),
     }
+    Ok(())
+}
+
+/// Serves `grantRolesToUser` and `revokeRolesFromUser`.
+pub fn change_roles(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_any_role(&[Role::UserAdmin])?;
+    let (arguments, command_name) = (Arguments::from_command(&request.command.body, &["roles"])?, request.command.name);
+    let name = validate_name("user", arguments.get_required(command_name)?)?;
+    let roles = parse_roles(arguments.get_required("roles")?)?;
+    if roles.is_empty() {
+        return Err(CommandError::new(ErrorCode::BadValue, format!("{command_name} needs at least one role")));
+    }
+    let change = if command_name == "grantRolesToUser" { UserChange::GrantRoles } else { UserChange::RevokeRoles };
+    let command = Command::ChangeUser { actor: request.user.to_actor(), name, change: change(roles) };
+    worker.run_catalog_command(context, request.client, command, request.respond);
     Ok(())
 }
 

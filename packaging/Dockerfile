@@ -1,0 +1,16 @@
+# From the root of the checkout: docker build --file packaging/Dockerfile --tag hearthdb .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY .cargo .cargo
+COPY Cargo.lock Cargo.toml ./
+COPY crates crates
+COPY src src
+RUN cargo build --release --locked --package hearthdb
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/hearthdb /usr/local/bin/hearthdb
+RUN install --directory --mode 0700 --owner 10001 --group 10001 /var/lib/hearthdb
+USER 10001:10001
+VOLUME /var/lib/hearthdb
+EXPOSE 7100 7101 27017
+ENTRYPOINT ["hearthdb"]
