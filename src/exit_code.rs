@@ -36,7 +36,8 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<hearthdb_runtime::SupersededError>() {
         return SUPERSEDED.into();
     }
-    if error.is::<ConfigError>() || error.is::<InvalidName>() || error.is::<UsageError>() {
+    let is_outdated = error.is::<hearthdb_runtime::OutdatedBinaryError>();
+    if is_outdated || error.is::<ConfigError>() || error.is::<InvalidName>() || error.is::<UsageError>() {
         INVALID_USAGE
     } else if let Some(error) = error.downcast_ref() {
         match error {

@@ -32,7 +32,8 @@ The connection gives that order. The cost is one atomic load per sent message, a
 ## Fronts
 
 The topology lists no fronts. `finalizeUpgrade` finds them through the directory leaders, which every serving front polls. One that
-is missed loses its connections at the finalization, and holds no data.
+is missed exits at the finalization, and holds no data. At first it only lost its connections. But it still answered `hello`, so the
+test's driver kept choosing it, and a transaction failed.
 
 ## The test
 

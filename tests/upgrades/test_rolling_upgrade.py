@@ -53,9 +53,8 @@ def test_upgrade_roll_back_and_finalize_without_a_failed_request() -> None:
             wait_until(lambda: cluster.sum_metric(NEW_MESSAGE_METRIC, "front", "eu-west"), "the new message is sent")
             result = run_hearthdb("cluster", "restart", "us-east-store-0", "--dir", cluster.directory, check=False)
             assert f"has cluster version {version + 1}" in result.stderr
-            assert "is not ready" in run_hearthdb("cluster", "restart", last_name, "--dir", cluster.directory).stdout
-            log_path = Path(cluster.get_node(last_name).log_file)
-            wait_until(lambda: "no common cluster version" in log_path.read_text(), "the old front logs its refusal")
+            result = run_hearthdb("cluster", "restart", last_name, "--dir", cluster.directory, check=False)
+            assert "exit status: 2" in result.stderr and f"the cluster has version {version + 1}" in result.stderr
             replace_binaries(cluster, ["us-east-store-0", last_name, "eu-west-store-0"], next_binary)
         assert cluster.sum_metric("hearthdb_store_damaged_replicas_total") == 0
 

@@ -187,6 +187,7 @@ impl Connector {
         timeout(ATTEMPT_TIMEOUT, self.open_connection(worker, link, address))
             .await
             .context("the handshake timed out")?
+            .inspect_err(|error| self.state.record_peer_error(error))
     }
 
     async fn open_connection(

@@ -4,7 +4,7 @@
 //! is compatible and none is incompatible. A node that is down counts as neither, so dead nodes do not prevent an upgrade.
 
 use crate::connector::Connector;
-use crate::node_state::IncompatiblePeerError;
+use crate::node_state::{IncompatiblePeerError, OutdatedBinaryError};
 use crate::peers::LinkKey;
 use hearthdb_base::{Address, NodeId};
 use hearthdb_protocol::message::Channel;
@@ -50,7 +50,9 @@ async fn probe_peers(connector: &Arc<Connector>) -> Result<(), String> {
     let describe_first = |errors: &mut dyn Iterator<Item = &(String, anyhow::Error)>| {
         errors.min_by_key(|(address, _)| address).map(|(address, error)| format!("{address}: {error}"))
     };
-    if let Some(cause) = describe_first(&mut errors().filter(|(_, error)| error.is::<IncompatiblePeerError>())) {
+    let is_disagreement =
+        |error: &anyhow::Error| error.is::<IncompatiblePeerError>() || error.is::<OutdatedBinaryError>();
+    if let Some(cause) = describe_first(&mut errors().filter(|(_, error)| is_disagreement(error))) {
         return Err(cause);
     }
     match results.iter().any(Result::is_ok) {

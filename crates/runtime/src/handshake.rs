@@ -80,12 +80,12 @@ impl Hello {
         Ok(())
     }
 
-    fn check_cluster(&self, remote: &Self) -> anyhow::Result<()> {
+    fn check_cluster_id(&self, remote: &Self) -> anyhow::Result<()> {
         if let (Some(own_id), Some(remote_id)) = (&self.cluster_id, &remote.cluster_id) {
             let name = &remote.node.name;
             ensure!(own_id == remote_id, "node {name:?} has cluster_id={remote_id:?}, expected {own_id:?}");
         }
-        check_peer_versions(self.versions, &remote.node.name, remote.versions)
+        Ok(())
     }
 }
 
@@ -119,10 +119,11 @@ impl Authenticator {
         let local_bytes = write_hello(transport, &local).await?;
         let (remote, remote_bytes) = read_hello(transport).await?;
         remote.check_source(local.destination)?;
-        local.check_cluster(&remote)?;
+        local.check_cluster_id(&remote)?;
         write_proof(transport, self.build_mac(INITIATOR_LABEL, &local_bytes, &remote_bytes)?).await?;
         verify_proof(transport, self.build_mac(ACCEPTOR_LABEL, &local_bytes, &remote_bytes)?).await?;
-        Ok(remote)
+        // Follows the proofs, because its error can end the process.
+        check_peer_versions(local.versions, &remote.node.name, remote.versions).map(|()| remote)
     }
 
     /// Returns the initiator's authenticated hello, whose destination is a worker of this node.
@@ -131,10 +132,10 @@ impl Authenticator {
         let local = self.build_hello(remote.destination.worker, remote.get_source(), remote.channel);
         let local_bytes = write_hello(transport, &local).await?;
         local.check_source(remote.destination)?;
-        local.check_cluster(&remote)?;
+        local.check_cluster_id(&remote)?;
         verify_proof(transport, self.build_mac(INITIATOR_LABEL, &remote_bytes, &local_bytes)?).await?;
         write_proof(transport, self.build_mac(ACCEPTOR_LABEL, &remote_bytes, &local_bytes)?).await?;
-        Ok(remote)
+        check_peer_versions(local.versions, &remote.node.name, remote.versions).map(|()| remote)
     }
 
     fn build_hello(&self, worker: u8, destination: Address, channel: Channel) -> Hello {
@@ -273,8 +274,12 @@ pub(crate) mod tests {
                 async move { initiator.initiate_handshake(&mut initiator_end, 0, destination, Channel::Bulk).await },
                 async move { acceptor.accept_handshake(&mut acceptor_end).await }
             );
+            let is_outdated = |result: &anyhow::Result<_>| {
+                result.as_ref().is_err_and(|error| error.is::<crate::OutdatedBinaryError>())
+            };
+            assert_eq!([&results.0, &results.1].map(is_outdated), [finalized.is_some(), false]);
             for result in <[_; 2]>::from(results) {
-                assert_eq!(result.err().map(|error| error.is::<IncompatiblePeerError>()), finalized.map(|_| true));
+                assert_eq!(result.is_ok(), finalized.is_none());
             }
         }
     }

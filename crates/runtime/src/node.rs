@@ -137,12 +137,14 @@ impl Node {
         let mut shutdown_request = pin!(shutdown_request);
         tokio::select! {
             biased;
+            error = state.wait_until_outdated() => return Err(error),
             () = wait_for_peer_agreement(&connector) => state.store_active_version()?,
             _ = &mut shutdown_request => return Ok(()),
         }
         let mut workers = pin!(start_workers(&options, &connector, &factory)?);
         tokio::select! {
             result = &mut workers => return result,
+            error = state.wait_until_outdated() => return Err(error),
             _ = shutdown_request => tracing::info!("shutting down"),
         }
         client_task.inspect(|task| task.abort());

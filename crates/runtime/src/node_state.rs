@@ -13,6 +13,7 @@ use hearthdb_protocol::topology::NodeDescriptor;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use tokio::sync::SetOnce;
 
 pub struct NodeState {
     descriptor: NodeDescriptor,
@@ -22,6 +23,7 @@ pub struct NodeState {
     /// Held during file access, unlike `shared`. `None` on a front.
     version_file: Mutex<Option<VersionFile>>,
     shared: Mutex<Shared>,
+    outdated_binary: SetOnce<OutdatedBinaryError>,
 }
 
 #[derive(Default)]
@@ -42,7 +44,24 @@ impl std::fmt::Display for IncompatiblePeerError {
     }
 }
 
+/// The cluster has finalized a version that this binary does not support, so the node can never serve again.
+#[derive(Clone, Debug)]
+pub struct OutdatedBinaryError(ClusterVersion);
+
+impl std::fmt::Display for OutdatedBinaryError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "the cluster has version {}, and this binary supports {SUPPORTED_VERSIONS}; start the newer binary",
+            self.0
+        )
+    }
+}
+
 pub fn check_peer_versions(own: NodeVersions, peer_name: &str, peer: NodeVersions) -> anyhow::Result<()> {
+    if let Some(version) = peer.finalized {
+        ensure!(version <= own.supported.max, OutdatedBinaryError(version));
+    }
     let describe = |node: NodeVersions| format!("is at {} and supports {}", node.get_active_version(), node.supported);
     ensure!(
         own.is_compatible_with(peer),
@@ -64,6 +83,7 @@ impl NodeState {
             tls,
             report_number: AtomicU64::new(0),
             version_file: Mutex::new(version_file),
+            outdated_binary: SetOnce::new(),
             shared: Mutex::new(Shared { finalized_version, ..Shared::default() }),
         }
     }
@@ -111,7 +131,8 @@ impl NodeState {
 
     /// The caller keeps the result until the peer's next report. After an error it must read nothing more from the peer.
     pub fn accept_report(&self, report: NodeReport) -> anyhow::Result<Arc<NodeReport>> {
-        check_peer_versions(self.get_versions(), &report.name, report.versions)?;
+        check_peer_versions(self.get_versions(), &report.name, report.versions)
+            .inspect_err(|error| self.record_peer_error(error))?;
         report.versions.finalized.map(|version| self.finalize_version(version)).transpose()?;
         let (report, mut shared) = (Arc::new(report), self.lock_shared());
         if shared.peer_reports.len() == shared.peer_reports.capacity() {
@@ -119,6 +140,16 @@ impl NodeState {
         }
         shared.peer_reports.push(Arc::downgrade(&report));
         Ok(report)
+    }
+
+    pub fn record_peer_error(&self, error: &anyhow::Error) {
+        // Any one of several errors will do.
+        let _ = error.downcast_ref().map(|error: &OutdatedBinaryError| self.outdated_binary.set(error.clone()));
+    }
+
+    /// The process must then exit, because an outdated front would go on accepting clients.
+    pub async fn wait_until_outdated(&self) -> anyhow::Error {
+        anyhow::Error::msg(self.outdated_binary.wait().await.clone())
     }
 
     /// Returns the reports of this node and of its connected peers.
