@@ -18,8 +18,11 @@ class UpgradeInjector(FaultInjector):
 
     def run_upgrade(self) -> None:
         self._wait_for_recovery()
-        steps = [(name, region) for name in ("upgrade", "rollback", "upgrade") for region in self._cluster.regions]
-        for name, region in [*steps, ("finalize", self._cluster.regions[0])]:
+        regions = self._cluster.regions
+        upgrade, rollback = ([(name, region) for region in regions] for name in ("upgrade", "rollback"))
+        # The two faults exercise the remaining promises. The first restarts its nodes with the old binary.
+        steps = [*upgrade, *rollback, ("kill_catalog", regions[0]), *upgrade, ("finalize", regions[0])]
+        for name, region in [*steps, ("cut_off_region", regions[1])]:
             self._region = region
             self._run_fault(name)
             if self._fault.error:
