@@ -20,7 +20,7 @@ def cluster() -> Iterator[Cluster]:
 
 def run_script(cluster: Cluster, directory: Path, script: str) -> subprocess.CompletedProcess[str]:
     environment = {**os.environ, "HEARTHDB_URI": cluster.get_uri()}
-    command = ["bash", "-o", "pipefail", "-c", script, BINARY_PATH]
+    command = ["bash", "-o", "pipefail", "-c", script, str(BINARY_PATH)]
     return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
 
 

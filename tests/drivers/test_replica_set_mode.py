@@ -4,6 +4,7 @@ import subprocess
 from collections.abc import Iterator
 
 import pytest
+from pymongo import ReadPreference
 from pymongo.errors import PyMongoError
 
 from counter_writers import run_counter_writers
@@ -44,7 +45,7 @@ def test_run_transactions_of_node_js(cluster: Cluster) -> None:
 
 def test_write_exactly_once_through_a_move(cluster: Cluster) -> None:
     name, client = cluster.create_database().name, cluster.connect_client(replicaSet="rs")
-    assert client[name].command("find", "entries", **{"$readPreference": {"mode": "nearest"}})["ok"]
+    assert client.get_database(name, read_preference=ReadPreference.NEAREST).entries.find_one() is None
     assert client.topology_description.topology_type_name == "ReplicaSetWithPrimary"
     with run_counter_writers([client[name], client[name]]):
         wait_until(lambda: client[name].counters.count_documents({}) == 3, "all writers have written")

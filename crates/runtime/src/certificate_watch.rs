@@ -9,6 +9,7 @@ use tokio::signal::unix::Signal;
 const WARNING_INTERVAL: Duration = Duration::from_hours(1);
 
 pub async fn watch_certificates(state: Arc<NodeState>, mut hangup: Signal) {
+    metrics::gauge!("hearthdb_certificate_reload_failed").set(0);
     loop {
         report_expiries(&state);
         if tokio::time::timeout(WARNING_INTERVAL, hangup.recv()).await.is_ok() {
