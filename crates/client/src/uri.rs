@@ -26,6 +26,9 @@ pub struct ConnectionString {
     pub server_selection_timeout: Duration,
     /// The names of the unsupported options and of those with an invalid value, of which the user should be warned.
     pub ignored_options: Vec<String>,
+    /// The driver that the handshake names. A server selects its checks of sessions by it.
+    pub driver_name: String,
+    pub driver_version: String,
 }
 
 fn decode_component(text: &str) -> Result<String> {
@@ -71,6 +74,8 @@ impl FromStr for ConnectionString {
             ignored_options: Vec::new(),
             connect_timeout: Duration::from_secs(10),
             server_selection_timeout: Duration::from_secs(30),
+            driver_name: env!("CARGO_PKG_NAME").into(),
+            driver_version: env!("CARGO_PKG_VERSION").into(),
         };
         let mut is_tls_requested = None;
         for option in query.split('&').filter(|option| !option.is_empty()) {

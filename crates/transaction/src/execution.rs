@@ -17,7 +17,7 @@ use hearthdb_base::{JobClass, WorkClock};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_query::{Cursor, QueryCache, SchemaContext, StatementOutput};
+use hearthdb_query::{Cursor, KnownDefinitions, QueryCache, SchemaContext, StatementOutput};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -28,9 +28,10 @@ const MAX_READ_JOB_DURATION: Duration = Duration::from_millis(2);
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(20);
 
 /// What all statements of one database have in common.
+#[derive(Clone)]
 pub(crate) struct DatabaseSettings {
-    pub name: String,
-    pub limits: Limits,
+    pub name: Arc<str>,
+    pub limits: Arc<Limits>,
 }
 
 #[derive(Clone)]
@@ -145,8 +146,10 @@ impl StatementControl {
 
 /// A statement that a job runs.
 pub(crate) struct Execution {
-    pub settings: Arc<DatabaseSettings>,
+    pub settings: DatabaseSettings,
     pub view: View,
+    /// Describes `view`.
+    pub known_definitions: KnownDefinitions,
     pub program: Program,
     pub read_write_set: ReadWriteSet,
     pub result: Result<StatementOutput, Interruption>,
@@ -171,6 +174,7 @@ impl Execution {
         let grant = self.memory.as_mut().expect("the scheduler has given the statement a grant");
         let initial_write_bytes = self.read_write_set.writes.get_memory_bytes();
         let mut access = Access::new(&self.settings, &self.view, &mut self.read_write_set, &meter);
+        access.known_definitions = Some(&mut self.known_definitions);
         access.move_to_job(class, &self.control, grant);
         self.result = access.run_program(&self.program, &mut QueryCache::default());
         if class == JobClass::Query && !meter.is_starved() && matches!(self.result, Err(Interruption::NeedsQueryThread))
