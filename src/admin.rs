@@ -6,6 +6,8 @@ mod listing;
 mod operations;
 mod regions;
 mod status;
+mod stop_check;
+mod upgrade;
 mod users;
 
 pub use regions::build_add_region_command;
@@ -20,6 +22,8 @@ pub enum AdminCommand {
     /// Show the catalog, regions, stores and moves, and why anything waits
     #[command(aliases = ["describe-cluster", "describeCluster", "describe-catalog", "describeCatalog"])]
     Status(Remote<status::StatusArgs>),
+    /// Exit with code 1 if stopping a store or catalog node would leave a shard without a quorum
+    CheckStop(Remote<NameArg>),
     /// Create databases in a region
     #[command(alias = "createDatabase")]
     CreateDatabase(Remote<databases::CreateArgs>),
@@ -56,6 +60,12 @@ pub enum AdminCommand {
     /// Change the password, roles or automatic region of a user
     #[command(alias = "updateUser")]
     UpdateUser(Remote<users::UserArgs>),
+    /// Add roles to a user
+    #[command(alias = "grantRolesToUser")]
+    GrantRoles(Remote<users::RoleArgs>),
+    /// Remove roles from a user, which revokes its open connections
+    #[command(alias = "revokeRolesFromUser")]
+    RevokeRoles(Remote<users::RoleArgs>),
     /// Delete a user and revoke its open connections
     #[command(alias = "dropUser")]
     DropUser(Remote<NameArg>),
@@ -74,6 +84,9 @@ pub enum AdminCommand {
     /// Move all replicas off a store, so that it can be switched off
     #[command(alias = "decommissionStore")]
     DecommissionStore(Remote<regions::DecommissionArgs>),
+    /// Follow and finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Show the databases of a region with the most transaction conflicts
     #[command(alias = "listContendedDatabases")]
     ListContendedDatabases(Remote<regions::ContentionArgs>),
@@ -96,6 +109,7 @@ pub struct NameArg {
 pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
     match command {
         AdminCommand::Status(remote) => remote.run_with(status::print_cluster_status).await,
+        AdminCommand::CheckStop(remote) => remote.run_with(stop_check::check_stop).await,
         AdminCommand::CreateDatabase(remote) => remote.run_with(databases::create_databases).await,
         AdminCommand::DescribeDatabase(remote) => run_name_command(remote, "describeDatabase").await,
         AdminCommand::ListDatabases(remote) => remote.run_with(listing::print_databases).await,
@@ -108,12 +122,15 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::ListSchemaFailures(remote) => print_listing(remote, &listing::SCHEMA_FAILURES).await,
         AdminCommand::CreateUser(remote) => remote.run_with(users::create_user).await,
         AdminCommand::UpdateUser(remote) => remote.run_with(users::update_user).await,
+        AdminCommand::GrantRoles(remote) => users::change_roles(remote, "grantRolesToUser").await,
+        AdminCommand::RevokeRoles(remote) => users::change_roles(remote, "revokeRolesFromUser").await,
         AdminCommand::DropUser(remote) => run_name_command(remote, "dropUser").await,
         AdminCommand::ListUsers(remote) => print_listing(remote, &listing::USERS).await,
         AdminCommand::DescribeRegion(remote) => remote.run_with(status::print_region_status).await,
         AdminCommand::AddRegion(remote) => remote.run_with(regions::add_region).await,
         AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
         AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
+        AdminCommand::Upgrade(command) => upgrade::run_command(command).await,
         AdminCommand::ListContendedDatabases(remote) => remote.run_with(regions::print_contention).await,
         AdminCommand::ListTopDatabases(remote) => remote.run_with(operations::print_top_databases).await,
         AdminCommand::ListOperations(remote) => remote.run_with(operations::print_operations).await,

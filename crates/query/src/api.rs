@@ -15,9 +15,14 @@ pub struct KnownDefinitions(pub(crate) std::sync::Weak<Metadata>);
 pub struct Interrupt;
 
 /// One database as an ordered keyspace. Reads see earlier writes. Keys that start with 0x00 belong to the caller,
-/// except `00 03`.
+/// except `00 03` to `00 07`.
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
+
+    /// Like `get`, but a concurrent commit that writes `key` causes no conflict.
+    fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.get(key)
+    }
 
     /// Returns where statements remember the parsed value of `METADATA_KEY`, if the caller can tell that the row is
     /// the same for all that use it. `Some` counts as a read of that row.
@@ -94,6 +99,8 @@ pub struct QueryLimits {
     pub max_step_bytes: usize,
     /// A database above this size keeps its stored statistics, once it has them.
     pub min_measured_bytes: u64,
+    /// Maintenance trims the change history to this size.
+    pub max_history_bytes: u64,
 }
 
 impl Default for QueryLimits {
@@ -104,6 +111,7 @@ impl Default for QueryLimits {
             max_memory_bytes: 100 << 20,
             max_step_bytes: 2 << 20,
             min_measured_bytes: u64::MAX,
+            max_history_bytes: u64::MAX,
         }
     }
 }
@@ -166,6 +174,8 @@ pub struct MaintenanceReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Maintenance {
     Continue,
+    /// Starts the change history, or keeps it from ending for lack of streams.
+    RecordWatch,
     CompactStatistics,
     StartStatistics,
     /// Follows a build step that the size limit has rejected, because the entries of earlier steps count toward that

@@ -1,12 +1,14 @@
 //! The state of a database while this shard serves it, and the dispatch of its data operations.
 
 mod capacity;
+mod change_history;
 mod commit;
 mod drain;
 mod early_conflicts;
 mod expiry;
 mod inherited_sessions;
 mod maintenance;
+mod prefetch;
 mod read;
 mod repair;
 mod schema;
@@ -74,6 +76,7 @@ pub(crate) struct ServingCopy {
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
     stored_replies: stored_replies::StoredReplies,
+    change_history: change_history::ChangeHistory,
     should_resume: bool,
     /// A statement waits for a pending commit.
     is_apply_awaited: bool,
@@ -140,6 +143,7 @@ impl ServingCopy {
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
             stored_replies: Default::default(),
+            change_history: change_history::ChangeHistory::new(shard.state.commit_clock.get_latest_time()),
             should_resume: false,
             is_apply_awaited: false,
             conflict_count: 0,
@@ -191,7 +195,8 @@ impl ServingCopy {
         if self.unsent_replies.is_backlogged(front) && operation.get_statement().is_some() && !progress.has_executed {
             return Err(Blocked::UnsentReplies);
         }
-        let (mut response, validity, must_wait) = match self.run_operation(shard, operation, progress)? {
+        let previous_commit_time = self.change_history.get_commit_time();
+        let (mut response, validity, must_wait) = match self.run_operation(shard, caller, operation, progress)? {
             HandlerResult::NoResponse => return Ok(()),
             HandlerResult::Respond(response, validity) => (response, validity, false),
             HandlerResult::RespondWhenApplied(response, validity) => {
@@ -202,6 +207,9 @@ impl ServingCopy {
             self.unsent_replies.charge_reply(&shard.resources.store_memory.replies, front, reply);
         }
         let (response, mut timer) = (Response::Data(response), std::mem::take(&mut progress.timer));
+        if self.change_history.get_commit_time() != previous_commit_time {
+            timer.operation_time = self.change_history.get_commit_time();
+        }
         if must_wait && shard.state.applied_proposal < shard.state.last_proposal {
             timer.finish_execution(shard.now);
             let action = AppliedAction::Respond(caller, response, validity, Some(timer));
@@ -215,6 +223,7 @@ impl ServingCopy {
     fn run_operation(
         &mut self,
         shard: &mut Shard<'_>,
+        caller: Caller,
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
@@ -257,6 +266,9 @@ impl ServingCopy {
             DataOperation::Release { id, handle } => {
                 self.close_transaction(id, handle);
                 Ok(HandlerResult::NoResponse)
+            }
+            DataOperation::ReadChanges { ref statement, ref request, wait_ms } => {
+                self.read_changes(shard, caller, (statement, request), wait_ms, progress)
             }
             DataOperation::KillCursor { cursor_id } => {
                 self.cursors.remove(&cursor_id);
