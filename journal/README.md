@@ -40,6 +40,9 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
+- [The front's cost per transaction](front/front-cost.md): cache misses, and each change's gain.
+- [Why every statement is still probed](front/probes-of-later-statements.md): two promises need it, so a probe goes to a quorum only.
+- [Route misses on every worker](front/route-misses.md): a stale route is harmless, so followers answer.
 - [Bugs](front/bugs.md)
 
 ## Queries

@@ -122,6 +122,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("store_applied_bytes_total", "Bytes of log entries that this store has applied."),
     ("store_damaged_replicas_total", "Replicas that were found damaged."),
     ("store_disk_full", "1 while writes are refused for lack of disk space."),
+    ("store_found_routes_total", "Routes that the directory replica of this store has returned to fronts."),
     ("store_leaderless_replicas", "Replicas that know no leader."),
     ("store_leaders", "Shards that this worker leads."),
     ("store_replicas", "Replicas on this worker."),

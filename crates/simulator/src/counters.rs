@@ -12,7 +12,7 @@ pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_recoveries_during_suspension_total",
     "hearthdb_repairs_total",
     "hearthdb_store_damaged_replicas_total",
-    "hearthdb_store_queried_routes_total",
+    "hearthdb_store_found_routes_total",
     "hearthdb_store_snapshots_installed_total",
 ];
 

@@ -37,7 +37,7 @@ type JobReply = Option<(Address, RouteReply)>;
 pub(crate) struct RouteServer {
     view: SharedRouteView,
     job_count: usize,
-    queried_routes: Counter,
+    found_routes: Counter,
 }
 
 fn build_reply(id: u64, result: Result<ReplicaRoutes, ReadError>) -> RouteReply {
@@ -46,7 +46,7 @@ fn build_reply(id: u64, result: Result<ReplicaRoutes, ReadError>) -> RouteReply 
 
 impl RouteServer {
     pub fn new(view: SharedRouteView) -> Self {
-        Self { view, job_count: 0, queried_routes: counter!("hearthdb_store_queried_routes_total") }
+        Self { view, job_count: 0, found_routes: counter!("hearthdb_store_found_routes_total") }
     }
 
     /// `is_installing` tells whether a snapshot is replacing the data of a shard.
@@ -75,15 +75,14 @@ impl RouteServer {
     pub fn handle_query(&mut self, context: &mut dyn Context, host: &mut Host, from: Address, query: RouteQuery) {
         let RouteQuery { id, region, names } = query;
         let Some(view) = self.find_view(context.get_time()).filter(|_| region == host.region) else {
-            return context.send_message(from, &Message::RouteReply(RouteReply { id, routes: None }));
+            return self.send_reply(context, from, RouteReply { id, routes: None });
         };
-        self.queried_routes.increment(names.len() as u64);
         let find_routes = move |mode| view.table.find_routes(&*view.entries, &names, mode);
         match find_routes(ReadMode::NonBlocking) {
             Err(ReadError::WouldBlock) if self.job_count < MAX_JOB_COUNT => {
                 self.spawn_job(context, host, move || Some((from, build_reply(id, find_routes(ReadMode::Blocking)))));
             }
-            result => context.send_message(from, &Message::RouteReply(build_reply(id, result))),
+            result => self.send_reply(context, from, build_reply(id, result)),
         }
     }
 
@@ -91,8 +90,14 @@ impl RouteServer {
         self.job_count -= 1;
         if let Some((address, reply)) = *output.downcast::<JobReply>().expect("spawn_job fixes the type of the output")
         {
-            context.send_message(address, &Message::RouteReply(reply));
+            self.send_reply(context, address, reply);
         }
+    }
+
+    fn send_reply(&self, context: &mut dyn Context, to: Address, reply: RouteReply) {
+        let found_count = reply.routes.as_ref().map_or(0, |routes| routes.routes.iter().flatten().count());
+        self.found_routes.increment(found_count as u64);
+        context.send_message(to, &Message::RouteReply(reply));
     }
 
     fn find_view(&self, now: Instant) -> Option<Arc<RouteView>> {
