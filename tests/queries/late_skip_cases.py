@@ -93,7 +93,6 @@ def run_union_with_match(cluster: Cluster, is_match_first: bool) -> Verdict:
     return values == [1], f"{values=}"
 
 
-@pytest.mark.known_issue("An expression fails on a document that a $match after $unionWith excludes")
 @define_case()
 def check_match_after_union(cluster: Cluster) -> Verdict:
     """A `$set` does not fail on a document that a `$match` after a `$unionWith` excludes."""
@@ -116,7 +115,6 @@ def run_large_export_in_transaction(cluster: Cluster, pipeline: Stages) -> Verdi
     return result_count == LARGE_DOCUMENT_COUNT, f"{result_count=}"
 
 
-@pytest.mark.known_issue("A transaction's pipeline with $unionWith cannot return over 100 MiB")
 @define_case()
 def check_large_union_in_transaction(cluster: Cluster) -> Verdict:
     """A transaction's pipeline with `$unionWith` returns 120 MB through its cursor."""

@@ -7,6 +7,7 @@ use crate::ValueSet;
 use crate::arithmetic::{Moments, Summation};
 use crate::expression::{merge_fields, parse_named_arguments};
 use crate::key_encoding::KeyBuffer;
+use crate::required_fields::PathVisitor;
 use crate::{
     ArrayWriter, CowValue, Document, Expression, KeyPattern, MemoryReservation, OwnedValue, Result, Scope, Value,
     measure_key_comparison,
@@ -65,7 +66,7 @@ impl Function {
 
 /// An accumulator with its arguments.
 pub(crate) struct Accumulator<'a> {
-    function: Function,
+    pub function: Function,
     input: Expression<'a>,
     /// `n`.
     limit: Expression<'a>,
@@ -95,6 +96,11 @@ impl<'a> Accumulator<'a> {
 
     pub fn ignores_documents(&self) -> bool {
         self.input.is_constant() && self.sort.fields.is_empty()
+    }
+
+    /// See `Expression::visit_paths`.
+    pub fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        Ok(self.input.visit_paths(visit, scope)? && self.sort.visit_paths(visit)?)
     }
 
     pub fn create_state<'s>(&self, group_key: Value<'_>, scope: &'s Scope<'s>) -> Result<AccumulatorState<'s>> {

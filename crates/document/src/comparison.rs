@@ -27,6 +27,17 @@ impl Comparison {
         })
     }
 
+    /// Returns the comparison that has the same result with its operands exchanged.
+    pub(crate) fn swap_operands(self) -> Self {
+        match self {
+            Self::Equal => Self::Equal,
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+        }
+    }
+
     #[inline]
     pub fn accepts_ordering(self, ordering: Ordering) -> bool {
         match self {

@@ -12,6 +12,7 @@ use std::cmp::Ordering;
 
 use crate::collation::count_combining_mark_pairs;
 use crate::comparison::compare_metered;
+use crate::expression::ArrayOffsets;
 use crate::key_encoding::{KeyBuffer, append_integer_key, append_key_metered};
 use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value};
 
@@ -371,6 +372,8 @@ pub struct Scope<'a> {
     pub environment: &'a Environment<'a>,
     pub collation: Option<&'a Collation>,
     variables: &'a [Variable<'a>],
+    /// Set in the scope that encloses the iterations of a loop over an array.
+    array_offsets: Option<&'a ArrayOffsets>,
     parent: Option<&'a Scope<'a>>,
 }
 
@@ -381,11 +384,23 @@ impl<'a> Scope<'a> {
         collation: Option<&'a Collation>,
         variables: &'a [Variable<'a>],
     ) -> Self {
-        Self { environment, collation, variables, parent: None }
+        Self { environment, collation, variables, array_offsets: None, parent: None }
     }
 
     pub(crate) fn with_variables(&'a self, variables: &'a [Variable<'a>]) -> Self {
-        Self { variables, parent: Some(self), ..*self }
+        Self { variables, array_offsets: None, parent: Some(self), ..*self }
+    }
+
+    pub(crate) fn with_array_offsets(&'a self, offsets: &'a ArrayOffsets) -> Self {
+        Self { array_offsets: Some(offsets), ..self.with_variables(&[]) }
+    }
+
+    /// Returns the offsets of the outermost loop during which the variable, or else the document, stays the same.
+    pub(crate) fn find_array_offsets(&self, variable_name: Option<&[u8]>) -> Option<&'a ArrayOffsets> {
+        std::iter::successors(Some(self), |scope| scope.parent)
+            .take_while(|scope| variable_name.is_none_or(|name| scope.variables.iter().all(|other| other.0 != name)))
+            .filter_map(|scope| scope.array_offsets)
+            .last()
     }
 
     pub(crate) fn find_variable(&self, name: &[u8]) -> Result<Option<Value<'a>>> {

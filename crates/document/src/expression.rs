@@ -3,6 +3,8 @@
 //! Operators that bind variables or skip operands are variants of `Node`. All others are functions of evaluated
 //! operands, listed in the tables of the submodules.
 
+mod analysis;
+mod array_offsets;
 mod arrays;
 mod conversion;
 mod date_arithmetic;
@@ -18,16 +20,20 @@ mod strings;
 use smallvec::SmallVec;
 
 use crate::filter::{try_all, try_any};
-use crate::path::{follow_path, split_path};
+use crate::path::follow_path;
 use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
+pub use analysis::FieldComparison;
+pub(crate) use array_offsets::ArrayOffsets;
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};
 pub use parser::VariableDefinitions;
 pub(crate) use parser::parse_named_arguments;
 
+#[derive(Clone)]
 pub struct Expression<'a>(Node<'a>);
 
+#[derive(Clone)]
 enum Node<'a> {
     Constant(Value<'a>),
     /// An optional argument that was not specified.
@@ -72,83 +78,9 @@ impl<'a> Expression<'a> {
     pub(crate) fn from_path(path: &'a [u8]) -> Self {
         Self(Node::Field(path))
     }
-
-    pub(crate) fn reads_document(&self) -> bool {
-        self.0.reads_document()
-    }
-
-    /// Returns whether the variables and the top-level fields for which `is_allowed` returns true determine the result.
-    pub(crate) fn uses_only_fields(
-        &self,
-        is_allowed: &dyn Fn(&[u8]) -> Result<bool>,
-        scope: &Scope<'_>,
-    ) -> Result<bool> {
-        self.0.uses_only_fields(is_allowed, scope)
-    }
-
-    pub(crate) fn is_constant(&self) -> bool {
-        matches!(self.0, Node::Constant(_))
-    }
-
-    /// Calls `visit` with each path that must equal a value for the expression to be true.
-    pub fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
-        self.0.visit_equalities(scope, visit);
-    }
 }
 
 impl Node<'_> {
-    fn uses_only_fields(&self, is_allowed: &dyn Fn(&[u8]) -> Result<bool>, scope: &Scope<'_>) -> Result<bool> {
-        scope.environment.charge_work(10)?;
-        let check_node = |node: &Self| node.uses_only_fields(is_allowed, scope);
-        match self {
-            Self::Root => Ok(false),
-            Self::Call(operator, _) if operator.name == "$rand" => Ok(false),
-            Self::Field(path) => is_allowed(split_path(path).0),
-            Self::Constant(_) | Self::Absent | Self::Now | Self::Variable { .. } => Ok(true),
-            Self::Fallback(node) => check_node(node),
-            Self::Object(fields) => try_all(fields, |field| check_node(&field.1)),
-            Self::Array(nodes) | Self::Call(_, nodes) | Self::And(nodes) | Self::Or(nodes) | Self::IfNull(nodes) => {
-                try_all(nodes, check_node)
-            }
-            Self::Compare(_, nodes) | Self::Map(_, nodes) => try_all(&nodes[..], check_node),
-            Self::Filter(_, nodes) | Self::Reduce(nodes) => try_all(&nodes[..], check_node),
-            Self::Switch(branches, default) => try_all(branches.iter().flatten().chain([&**default]), check_node),
-            Self::Let(definitions, body) => try_all(definitions.iter_nodes().chain([&**body]), check_node),
-        }
-    }
-
-    fn reads_document(&self) -> bool {
-        let has_reader = |nodes: &[Self]| nodes.iter().any(Self::reads_document);
-        match self {
-            Self::Root | Self::Field(_) => true,
-            Self::Constant(_) | Self::Absent | Self::Now | Self::Variable { .. } => false,
-            Self::Fallback(node) => node.reads_document(),
-            Self::Object(fields) => fields.iter().any(|field| field.1.reads_document()),
-            Self::Array(nodes) | Self::Call(_, nodes) | Self::And(nodes) | Self::Or(nodes) | Self::IfNull(nodes) => {
-                has_reader(nodes)
-            }
-            Self::Compare(_, nodes) | Self::Map(_, nodes) => has_reader(&nodes[..]),
-            Self::Filter(_, nodes) | Self::Reduce(nodes) => has_reader(&nodes[..]),
-            Self::Switch(branches, default) => has_reader(branches.as_flattened()) || default.reads_document(),
-            Self::Let(definitions, body) => definitions.reads_document() || body.reads_document(),
-        }
-    }
-
-    fn visit_equalities<'v>(&'v self, scope: &Scope<'v>, visit: &mut dyn FnMut(&'v [u8], Value<'v>)) {
-        match self {
-            Self::And(operands) => operands.iter().for_each(|operand| operand.visit_equalities(scope, visit)),
-            Self::Compare(Comparison::Equal, operands) => {
-                if let [Self::Field(path), other] | [other, Self::Field(path)] = &**operands
-                    && matches!(other, Self::Constant(_) | Self::Variable { .. })
-                    && let Ok(CowValue::Borrowed(value)) = other.evaluate_transient(Document::EMPTY, scope)
-                {
-                    visit(path, value);
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// Evaluates an operand, whose memory counts toward the limit until the enclosing operator has finished.
     #[inline]
     fn evaluate<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
@@ -227,23 +159,25 @@ impl Node<'_> {
             Self::Let(definitions, body) => {
                 body.evaluate_with(&definitions.evaluate_retained(root, scope)?, root, scope)
             }
-            Self::Map(name, operands) => operands[0].with_input_array(("$map", 16883), root, scope, |array| {
+            Self::Map(name, operands) => operands[0].with_input_array(("$map", 16883), root, scope, |array, scope| {
                 build_array(array.iter_values(), scope, |element| {
                     operands[1].evaluate_with(&[(name, element.into())], root, scope).map(Some)
                 })
             }),
-            Self::Filter(name, operands) => operands[0].with_input_array(("$filter", 28651), root, scope, |array| {
-                let limit = operands[2].evaluate(root, scope)?;
-                let mut remaining_count = if array.is_empty() { 0 } else { parse_filter_limit(limit.as_value())? };
-                build_array(array.iter_values(), scope, |element| {
-                    let variables = [(*name, element.into())];
-                    let is_kept = remaining_count > 0
-                        && operands[1].evaluate_condition(root, &scope.with_variables(&variables))?;
-                    remaining_count -= i64::from(is_kept);
-                    Ok(is_kept.then_some(element.into()))
+            Self::Filter(name, operands) => {
+                operands[0].with_input_array(("$filter", 28651), root, scope, |array, scope| {
+                    let limit = operands[2].evaluate(root, scope)?;
+                    let mut remaining_count = if array.is_empty() { 0 } else { parse_filter_limit(limit.as_value())? };
+                    build_array(array.iter_values(), scope, |element| {
+                        let variables = [(*name, element.into())];
+                        let is_kept = remaining_count > 0
+                            && operands[1].evaluate_condition(root, &scope.with_variables(&variables))?;
+                        remaining_count -= i64::from(is_kept);
+                        Ok(is_kept.then_some(element.into()))
+                    })
                 })
-            }),
-            Self::Reduce(operands) => operands[0].with_input_array(("$reduce", 40080), root, scope, |array| {
+            }
+            Self::Reduce(operands) => operands[0].with_input_array(("$reduce", 40080), root, scope, |array, scope| {
                 let initial_value = scope.environment.convert_to_owned(operands[1].evaluate_transient(root, scope)?)?;
                 array.iter_values().try_fold(initial_value, |value, element| {
                     let mut memory = scope.environment.create_reservation();
@@ -264,10 +198,10 @@ impl Node<'_> {
         (operator_name, error_code): (&str, i32),
         root: Document<'_>,
         scope: &Scope<'_>,
-        function: impl FnOnce(Document<'_>) -> Result<OwnedValue>,
+        function: impl FnOnce(Document<'_>, &Scope<'_>) -> Result<OwnedValue>,
     ) -> Result<OwnedValue> {
         match self.evaluate(root, scope)?.as_value() {
-            Value::Array(array) => function(array),
+            Value::Array(array) => function(array, &scope.with_array_offsets(&ArrayOffsets::default())),
             input if input.is_nullish() => Ok(CowValue::NULL),
             input => fail!((error_code), "the input of {operator_name} must be an array, but is {input}"),
         }

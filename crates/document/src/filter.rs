@@ -3,6 +3,7 @@
 //! A predicate on a path matches if it holds for any value that the path reaches. Arrays along the path are expanded
 //! one level, a numeric component also selects an array element, and a path that ends early reaches `Missing`.
 
+mod analysis;
 mod implication;
 mod parser;
 mod position;
@@ -11,8 +12,10 @@ use std::sync::Arc;
 
 use crate::path::split_path;
 use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value};
-pub(crate) use parser::{TypeSet, is_path_operator};
+pub use parser::TypeSet;
+pub(crate) use parser::is_path_operator;
 
+#[derive(Clone)]
 pub enum Filter<'a> {
     /// Matches every document if it is empty. It never directly contains another `And`.
     And(Vec<Filter<'a>>),
@@ -20,9 +23,10 @@ pub enum Filter<'a> {
     Not(Box<Filter<'a>>),
     Field(&'a [u8], Predicate<'a>),
     Expression(Box<Expression<'a>>),
-    Schema(Box<JsonSchema<'a>>),
+    Schema(Arc<JsonSchema<'a>>),
 }
 
+#[derive(Clone)]
 pub enum Predicate<'a> {
     Compare(Comparison, Value<'a>),
     /// The values are sorted and distinct.

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::key_encoding::KeyBuffer;
 use crate::path::{follow_path, parse_array_index, split_path, validate_field_path};
+use crate::required_fields::PathVisitor;
 use crate::{Document, ErrorCode, OwnedValue, Result, Scope, Value, Writer, to_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,9 +70,21 @@ type TupleVisitor<'v> = dyn FnMut(&[Progress<'_>]) -> Result<()> + 'v;
 
 impl<'a> KeyPattern<'a> {
     pub const MAX_FIELD_COUNT: usize = 32;
+    /// Set in the result of `generate_keys` if a path leads through two arrays and the pattern `has_nesting_flag`.
+    pub const NESTED_ARRAY_FLAG: u32 = 1 << 30;
 
     pub fn from_field(field: KeyField<'a>) -> Self {
         Self { fields: vec![field], is_sparse: false }
+    }
+
+    /// Returns whether no field needs the bit of `NESTED_ARRAY_FLAG`.
+    #[inline]
+    pub fn has_nesting_flag(&self) -> bool {
+        self.fields.len() <= Self::NESTED_ARRAY_FLAG.ilog2() as usize
+    }
+
+    pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>) -> Result<bool> {
+        crate::filter::try_all(&self.fields, |field| visit(field.path))
     }
 
     #[inline]
@@ -138,11 +151,14 @@ impl<'a> KeyPattern<'a> {
             multikey_fields |= u32::from(matches!(position.0, Value::Array(_) | Value::Undefined)) << index;
             states.push(Progress::new(position));
         }
-        self.expand_arrays(&states, scope, visit)?;
+        if self.expand_arrays(&states, scope, visit)? > 1 && self.has_nesting_flag() {
+            multikey_fields |= Self::NESTED_ARRAY_FLAG;
+        }
         Ok(multikey_fields)
     }
 
-    fn expand_arrays(&self, states: &[Progress<'_>], scope: &Scope<'_>, visit: &mut TupleVisitor<'_>) -> Result<()> {
+    /// Returns the greatest number of arrays that it has expanded for one key.
+    fn expand_arrays(&self, states: &[Progress<'_>], scope: &Scope<'_>, visit: &mut TupleVisitor<'_>) -> Result<usize> {
         let mut arrays = states.iter().zip(&self.fields).filter_map(|(state, field)| match state {
             Progress::AtArray(array, _) => Some((*array, field.path)),
             Progress::Complete(_) | Progress::EmptyElement => None,
@@ -150,12 +166,13 @@ impl<'a> KeyPattern<'a> {
         let Some((array, path)) = arrays.next() else {
             let is_omitted =
                 self.is_sparse && states.iter().all(|state| matches!(state, Progress::Complete(Value::Missing)));
-            return if is_omitted { Ok(()) } else { visit(states) };
+            return if is_omitted { Ok(0) } else { visit(states).map(|()| 0) };
         };
         if let Some((_, other_path)) = arrays.find(|(other, _)| !std::ptr::eq(other.as_bytes(), array.as_bytes())) {
             let (path, other_path) = (to_text(path), to_text(other_path));
             fail!(CannotIndexParallelArrays, "cannot index or sort parallel arrays [{other_path}] [{path}]");
         }
+        let mut depth = 0;
         for element in array.iter_values().chain(array.is_empty().then_some(Value::Undefined)) {
             scope.environment.charge_work(states.len() * (10 + (element.get_payload_bytes() + path.len()) / 32))?;
             let element_states = states.iter().map(|&state| match (state, element) {
@@ -164,9 +181,9 @@ impl<'a> KeyPattern<'a> {
                 (Progress::AtArray(_, Some(path)), Value::Document(child)) => Progress::new(follow_path(child, path)),
                 (Progress::AtArray(..), _) => Progress::Complete(Value::Missing),
             });
-            self.expand_arrays(&element_states.collect::<SmallVec<[_; 4]>>(), scope, visit)?;
+            depth = depth.max(self.expand_arrays(&element_states.collect::<SmallVec<[_; 4]>>(), scope, visit)?);
         }
-        Ok(())
+        Ok(depth + 1)
     }
 
     pub fn build_sort_key(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<KeyBuffer> {

@@ -6,6 +6,7 @@
 mod execution;
 mod group;
 mod lookup;
+mod optimizer;
 mod parser;
 mod stream;
 mod window;
@@ -14,7 +15,9 @@ use bytes::Bytes;
 pub use stream::{PipelineStream, StreamPosition};
 
 use crate::path::{get_nested_field, set_nested_field};
-use crate::{Document, Expression, Filter, KeyPattern, Projection, Result, Scope, Value, Writer};
+use crate::{
+    Document, Expression, Filter, KeyPattern, Projection, RequiredFields, Result, Scope, Sorter, Value, Writer,
+};
 
 /// Receives documents, and returns whether it accepts more.
 pub type DocumentSink<'s> = dyn FnMut(Bytes) -> Result<bool> + 's;
@@ -23,19 +26,53 @@ pub type DocumentSink<'s> = dyn FnMut(Bytes) -> Result<bool> + 's;
 type DocumentSource<'s> = dyn FnMut(&mut DocumentSink<'_>) -> Result<()> + 's;
 
 /// The part of a query that an index can serve: filter, then sort, then skip, then limit.
+#[derive(Clone)]
 pub struct Selection<'a> {
     pub filter: Filter<'a>,
     pub sort: KeyPattern<'a>,
     pub skip: usize,
     /// `usize::MAX` if there is none.
     pub limit: usize,
+    /// The selected documents may lack the other fields.
+    pub required_fields: RequiredFields<'a>,
 }
 
 impl<'a> Selection<'a> {
     #[inline]
     pub fn from_filter(filter: Filter<'a>) -> Self {
-        Self { filter, sort: KeyPattern::default(), skip: 0, limit: usize::MAX }
+        Self { filter, sort: KeyPattern::default(), skip: 0, limit: usize::MAX, required_fields: RequiredFields::ALL }
     }
+
+    /// Applies the sort, the skip and the limit to the documents of `source`, which have matched the filter.
+    pub fn sort_documents(
+        &self,
+        source: &mut DocumentSource<'_>,
+        scope: &Scope<'_>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        let mut sorter = Sorter::new(scope.environment, self.skip.saturating_add(self.limit));
+        source(&mut |document| {
+            let key = self.sort.build_sort_key(Document::new(&document), scope)?;
+            if sorter.accepts_key(&key) {
+                let pruned = self.required_fields.prune_document(Document::new(&document), scope)?;
+                let document = pruned.unwrap_or_else(|| crate::detach_document(document));
+                let size_bytes = document.len();
+                sorter.push(key, document, size_bytes)?;
+            }
+            Ok(true)
+        })?;
+        let documents = sorter.into_sorted()?.skip(self.skip);
+        crate::filter::try_all(documents, |document| scope.environment.charge_work(10).and_then(|()| sink(document)))
+            .map(drop)
+    }
+}
+
+/// The one document of each group that determines the output of a `$group`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GroupRepresentative {
+    Any,
+    First,
+    Last,
 }
 
 /// Gives `$lookup` and `$unionWith` access to the database's collections.
@@ -55,6 +92,8 @@ pub trait CollectionReader {
 #[derive(Default)]
 pub struct Pipeline<'a> {
     stages: Vec<Stage<'a>>,
+    /// The memory of the filters of the `$match` stages, which bounds that of a copy of their conditions.
+    filter_bytes: usize,
 }
 
 enum Stage<'a> {
@@ -77,6 +116,8 @@ enum Stage<'a> {
 enum Transform<'a> {
     Project(Projection<'a>),
     ReplaceRoot(Expression<'a>),
+    /// Inserted by the optimizer.
+    Prune(RequiredFields<'a>),
 }
 
 struct Unwind<'a> {
@@ -92,39 +133,6 @@ struct Context<'a> {
 }
 
 impl<'a> Pipeline<'a> {
-    /// Removes the leading stages that a `Selection` can express, and returns it.
-    pub fn extract_selection(&mut self) -> Selection<'a> {
-        let mut selection = Selection::from_filter(Filter::default());
-        let mut stages = std::mem::take(&mut self.stages).into_iter();
-        for stage in stages.by_ref() {
-            let is_unlimited = selection.skip == 0 && selection.limit == usize::MAX;
-            let reads_stored_documents = is_unlimited && self.stages.is_empty();
-            match stage {
-                Stage::Match(filter) if reads_stored_documents => selection.filter.add_conjunct(filter),
-                Stage::Sort(sort) if reads_stored_documents && selection.sort.fields.is_empty() => {
-                    selection.sort = sort
-                }
-                Stage::Skip(count) if selection.limit == usize::MAX => {
-                    selection.skip = selection.skip.saturating_add(count)
-                }
-                Stage::Skip(count) => {
-                    let count = count.min(selection.limit);
-                    selection.skip = selection.skip.saturating_add(count);
-                    selection.limit -= count;
-                }
-                Stage::Limit(count) => selection.limit = selection.limit.min(count),
-                // It keeps the number and the order of documents, so a later skip or limit can precede it.
-                Stage::Transform(_) => self.stages.push(stage),
-                _ => {
-                    self.stages.push(stage);
-                    break;
-                }
-            }
-        }
-        self.stages.extend(stages);
-        selection
-    }
-
     /// Returns whether no stage keeps state between documents, so that the input can be processed in several runs.
     pub fn is_stateless(&self) -> bool {
         self.stages
@@ -137,6 +145,19 @@ impl<'a> Pipeline<'a> {
         match self.stages.first() {
             Some(Stage::Group(group)) => group.ignores_documents(),
             stage => matches!(stage, Some(Stage::Count(_))),
+        }
+    }
+
+    /// Returns a path such that the output depends only on one of the input documents with each of its values.
+    pub fn find_group_representative(&self) -> Option<(&'a [u8], GroupRepresentative)> {
+        let Some(Stage::Group(group)) = self.stages.first() else { return None };
+        group.find_representative()
+    }
+
+    /// Adapts a pipeline with `GroupRepresentative::Last` to an input in the reverse order.
+    pub fn reverse_group_input(&mut self) {
+        if let Some(Stage::Group(group)) = self.stages.first_mut() {
+            group.keep_first_values();
         }
     }
 
@@ -155,7 +176,7 @@ impl<'a> Pipeline<'a> {
     /// Runs an update's pipeline.
     pub(crate) fn transform_document(&self, document: Bytes, scope: &Scope<'_>) -> Result<Bytes> {
         self.stages.iter().try_fold(document, |document, stage| match stage {
-            Stage::Transform(transform) => transform.apply(Document::new(&document), scope),
+            Stage::Transform(transform) => transform.apply(&document, scope),
             _ => Ok(document),
         })
     }
@@ -168,11 +189,13 @@ fn finish_document(bytes: Vec<u8>, scope: &Scope<'_>) -> Result<Bytes> {
 }
 
 impl Transform<'_> {
-    fn apply(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<Bytes> {
+    fn apply(&self, input: &Bytes, scope: &Scope<'_>) -> Result<Bytes> {
+        let document = Document::new(input);
         let mut memory = scope.environment.create_reservation();
         memory.grow(document.as_bytes().len())?;
         let mut writer = Writer::with_capacity(document.as_bytes().len().min(512) + 64);
         match self {
+            Self::Prune(fields) => return Ok(fields.prune_document(document, scope)?.unwrap_or_else(|| input.clone())),
             Self::Project(projection) => projection.write_fields(&mut writer, document, &Filter::default(), scope)?,
             Self::ReplaceRoot(expression) => match expression.evaluate(document, scope)?.as_value() {
                 Value::Document(root) => {

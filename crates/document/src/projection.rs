@@ -3,8 +3,13 @@
 //! The paths form a tree, which is applied in one pass. Existing fields keep their order, and new fields follow in
 //! the order of the specification.
 
+use crate::filter::try_all;
 use crate::path::{follow_path, set_nested_field, split_path, validate_field_path};
-use crate::{CowValue, Document, Expression, Filter, IndexName, OwnedValue, Result, Scope, Value, Writer, to_text};
+use crate::required_fields::PathVisitor;
+use crate::{
+    CowValue, Document, Expression, Filter, IndexName, OwnedValue, RequiredFields, Result, Scope, Value, Writer,
+    to_text,
+};
 
 pub struct Projection<'a> {
     mode: Mode,
@@ -177,7 +182,7 @@ fn parse_slice<'a>(operand: Value<'_>) -> Option<Action<'a>> {
 }
 
 /// Returns up to `limit` elements after `skip`, which counts from the end if it is negative.
-pub(crate) fn slice_array(array: Document<'_>, skip: i64, limit: usize) -> impl Iterator<Item = Value<'_>> {
+fn slice_array(array: Document<'_>, skip: i64, limit: usize) -> impl Iterator<Item = Value<'_>> {
     let skip = usize::try_from(skip)
         .unwrap_or_else(|_| array.iter_elements().count().saturating_sub(skip.unsigned_abs() as usize));
     array.iter_values().skip(skip).take(limit)
@@ -187,6 +192,14 @@ impl<'a> Node<'a> {
     #[inline]
     fn find_action(&self, name: &[u8]) -> Option<&Action<'a>> {
         self.children.iter().find(|child| child.0 == name).map(|child| &child.1)
+    }
+
+    fn visit_expression_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        try_all(&self.children, |(_, action)| match action {
+            Action::Compute(expression) => expression.visit_paths(visit, scope),
+            Action::Nested(node) => node.visit_expression_paths(visit, scope),
+            _ => scope.environment.charge_work(3).map(|()| true),
+        })
     }
 }
 
@@ -222,6 +235,32 @@ impl<'a> Projection<'a> {
         scope.environment.charge_work(10 + 3 * self.root.children.len())?;
         let action = self.root.find_action(name);
         Ok(action.map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include)))
+    }
+
+    /// Returns the top-level field of the input that becomes the top-level field `name`.
+    pub(crate) fn find_renamed_field(&self, name: &[u8]) -> Option<&'a [u8]> {
+        let Action::Compute(expression) = self.root.find_action(name)? else { return None };
+        expression.get_field_path().filter(|path| !path.contains(&b'.'))
+    }
+
+    pub(crate) fn is_inclusion(&self) -> bool {
+        self.mode == Mode::Include
+    }
+
+    /// Visits the paths that an inclusion copies, and those that expressions read. See `Expression::visit_paths`.
+    pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        let is_copied =
+            |action: &Action<'_>| self.is_inclusion() && !matches!(action, Action::Compute(_) | Action::Exclude);
+        let copied_fields = self.root.children.iter().filter(|child| is_copied(&child.1));
+        Ok(try_all(copied_fields, |child| visit(child.0))? && self.root.visit_expression_paths(visit, scope)?)
+    }
+
+    /// Returns the fields of the input that determine the output.
+    pub fn derive_required_fields(&self, scope: &Scope<'_>) -> Result<RequiredFields<'a>> {
+        let mut fields = RequiredFields::NONE;
+        fields
+            .add_paths(|visit| Ok(self.is_inclusion() && !self.is_positional() && self.visit_paths(visit, scope)?))?;
+        Ok(fields)
     }
 
     /// Appends the projected fields of `root`, which has matched `filter`, to `writer`.

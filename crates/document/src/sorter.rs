@@ -32,8 +32,13 @@ impl<'a, T> Sorter<'a, T> {
         Self { environment, limit, entries: Vec::new(), has_threshold: false, memory: environment.create_reservation() }
     }
 
+    /// Returns false if `push` would discard an item with `key`.
+    pub fn accepts_key(&self, key: &KeyBuffer) -> bool {
+        self.limit > 0 && !(self.has_threshold && *key >= self.entries[self.limit - 1].0)
+    }
+
     pub fn push(&mut self, key: KeyBuffer, item: T, item_bytes: usize) -> Result<()> {
-        if self.limit == 0 || (self.has_threshold && key >= self.entries[self.limit - 1].0) {
+        if !self.accepts_key(&key) {
             return Ok(());
         }
         let size_bytes = size_of::<(KeyBuffer, T, usize)>() + measure_heap_bytes(&key) + item_bytes;

@@ -82,7 +82,7 @@ impl Cursor {
         }
         let command = Document::new(&self.state.command);
         statement.keyspace.check_input_size(&self.state.command)?;
-        statement.environment.prepare_copy(self.state.scan.as_ref().map_or(0, Scan::get_range_bytes))?;
+        statement.environment.prepare_copy(self.state.scan.as_ref().map_or(0, |scan| scan.plan.get_range_bytes()))?;
         statement.variable_seed.set(self.state.variable_seed);
         let scan = self.state.scan.clone().map_or(Ok(None), |scan| resume_scan(command, scan, &mut batch))?;
         Ok(batch.finish(&self.state.collection_name, command, scan))

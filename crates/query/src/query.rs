@@ -1,13 +1,14 @@
 //! What every command that selects documents has in common, from its options to the start of the scan.
 
 use hearthdb_document::{
-    Collation, CollectionReader, CommandError, Document, DocumentSink, Filter, KeyPattern, Result, Scope, Selection,
-    Value, VariableDefinitions,
+    Collation, CollectionReader, CommandError, Document, DocumentSink, Filter, GroupRepresentative, KeyPattern,
+    Pipeline, RequiredFields, Result, Scope, Selection, Value, VariableDefinitions,
 };
 
 use crate::description::PlanSummary;
-use crate::metadata::Collection;
-use crate::planner::{Hint, Plan, plan_selection};
+use crate::keyspace::Keyspace;
+use crate::metadata::{Collection, Index};
+use crate::planner::{Hint, Plan, Planner};
 use crate::scan::Scan;
 use crate::statement::Statement;
 
@@ -99,6 +100,7 @@ impl<'a> Query<'a> {
             sort: KeyPattern::parse_sort(self.sort)?,
             skip: self.skip,
             limit: if self.limit == 0 { usize::MAX } else { self.limit },
+            required_fields: RequiredFields::default(),
         })
     }
 }
@@ -143,13 +145,48 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline(always)]
     pub fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
-        let plan = match self.collection {
-            Some(collection) => {
-                self.scope.environment.run_scoped(|| plan_selection(collection, selection, self.hint, &self.scope))?
-            }
-            None => Plan::default(),
-        };
-        Ok(Scan::new(plan, selection))
+        Ok(Scan::new(self.choose_plan(selection, Some(self.statement.keyspace))?, selection))
+    }
+
+    #[inline(always)]
+    fn choose_plan(&self, selection: &Selection<'_>, keyspace: Option<&Keyspace<'a>>) -> Result<Plan> {
+        let Some(collection) = self.collection else { return Ok(Plan::default()) };
+        let planner = Planner { collection, selection, hint: self.hint, scope: &self.scope, keyspace };
+        self.scope.environment.run_scoped(|| planner.plan_selection())
+    }
+
+    /// Starts the scan whose documents are the input of `pipeline`, which it may adapt.
+    pub fn start_pipeline_scan(&self, selection: &Selection<'_>, pipeline: &mut Pipeline<'_>) -> Result<Scan> {
+        let mut source = Source { ignores_order: pipeline.ignores_documents(), ..*self };
+        let representative = pipeline.find_group_representative();
+        if let (Some((path, GroupRepresentative::Any)), Hint::None) = (representative, self.hint)
+            && selection.filter.is_empty()
+            && (selection.sort.fields.len(), selection.skip, selection.limit) == (0, 0, usize::MAX)
+            && let Some(index) = self.find_distinct_index(path).filter(|index| !index.omits_documents())
+        {
+            source.hint = Hint::Index(index);
+        }
+        let mut scan = source.start_scan(selection)?;
+        scan.needs_documents = !pipeline.ignores_documents();
+        if let Some((path, representative)) = representative
+            && scan.omit_repetitions(self, path)
+            && representative == GroupRepresentative::Last
+        {
+            scan.reverse_order();
+            pipeline.reverse_group_input();
+        }
+        Ok(scan)
+    }
+
+    /// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
+    pub fn find_distinct_index(&self, path: &[u8]) -> Option<&'s Index<'s>> {
+        self.collection?.indexes.iter().find(|index| {
+            index.pattern.fields[0].path == path
+                && !index.is_multikey_field(0)
+                && (!index.is_unique || index.pattern.fields.len() > 1)
+                && index.partial_filter.is_none()
+                && index.collation.as_deref() == self.scope.collation
+        })
     }
 
     pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
@@ -170,8 +207,8 @@ impl CollectionReader for Statement<'_> {
     }
 
     fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
-        let scan = Source::without_hint(self, self.get_metadata().find_collection(collection_name), scope)
-            .plan_scan(selection)?;
-        Ok(scan.plan.is_collection_scan)
+        let metadata = self.get_metadata();
+        let source = Source::without_hint(self, metadata.find_collection(collection_name), scope);
+        Ok(source.choose_plan(selection, None)?.is_collection_scan)
     }
 }

@@ -1,11 +1,13 @@
 //! Executes a plan: reads its ranges, fetches and filters the documents, then sorts, skips and limits them.
 
-use bytes::Bytes;
-use hearthdb_document::{
-    Document, DocumentSink, MemoryReservation, Result, Selection, Sorter, StreamPosition, detach_document,
-};
+mod repetitions;
 
-use crate::keyspace::{KeyRange, RowVersion};
+use bytes::Bytes;
+use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, StreamPosition};
+use repetitions::{MAX_OMITTED_ROW_COUNT, Repetitions};
+
+use crate::keyspace::RowVersion;
+use crate::metadata::Index;
 use crate::planner::{Order, Plan};
 use crate::query::Source;
 
@@ -25,6 +27,8 @@ pub(crate) struct Scan {
     pub examined_document_count: usize,
     /// The state of the pipeline that reads the scan, while a cursor keeps both.
     pub stream_position: Option<Box<StreamPosition>>,
+    /// Unless it is 0, only the first document with the same values in this many fields of the index is needed.
+    distinct_field_count: usize,
     remaining_skip: usize,
     remaining_limit: usize,
     /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
@@ -42,6 +46,7 @@ impl Scan {
             examined_key_count: 0,
             examined_document_count: 0,
             stream_position: None,
+            distinct_field_count: 0,
             remaining_skip: selection.skip,
             remaining_limit: selection.limit,
             visited_keys: None,
@@ -60,12 +65,34 @@ impl Scan {
 
     pub fn get_memory_bytes(&self) -> usize {
         let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
-        size_of::<Self>() + position_bytes + self.visited_bytes + self.get_range_bytes()
+        size_of::<Self>() + position_bytes + self.visited_bytes + self.plan.get_range_bytes()
     }
 
-    #[inline]
-    pub fn get_range_bytes(&self) -> usize {
-        self.plan.ranges.iter().map(|range| size_of::<KeyRange>() + range.get_key_bytes()).sum()
+    /// Lets a new scan omit documents that have the same value at `path` as one that it has yielded, where null equals a
+    /// missing field. Returns whether its index allows that.
+    pub fn omit_repetitions(&mut self, source: &Source<'_, '_>, path: &[u8]) -> bool {
+        let is_plain = self.is_resumable()
+            && !self.plan.has_duplicates
+            && (self.remaining_skip, self.remaining_limit) == (0, usize::MAX);
+        let index = self.find_current_index(source).filter(|index| {
+            is_plain
+                && !index.is_primary
+                && index.multikey_fields == 0
+                && index.collation.as_deref() == source.scope.collation
+        });
+        let position = index.and_then(|index| index.pattern.fields.iter().position(|field| field.path == path));
+        self.distinct_field_count = position.map_or(0, |position| position + 1);
+        position.is_some()
+    }
+
+    /// Makes a new scan without a skip or a limit yield its documents in the opposite order.
+    pub fn reverse_order(&mut self) {
+        self.plan.ranges.reverse();
+        self.plan.is_reverse ^= true;
+    }
+
+    fn find_current_index<'s>(&self, source: &Source<'s, '_>) -> Option<&'s Index<'s>> {
+        source.collection?.find_index_of_key(&self.plan.ranges.last()?.start)
     }
 
     /// Pushes the selected documents into `sink`, which is expected to accept `expected_count` of them.
@@ -78,7 +105,7 @@ impl Scan {
     ) -> Result<()> {
         let memory = &mut source.scope.environment.create_reservation();
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
-            memory.grow(self.get_range_bytes() + self.visited_bytes)?;
+            memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
         if !self.is_resumable() {
             return self.run_with_sort(source, selection, memory, sink);
@@ -105,24 +132,18 @@ impl Scan {
     ) -> Result<()> {
         let needed_count = selection.skip.saturating_add(selection.limit);
         let count_per_range = if self.plan.order == Order::SortedWithinRanges { needed_count } else { usize::MAX };
-        let mut sorter = Sorter::new(source.scope.environment, needed_count);
         self.needs_documents = true;
-        for range_index in (0..self.plan.ranges.len()).rev() {
-            (self.remaining_skip, self.remaining_limit) = (0, count_per_range);
-            self.read_range(source, selection, usize::MAX, memory, &mut |document| {
-                let (key, size_bytes) =
-                    (selection.sort.build_sort_key(Document::new(&document), &source.scope)?, document.len());
-                sorter.push(key, detach_document(document), size_bytes).map(|()| true)
-            })?;
-            self.plan.ranges.truncate(range_index);
-        }
-        for document in sorter.into_sorted()?.skip(selection.skip) {
-            source.scope.environment.charge_work(10)?;
-            if !sink(document)? {
-                break;
-            }
-        }
-        Ok(())
+        let read_ranges = &mut |sink: &mut DocumentSink<'_>| {
+            (0..self.plan.ranges.len()).rev().try_for_each(|range_index| {
+                (self.remaining_skip, self.remaining_limit) = (0, count_per_range);
+                if count_per_range > 0 {
+                    self.read_range(source, selection, usize::MAX, memory, sink)?;
+                }
+                self.plan.ranges.truncate(range_index);
+                Ok(())
+            })
+        };
+        selection.sort_documents(read_ranges, &source.scope, sink)
     }
 
     /// Reads the current range, and removes it if it is exhausted. Returns whether `sink` accepts more documents.
@@ -134,6 +155,9 @@ impl Scan {
         memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
+        let distinct_index = if self.distinct_field_count > 0 { self.find_current_index(source) } else { None };
+        let mut repetitions = distinct_index.map(|index| Repetitions::new(index, self.distinct_field_count));
+        let expected_count = if repetitions.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
@@ -149,6 +173,10 @@ impl Scan {
         let has_more_rows =
             statement.keyspace.visit_rows_at(version, range, self.plan.is_reverse, expected_count, |key, value| {
                 scope.environment.charge_work(10)?;
+                if let Some(continues) = repetitions.as_mut().and_then(|repetitions| repetitions.omit_entry(key)) {
+                    self.examined_key_count += 1;
+                    return Ok(continues);
+                }
                 if self.plan.has_duplicates {
                     let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
                     let size_bytes = VISITED_KEY_OVERHEAD_BYTES + document_key.len();
@@ -179,10 +207,15 @@ impl Scan {
                     return Ok(true);
                 }
                 self.remaining_limit -= 1;
+                if let Some(repetitions) = &mut repetitions {
+                    repetitions.record_document(key, Document::new(&document), scope)?;
+                }
                 accepts_more = sink(document)?;
                 Ok(accepts_more && self.remaining_limit > 0)
             })?;
-        if !has_more_rows {
+        if !has_more_rows
+            || repetitions.is_some_and(|repetitions| !repetitions.seek_past_prefix(range, self.plan.is_reverse))
+        {
             self.plan.ranges.pop();
         }
         Ok(accepts_more)

@@ -238,7 +238,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         self.statement.change_definitions(|definitions| {
             let unfinished = definitions.progress.index_builds.iter_mut().map(|build| &mut build.index);
             let records = definitions.collections.iter_mut().flat_map(|record| &mut record.indexes).chain(unfinished);
-            records.filter(|record| record.id == index.id).for_each(|record| record.multikey_fields |= multikey_fields);
+            records.filter(|record| record.id == index.id).for_each(|record| {
+                record.multikey_fields = index.merge_multikey_fields(record.multikey_fields, multikey_fields)
+            });
         })
     }
 

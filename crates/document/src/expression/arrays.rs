@@ -4,14 +4,13 @@ use super::numbers::accumulate_values;
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
 use crate::ValueSet;
 use crate::filter::{try_all, try_any};
-use crate::projection::slice_array;
 use crate::sorter::ElementOrder;
 use crate::{CowValue, Document, OwnedValue, Result, Value};
 
 const SELECTION: Signature = Signature::Named(&["input", "n"], 2);
 
 pub(super) const OPERATORS: &[Operator] = &[
-    Operator::new("$size", UNARY, |call| Ok(call.get_array(0, 17124)?.iter_elements().count().into())),
+    Operator::new("$size", UNARY, |call| Ok(call.count_elements(call.get_array(0, 17124)?)?.into())),
     Operator::new("$isArray", UNARY, |call| Ok(call.get(0).as_array().is_some().into())),
     Operator::new("$arrayElemAt", BINARY, |call| select_element(call, || call.get_int32(1, 28690, 28691))),
     Operator::new("$first", UNARY, |call| select_element(call, || Ok(0))),
@@ -63,11 +62,10 @@ pub(super) const OPERATORS: &[Operator] = &[
 
 fn select_element(call: &Call<'_>, get_index: impl FnOnce() -> Result<i64>) -> Result<OwnedValue> {
     propagate_null!(call, [0, 1]);
-    let mut elements = call.get_array(0, 28689)?.iter_elements();
-    let index = get_index()?;
-    let index = if index < 0 { index + elements.clone().count() as i64 } else { index };
-    let element = usize::try_from(index).ok().and_then(|index| elements.nth(index));
-    Ok(element.map_or(CowValue::MISSING, |element| element.get_value().to_owned_value()))
+    let (array, index) = (call.get_array(0, 28689)?, get_index()?);
+    let index = if index < 0 { index + call.count_elements(array)? as i64 } else { index };
+    let Ok(index) = usize::try_from(index) else { return Ok(CowValue::MISSING) };
+    Ok(call.iter_elements_from(array, index)?.next().map_or(CowValue::MISSING, Value::to_owned_value))
 }
 
 fn reverse_array(call: &Call<'_>) -> Result<OwnedValue> {
@@ -102,13 +100,14 @@ fn find_element(call: &Call<'_>) -> Result<OwnedValue> {
 fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
     propagate_null!(call, [0, 1]);
     let (array, position) = (call.get_array(0, 28724)?, call.get_int32(1, 28725, 28726)?);
-    if call.get_optional(2).is_none() {
-        return call.build_array(slice_array(array, position.min(0), position.unsigned_abs() as usize));
+    let (mut start, mut count) = (position.min(0), position.abs());
+    if call.get_optional(2).is_some() {
+        propagate_null!(call, [2]);
+        (start, count) = (position, call.get_int32(2, 28727, 28728)?);
+        call.check_operand(count > 0, 2, 28729, "positive")?;
     }
-    propagate_null!(call, [2]);
-    let count = call.get_int32(2, 28727, 28728)?;
-    call.check_operand(count > 0, 2, 28729, "positive")?;
-    call.build_array(slice_array(array, position, count as usize))
+    let start = if start < 0 { (start + call.count_elements(array)? as i64).max(0) } else { start };
+    call.build_array(call.iter_elements_from(array, start as usize)?.take(count as usize))
 }
 
 fn generate_range(call: &Call<'_>) -> Result<OwnedValue> {

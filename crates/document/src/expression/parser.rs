@@ -9,7 +9,7 @@ use crate::{Comparison, CowValue, Document, Result, Scope, Value, Variable, to_t
 const MAX_VARIABLES_PER_DEFINITION: usize = 256;
 
 /// The variables of `$let` or of `$lookup`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct VariableDefinitions<'a>(Vec<(&'a [u8], Node<'a>)>);
 
 impl<'a> VariableDefinitions<'a> {
@@ -43,10 +43,6 @@ impl<'a> VariableDefinitions<'a> {
 
     pub(super) fn iter_nodes(&self) -> impl Iterator<Item = &Node<'a>> {
         self.0.iter().map(|(_, node)| node)
-    }
-
-    pub(super) fn reads_document(&self) -> bool {
-        self.0.iter().any(|(_, node)| node.reads_document())
     }
 
     /// Returns the variables without values, for parsing the expressions that refer to them.

@@ -1,5 +1,7 @@
 //! Parses query filters.
 
+use std::sync::Arc;
+
 use super::{Filter, Predicate};
 use crate::path::is_reference_field;
 use crate::regex::split_regex;
@@ -37,6 +39,11 @@ impl TypeSet {
 
     pub(crate) fn contains(self, value: Value<'_>) -> bool {
         Self::from_element_type(value.get_element_type()).is_subset(self)
+    }
+
+    /// Returns an arbitrary value of each type in the set.
+    pub fn iter_examples(self) -> impl Iterator<Item = Value<'static>> {
+        TYPE_NAMES.iter().map(|entry| Value::decode(entry.0, &[])).filter(move |&value| self.contains(value))
     }
 
     pub(super) fn is_subset(self, other: Self) -> bool {
@@ -147,7 +154,7 @@ impl<'a> Filter<'a> {
             }
             "$expr" if is_top_level => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
             "$expr" => fail!(BadValue, "$expr can only be applied to the top-level document"),
-            "$jsonSchema" => Self::Schema(Box::new(JsonSchema::parse(operand.require_document(operator)?, scope)?)),
+            "$jsonSchema" => Self::Schema(Arc::new(JsonSchema::parse(operand.require_document(operator)?, scope)?)),
             "$alwaysTrue" | "$alwaysFalse"
                 if operand.to_exact_integer() != Some(1) && !scope.environment.is_parsing_stored_definitions() =>
             {

@@ -8,7 +8,6 @@ use super::lookup::JoinStrategy;
 use super::{Context, DocumentSink, Pipeline, Stage, Transform, finish_document};
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
-use crate::path::split_path;
 use crate::{ArrayBuilder, Document, Filter, Result, Scope, Sorter, Writer};
 
 pub(super) struct Execution<'s> {
@@ -66,12 +65,7 @@ impl<'s> Execution<'s> {
                 _ => State::Empty,
             };
             steps.push(Step { stage, state, is_closed: false });
-            demand = match *stage {
-                Stage::Limit(count) => count.min(demand),
-                Stage::Skip(count) => count.saturating_add(demand),
-                Stage::Transform(_) | Stage::Lookup(_) => demand,
-                _ => usize::MAX,
-            };
+            demand = stage.compute_input_demand(demand);
         }
         steps.reverse();
         Ok(Self { steps, context })
@@ -115,7 +109,7 @@ fn push_document<'s>(
     let accepts_more = match (step.stage, &mut step.state) {
         (Stage::Match(filter), _) => !filter.matches_document(Document::new(&document), scope)? || emit(document)?,
         (Stage::Transform(transform), _) => {
-            match transform.apply(Document::new(&document), scope) {
+            match transform.apply(&document, scope) {
                 Ok(output) => {
                     // Otherwise each stage would hold a document that no reservation covers.
                     drop(document);
@@ -160,18 +154,21 @@ fn discard_failed_input(
 ) -> Result<Option<bool>> {
     // Returns the result of a `condition` of the step at `index`, if `input` determines it and it does not fail.
     let evaluate_condition = |condition: &Filter<'_>, index: usize| -> Result<Option<bool>> {
-        let is_unchanged = |name: &[u8]| {
-            Ok(commutes_with_match(stage, name, scope)?
-                && try_all(&later_steps[..index], |step| commutes_with_match(step.stage, name, scope))?)
+        let is_unchanged = &mut |path| {
+            Ok(stage.keeps_path(path, scope)?
+                && try_all(&later_steps[..index], |step| step.stage.keeps_path(path, scope))?)
         };
-        let is_determined = uses_only_fields(condition, &is_unchanged, scope)?;
+        let is_determined = condition.visit_paths(is_unchanged, scope)?;
         Ok(if is_determined { condition.matches_document(Document::new(input), scope).ok() } else { None })
     };
     for (index, step) in later_steps.iter().enumerate() {
         scope.environment.charge_work(3)?;
         let filter = match step.stage {
             Stage::Match(filter) => filter,
-            Stage::Transform(Transform::Project(_)) | Stage::Sort(_) | Stage::Unwind(_) | Stage::Lookup(_) => continue,
+            Stage::Transform(Transform::Project(_) | Transform::Prune(_))
+            | Stage::Sort(_)
+            | Stage::Unwind(_)
+            | Stage::Lookup(_) => continue,
             _ => break,
         };
         for condition in filter.get_conjuncts() {
@@ -205,36 +202,6 @@ fn count_skipped_document(steps: &mut [Step<'_>]) -> bool {
         }
     }
     accepts_more
-}
-
-/// Returns whether a condition on the top-level field `name` has the same effect before `stage` as after it.
-fn commutes_with_match(stage: &Stage<'_>, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
-    scope.environment.charge_work(10)?;
-    let has_other_root = |path| split_path(path).0 != name;
-    Ok(match stage {
-        Stage::Transform(Transform::Project(projection)) => projection.keeps_field(name, scope)?,
-        Stage::Unwind(unwind) => has_other_root(unwind.path) && unwind.index_path.is_none_or(has_other_root),
-        Stage::Lookup(lookup) => has_other_root(lookup.output_path),
-        _ => matches!(stage, Stage::Sort(_) | Stage::Match(_)),
-    })
-}
-
-/// Returns whether `filter` depends only on top-level fields for which `is_allowed` returns true.
-fn uses_only_fields(
-    filter: &Filter<'_>,
-    is_allowed: &dyn Fn(&[u8]) -> Result<bool>,
-    scope: &Scope<'_>,
-) -> Result<bool> {
-    scope.environment.charge_work(10)?;
-    match filter {
-        Filter::Field(path, _) => is_allowed(split_path(path).0),
-        Filter::And(filters) | Filter::Or(filters) => {
-            try_all(filters, |filter| uses_only_fields(filter, is_allowed, scope))
-        }
-        Filter::Not(filter) => uses_only_fields(filter, is_allowed, scope),
-        Filter::Expression(expression) => expression.uses_only_fields(is_allowed, scope),
-        Filter::Schema(_) => Ok(false),
-    }
 }
 
 impl<'s> Step<'s> {

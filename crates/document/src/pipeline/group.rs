@@ -7,10 +7,12 @@
 
 use std::collections::HashMap;
 
-use super::{DocumentSink, finish_document};
-use crate::accumulator::{Accumulator, AccumulatorState};
+use super::{DocumentSink, GroupRepresentative, finish_document};
+use crate::accumulator::{Accumulator, AccumulatorState, Function};
 use crate::expression::parse_named_arguments;
 use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
+use crate::path::split_path;
+use crate::required_fields::PathVisitor;
 use crate::{
     CowValue, Document, Expression, MemoryReservation, OwnedValue, Result, Scope, Value, Writer, build_document,
 };
@@ -108,6 +110,41 @@ impl<'a> Group<'a> {
 
     pub fn ignores_documents(&self) -> bool {
         self.key.is_constant() && self.fields.iter().all(|field| field.1.ignores_documents())
+    }
+
+    /// See `Expression::visit_paths`.
+    pub fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        Ok(self.key.visit_paths(visit, scope)?
+            && crate::filter::try_all(&self.fields, |field| field.1.visit_paths(visit, scope))?)
+    }
+
+    /// Returns the top-level field of the input that equals the output's value at `path`, which is part of its `_id`.
+    pub fn find_key_source(&self, path: &[u8]) -> Option<&'a [u8]> {
+        let source = match (split_path(path), &self.key_mapping) {
+            ((b"_id", None), KeyMapping::Identity) => self.key.get_field_path(),
+            ((b"_id", Some(name)), KeyMapping::Identity) => self.key.find_member_path(name),
+            ((b"_id", Some(name)), KeyMapping::Field(key_name)) if name == key_name.as_bytes() => {
+                self.key.get_field_path()
+            }
+            _ => None,
+        };
+        source.filter(|source| !source.contains(&b'.'))
+    }
+
+    pub fn find_representative(&self) -> Option<(&'a [u8], GroupRepresentative)> {
+        let has_only = |function| self.fields.iter().all(|field| field.1.function == function);
+        let representative = match self.key_mapping {
+            KeyMapping::Bucket(..) => return None,
+            _ if self.fields.is_empty() => GroupRepresentative::Any,
+            _ if has_only(Function::First) => GroupRepresentative::First,
+            _ if has_only(Function::Last) => GroupRepresentative::Last,
+            _ => return None,
+        };
+        Some((self.key.get_field_path()?, representative))
+    }
+
+    pub fn keep_first_values(&mut self) {
+        self.fields.iter_mut().for_each(|field| field.1.function = Function::First);
     }
 
     /// Returns the value that decides a document's group.

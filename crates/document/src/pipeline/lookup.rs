@@ -1,7 +1,8 @@
 //! `$lookup`, and the subquery that it shares with `$unionWith`.
 //!
 //! An equality join uses an index on the foreign field. Without one, the foreign collection is read once into a
-//! table in memory, if it is small enough, and otherwise scanned for each input document.
+//! table in memory, if it is small enough, and otherwise scanned for each input document. The leading stages that do
+//! not depend on the input document run once, if their results are few enough to keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +12,13 @@ use super::execution::append_result;
 use super::parser::parse_path;
 use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, finish_document};
 use crate::expression::parse_named_arguments;
-use crate::filter::try_all;
+use crate::filter::{try_all, try_any};
 use crate::key_encoding::KeyBuffer;
 use crate::path::{iter_components, parse_array_index, set_nested_field, visit_values};
+use crate::required_fields::PathVisitor;
 use crate::{
-    ArrayBuilder, Document, Filter, KeyField, KeyPattern, MemoryReservation, Result, Scope, Value, VariableDefinitions,
+    ArrayBuilder, Document, Filter, KeyField, KeyPattern, MemoryReservation, Result, Scope, Value, Variable,
+    VariableDefinitions,
 };
 
 const MAX_JOIN_TABLE_BYTES: usize = 32 << 20;
@@ -28,8 +31,11 @@ pub(super) struct Subquery<'a> {
 }
 
 impl<'a> Subquery<'a> {
-    pub fn parse(collection_name: Value<'a>, stages: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
-        let stages = stages.replace_missing(Value::Array(Document::EMPTY)).require_array("pipeline")?;
+    pub fn parse(
+        collection_name: Value<'a>,
+        stages: impl Iterator<Item = Value<'a>>,
+        scope: &Scope<'_>,
+    ) -> Result<Self> {
         let collection_name = collection_name.require_str("from")?;
         if collection_name.is_empty() || collection_name.contains('\0') {
             fail!(InvalidNamespace, "{collection_name:?} is not a valid collection name");
@@ -37,13 +43,8 @@ impl<'a> Subquery<'a> {
         Ok(Self {
             collection_name,
             selection: Selection::from_filter(Filter::default()),
-            pipeline: Pipeline::parse(stages.iter_values(), scope)?,
+            pipeline: Pipeline::parse(stages, scope)?,
         })
-    }
-
-    pub fn with_extracted_selection(mut self) -> Self {
-        self.selection = self.pipeline.extract_selection();
-        self
     }
 
     pub fn run(&self, Context { reader, scope }: Context<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
@@ -56,8 +57,15 @@ impl<'a> Subquery<'a> {
     }
 }
 
+/// Parses the optional `pipeline` of a `$lookup` or `$unionWith`.
+pub(super) fn parse_stage_list(stages: Value<'_>) -> Result<Document<'_>> {
+    stages.replace_missing(Value::Array(Document::EMPTY)).require_array("pipeline")
+}
+
 pub(super) struct Lookup<'a> {
-    pub subquery: Subquery<'a>,
+    subquery: Subquery<'a>,
+    /// If it is set, `subquery` has the same results for all input documents, and these stages follow it.
+    correlated_stages: Option<Pipeline<'a>>,
     /// The local and the foreign path.
     join_paths: Option<(&'a [u8], &'a [u8])>,
     variables: VariableDefinitions<'a>,
@@ -68,6 +76,11 @@ pub(super) enum JoinStrategy<'s> {
     /// No input document has needed a full scan yet.
     Undecided,
     Table(JoinTable<'s>),
+    /// The results of a subquery that does not depend on the input document.
+    Cache {
+        results: Vec<Bytes>,
+        _memory: MemoryReservation<'s>,
+    },
     Scan,
 }
 
@@ -83,9 +96,27 @@ impl<'a> Lookup<'a> {
         };
         let variables = variables.replace_missing(Document::EMPTY.into()).require_document("let")?;
         let variables = VariableDefinitions::parse(variables, scope)?;
-        let subquery = Subquery::parse(from, stages, &scope.with_variables(&variables.declare_variables()))?;
-        let subquery = if join_paths.is_none() { subquery.with_extracted_selection() } else { subquery };
-        Ok(Self { subquery, join_paths, variables, output_path: parse_path(output_path, "as")? })
+        let (stages, declared) = (parse_stage_list(stages)?, variables.declare_variables());
+        let scope = &scope.with_variables(&declared);
+        let shared_count = if join_paths.is_none() { count_shared_stages(stages, &declared, scope)? } else { None };
+        let subquery = Subquery::parse(from, stages.iter_values().take(shared_count.unwrap_or(usize::MAX)), scope)?;
+        let correlated_stages =
+            shared_count.map(|count| Pipeline::parse(stages.iter_values().skip(count), scope)).transpose()?;
+        Ok(Self { subquery, correlated_stages, join_paths, variables, output_path: parse_path(output_path, "as")? })
+    }
+
+    pub fn count_stages(&self) -> usize {
+        self.subquery.pipeline.count_stages() + self.correlated_stages.as_ref().map_or(0, Pipeline::count_stages)
+    }
+
+    pub fn optimize(&mut self, scope: &Scope<'_>) -> Result<()> {
+        self.subquery.selection = self.subquery.pipeline.optimize(scope)?;
+        self.correlated_stages.iter_mut().try_for_each(|stages| stages.optimize_stages(scope).map(drop))
+    }
+
+    /// Visits the paths that are read from the input document. See `Expression::visit_paths`.
+    pub fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        Ok(try_all(self.join_paths, |paths| visit(paths.0))? && self.variables.visit_paths(visit, scope)?)
     }
 
     pub fn join_document<'s>(
@@ -102,13 +133,16 @@ impl<'a> Lookup<'a> {
             document.as_bytes().len() + variables.iter().map(|variable| variable.1.get_heap_bytes()).sum::<usize>(),
         )?;
         let inner_scope = &scope.with_variables(&variables);
-        let source: &mut DocumentSource<'_> = &mut |sink| match self.join_paths {
-            Some(paths) => {
+        let source: &mut DocumentSource<'_> = &mut |sink| match (self.join_paths, &self.correlated_stages) {
+            (Some(paths), _) => {
                 let matches: &mut DocumentSource<'_> =
-                    &mut |sink| self.read_matches(document, paths, strategy, context, sink);
+                    &mut |sink| self.read_matches(document, paths, strategy, context, inner_scope, sink);
                 self.subquery.pipeline.run(matches, reader, inner_scope, sink)
             }
-            None => self.subquery.run(Context { reader, scope: inner_scope }, sink),
+            (None, Some(stages)) => {
+                stages.run(&mut |sink| self.read_shared_results(strategy, context, sink), reader, inner_scope, sink)
+            }
+            (None, None) => self.subquery.run(Context { reader, scope: inner_scope }, sink),
         };
         let mut results = ArrayBuilder::new(scope.environment);
         scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)))?;
@@ -117,12 +151,40 @@ impl<'a> Lookup<'a> {
         finish_document(set_nested_field(document, self.output_path, results.as_value()), scope)
     }
 
+    fn read_shared_results<'s>(
+        &self,
+        strategy: &mut JoinStrategy<'s>,
+        context: Context<'s>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        let environment = context.scope.environment;
+        if matches!(strategy, JoinStrategy::Undecided) {
+            let (mut results, mut memory) = (Vec::new(), environment.create_reservation());
+            let (max_bytes, mut size_bytes) = (get_max_table_bytes(context.scope), 0);
+            self.subquery.run(context, &mut |result| {
+                size_bytes += 2 * size_of::<Bytes>() + result.len();
+                memory.resize(size_bytes.min(max_bytes))?;
+                results.push(crate::detach_document(result));
+                Ok(size_bytes <= max_bytes)
+            })?;
+            *strategy = if size_bytes <= max_bytes {
+                JoinStrategy::Cache { results, _memory: memory }
+            } else {
+                JoinStrategy::Scan
+            };
+        }
+        let JoinStrategy::Cache { results, .. } = strategy else { return self.subquery.run(context, sink) };
+        try_all(results, |result| environment.charge_work(20).and_then(|()| sink(result.clone()))).map(drop)
+    }
+
+    /// Reads the documents that match `document` and the subquery's selection, whose variables are in `inner_scope`.
     fn read_matches<'s>(
         &self,
         document: Document<'_>,
         (local_path, foreign_path): (&[u8], &[u8]),
         strategy: &mut JoinStrategy<'s>,
         context: Context<'s>,
+        inner_scope: &Scope<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
         let (Context { reader, scope }, collection_name) = (context, self.subquery.collection_name);
@@ -136,19 +198,68 @@ impl<'a> Lookup<'a> {
         if values.is_empty() {
             values.push(Value::Null);
         }
-        let selection = Selection::from_filter(Filter::build_membership(foreign_path, values.clone(), scope)?);
-        if matches!(strategy, JoinStrategy::Undecided) && reader.needs_full_scan(collection_name, &selection, scope)? {
+        let join = Selection::from_filter(Filter::build_membership(foreign_path, values.clone(), scope)?);
+        if matches!(strategy, JoinStrategy::Undecided) && reader.needs_full_scan(collection_name, &join, scope)? {
             *strategy = JoinTable::build(collection_name, foreign_path, context)?
                 .map_or(JoinStrategy::Scan, JoinStrategy::Table);
         }
+        scope.environment.retain_memory(self.subquery.pipeline.filter_bytes)?;
+        scope.environment.charge_work(self.subquery.pipeline.filter_bytes / 2)?;
+        let mut selection = self.subquery.selection.clone();
+        let conditions = std::mem::replace(&mut selection.filter, join.filter);
+        selection.filter.add_conjunct(conditions);
         match strategy {
             // A key does not identify an array, because an array's keys are its elements.
             JoinStrategy::Table(table) if values.iter().all(|value| value.as_array().is_none()) => {
-                table.read_matches(&values, &selection.filter, scope, sink)
+                let matches: &mut DocumentSource<'_> =
+                    &mut |sink| table.read_matches(&values, &selection.filter, inner_scope, sink);
+                if !selection.sort.fields.is_empty() {
+                    return selection.sort_documents(matches, inner_scope, sink);
+                }
+                let (mut count, end) = (0, selection.skip.saturating_add(selection.limit));
+                matches(&mut |document| {
+                    count += 1;
+                    Ok((count <= selection.skip || sink(document)?) && count < end)
+                })
             }
-            _ => reader.read_documents(collection_name, &selection, scope, sink),
+            _ => reader.read_documents(collection_name, &selection, inner_scope, sink),
         }
     }
+}
+
+/// At least as much memory as a table or a cache takes must remain for the rest of the statement.
+fn get_max_table_bytes(scope: &Scope<'_>) -> usize {
+    MAX_JOIN_TABLE_BYTES.min(scope.environment.get_available_memory_bytes() / 2)
+}
+
+/// Returns the number of leading `stages` whose results are worth keeping for all input documents. Unless they are all
+/// the stages, they end with one that no later condition can precede, so that no index is lost.
+fn count_shared_stages(stages: Document<'_>, variables: &[Variable<'_>], scope: &Scope<'_>) -> Result<Option<usize>> {
+    let mut shared_count = None;
+    for (index, stage) in stages.iter_values().enumerate() {
+        if may_vary(stage, variables, scope)? {
+            return Ok(shared_count);
+        }
+        let name = stage.as_document().unwrap_or_default().get_first_name();
+        if matches!(
+            name,
+            b"$group" | b"$sortByCount" | b"$bucket" | b"$count" | b"$facet" | b"$setWindowFields" | b"$limit"
+        ) {
+            shared_count = Some(index + 1);
+        }
+    }
+    Ok(Some(stages.iter_elements().count()))
+}
+
+/// Returns false only if `specification` refers to none of `variables` and uses no random numbers.
+fn may_vary(specification: Value<'_>, variables: &[Variable<'_>], scope: &Scope<'_>) -> Result<bool> {
+    scope.environment.charge_work(20 + 3 * variables.len())?;
+    if let Value::String([b'$', b'$', reference @ ..]) = specification {
+        return Ok(variables.iter().any(|variable| reference.starts_with(variable.0)));
+    }
+    try_any(specification.as_container().unwrap_or_default().iter(), |(name, value)| {
+        Ok(matches!(name, b"$rand" | b"$sample") || may_vary(value, variables, scope)?)
+    })
 }
 
 /// A collection in memory, indexed by the foreign field.
@@ -168,8 +279,7 @@ impl<'s> JoinTable<'s> {
         let memory = scope.environment.create_reservation();
         let mut table = Self { documents: Vec::new(), document_indexes: BTreeMap::new(), memory };
         let mut size_bytes = 0;
-        // At least as much memory as the table takes must remain for the rest of the statement.
-        let max_bytes = MAX_JOIN_TABLE_BYTES.min(scope.environment.get_available_memory_bytes() / 2);
+        let max_bytes = get_max_table_bytes(scope);
         reader.read_documents(collection_name, &Selection::from_filter(Filter::default()), scope, &mut |document| {
             pattern.generate_keys(Document::new(&document), &[], scope, &mut |key| {
                 size_bytes += 160 + key.len();

@@ -1,7 +1,7 @@
 //! Parses aggregation stages.
 
 use super::group::Group;
-use super::lookup::{Lookup, Subquery};
+use super::lookup::{Lookup, Subquery, parse_stage_list};
 use super::window::WindowFields;
 use super::{Pipeline, Stage, Transform, Unwind};
 use crate::expression::parse_named_arguments;
@@ -20,7 +20,11 @@ impl<'a> Pipeline<'a> {
                 fail!(40323, "a pipeline stage must have exactly one field, but is {specification}");
             };
             scope.environment.charge_syntax_node()?;
+            let used_bytes = scope.environment.get_used_memory_bytes();
             pipeline.stages.push(Stage::parse(name, operand, scope)?);
+            if name == "$match" {
+                pipeline.filter_bytes += scope.environment.get_used_memory_bytes() - used_bytes;
+            }
             let implied_sort = match name {
                 "$sortByCount" => Some(KeyField { path: b"count", is_descending: true }),
                 "$bucket" => Some(KeyField { path: b"_id", is_descending: false }),
@@ -48,7 +52,7 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    fn count_stages(&self) -> usize {
+    pub(super) fn count_stages(&self) -> usize {
         self.stages.iter().map(Stage::count_stages).sum()
     }
 }
@@ -56,7 +60,7 @@ impl<'a> Pipeline<'a> {
 impl<'a> Stage<'a> {
     fn count_stages(&self) -> usize {
         1 + match self {
-            Self::Lookup(lookup) => lookup.subquery.pipeline.count_stages(),
+            Self::Lookup(lookup) => lookup.count_stages(),
             Self::UnionWith(subquery) => subquery.pipeline.count_stages(),
             Self::Facet(facets) => facets.iter().map(|facet| facet.1.count_stages()).sum(),
             _ => 0,
@@ -119,7 +123,11 @@ impl<'a> Stage<'a> {
                     Value::String(_) => [operand, Value::Missing],
                     _ => parse_named_arguments(name, operand, ["coll", "pipeline"], 1)?,
                 };
-                Self::UnionWith(Box::new(Subquery::parse(collection_name, stages, scope)?.with_extracted_selection()))
+                Self::UnionWith(Box::new(Subquery::parse(
+                    collection_name,
+                    parse_stage_list(stages)?.iter_values(),
+                    scope,
+                )?))
             }
             "$facet" => {
                 let facets = get_nonempty_document(40169, 40169)?.iter().map(|(name, stages)| {

@@ -9,9 +9,11 @@ use crate::accumulator::{Accumulator, AccumulatorState, Function};
 use crate::arithmetic::Arithmetic;
 use crate::expression::{TimeUnit, parse_named_arguments};
 use crate::key_encoding::{KeyBuffer, measure_heap_bytes};
-use crate::path::{follow_path, get_nested_field, set_nested_field, validate_field_path};
+use crate::path::{follow_path, get_nested_field, set_nested_field, split_path, validate_field_path};
+use crate::required_fields::PathVisitor;
 use crate::{
-    CowValue, Document, Expression, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values, to_text,
+    CowValue, Document, Expression, KeyField, KeyPattern, OwnedValue, Result, Scope, Sorter, Value, compare_values,
+    to_text,
 };
 
 /// A document's entries in the lists of a partition: its bytes, its view, its window and its sort value.
@@ -57,6 +59,46 @@ impl<'a> WindowFields<'a> {
             fields: fields.collect::<Result<_>>()?,
             sort,
         })
+    }
+
+    /// See `Expression::visit_paths`.
+    pub fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
+        Ok(self.partition_key.visit_paths(visit, scope)?
+            && self.sort.visit_paths(visit)?
+            && crate::filter::try_all(&self.fields, |(path, function)| {
+                Ok(visit(path)?
+                    && match function {
+                        WindowFunction::Shift { output, .. } => output.visit_paths(visit, scope)?,
+                        WindowFunction::Accumulate(accumulator, _) => accumulator.visit_paths(visit, scope)?,
+                        WindowFunction::DocumentNumber | WindowFunction::Rank { .. } => true,
+                    })
+            })?)
+    }
+
+    /// Returns the top-level field that decides a document's partition, if the stage does not change it.
+    pub fn get_partition_field(&self) -> Option<&'a [u8]> {
+        let name = self.partition_key.get_field_path().filter(|path| !path.contains(&b'.'))?;
+        self.fields.iter().all(|field| split_path(field.0).0 != name).then_some(name)
+    }
+
+    /// Returns an order, and the number of input documents in that order that determine the first `output_count` results.
+    pub fn find_input_prefix(&self, output_count: usize) -> Option<(KeyPattern<'a>, usize)> {
+        let mut sort = self.sort.clone();
+        if self.partition_key.reads_document() {
+            sort.fields.insert(0, KeyField { path: self.get_partition_field()?, is_descending: false });
+        }
+        let lookahead = self.fields.iter().try_fold(0, |lookahead: i64, (_, function)| {
+            Some(lookahead.max(match function {
+                WindowFunction::DocumentNumber | WindowFunction::Rank { .. } => 0,
+                WindowFunction::Shift { offset, .. } => *offset as i64,
+                WindowFunction::Accumulate(_, Window::Documents([_, upper])) => (*upper)?,
+                WindowFunction::Accumulate(_, Window::Range { is_current, .. }) => is_current[1].then_some(0)?,
+            }))
+        })?;
+        let is_deterministic = self.partition_key.reads_document() || self.partition_key.is_infallible();
+        let input_count = output_count.saturating_add(lookahead as usize);
+        (is_deterministic && input_count < usize::MAX && sort.fields.len() <= KeyPattern::MAX_FIELD_COUNT)
+            .then_some((sort, input_count))
     }
 
     pub fn add_document(

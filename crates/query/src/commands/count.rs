@@ -68,7 +68,7 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
         };
         if query.filter.is_empty()
             && query.hint.is_missing()
-            && let Some(index) = find_distinct_index(source, path)
+            && let Some(index) = source.find_distinct_index(path.as_bytes())
         {
             return visit_distinct_keys(source, index, add_value);
         }
@@ -83,17 +83,6 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
     reply.append_array("values", values.values().map(CowValue::as_value));
     statement.check_result_size(reply.get_size_bytes())?;
     Ok(StatementOutput::from_reply(reply))
-}
-
-/// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
-fn find_distinct_index<'s>(source: &Source<'s, '_>, path: &str) -> Option<&'s Index<'s>> {
-    source.collection?.indexes.iter().find(|index| {
-        index.pattern.fields[0].path == path.as_bytes()
-            && !index.is_multikey_field(0)
-            && (!index.is_unique || index.pattern.fields.len() > 1)
-            && index.partial_filter.is_none()
-            && index.collation.as_deref() == source.scope.collation
-    })
 }
 
 /// Visits the values of the first field of `index`. It fetches one document per value, and skips the other entries.

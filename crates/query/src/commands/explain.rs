@@ -44,11 +44,15 @@ pub(super) fn explain_selection(
     let stripped = stripped.into_value();
     let (query, stages) = parse_query(stripped.as_document())?;
     query.with_source(statement, |source| {
-        let selection = match stages {
-            Some(stages) => Pipeline::parse(stages.iter_values(), &source.scope)?.extract_selection(),
+        let mut pipeline = stages.map(|stages| Pipeline::parse(stages.iter_values(), &source.scope)).transpose()?;
+        let selection = match &mut pipeline {
+            Some(pipeline) => pipeline.optimize(&source.scope)?,
             None => query.parse_selection(&source.scope)?,
         };
-        let mut scan = source.start_scan(&selection)?;
+        let mut scan = match &mut pipeline {
+            Some(pipeline) => source.start_pipeline_scan(&selection, pipeline)?,
+            None => source.start_scan(&selection)?,
+        };
         let index_count = source.collection.map_or(0, |collection| collection.indexes.len());
         // Each range can name another index than the previous one.
         let range_count = if scan.plan.has_duplicates { scan.plan.ranges.len() } else { 1 };

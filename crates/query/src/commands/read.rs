@@ -10,6 +10,7 @@ use hearthdb_document::{
 
 use super::{check_option_names, get_command_name, get_option, iter_options, statistics};
 use crate::cursor::{Batch, DEFAULT_FIRST_BATCH_SIZE};
+use crate::planner::Hint;
 use crate::query::{Query, Source};
 use crate::scan::Scan;
 use crate::statement::Statement;
@@ -150,11 +151,14 @@ impl<'a> ReadRequest<'a> {
         scan: Option<Box<Scan>>,
         batch: &mut Batch<'_, '_>,
     ) -> Result<Option<Box<Scan>>> {
-        let selection = self.query.parse_selection(&source.scope)?;
+        let mut selection = self.query.parse_selection(&source.scope)?;
         let mut projection = Projection::parse_find(self.projection, &source.scope)?
             .map(|projection| (projection, Writer::with_capacity(512)));
         let mut scan = source.resume_scan(scan, &selection)?;
         let is_resumable = scan.is_resumable();
+        if let (Some((projection, _)), false) = (&projection, is_resumable) {
+            selection.required_fields = projection.derive_required_fields(&source.scope)?;
+        }
         if !batch.is_full() {
             scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
                 let accepts_more = match &mut projection {
@@ -196,13 +200,12 @@ impl<'a> ReadRequest<'a> {
             return pipeline.run(&mut |sink| sink(input.clone()).map(drop), *statement, scope, sink).map(|()| None);
         }
         let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;
-        let selection = pipeline.extract_selection();
-        let source = &Source { ignores_order: pipeline.ignores_documents(), ..*source };
-        let mut scan = source.resume_scan(scan, &selection)?;
-        scan.needs_documents = !pipeline.ignores_documents();
-        // A transaction gets the whole result at once, because a resumed scan would see its later writes.
-        let starts_stream = !statement.context.in_transaction && !pipeline.is_stateless() && pipeline.is_streamable();
-        if starts_stream || scan.stream_position.is_some() {
+        let selection = pipeline.optimize(scope)?;
+        let mut scan = match scan {
+            Some(_) => source.resume_scan(scan, &selection)?,
+            None => source.start_pipeline_scan(&selection, &mut pipeline)?,
+        };
+        if !pipeline.is_stateless() && pipeline.is_streamable() {
             return run_stream(PipelineStream::new(pipeline), source, selection, scan, expected_count, &is_full, sink);
         }
         let is_resumable = scan.is_resumable() && pipeline.is_stateless();
@@ -238,12 +241,20 @@ fn run_stream<'a>(
         result_bytes.set(result_bytes.get() + result.len());
         sink(result)
     };
+    // A resumed scan sees the later writes of its transaction, so there the cursor holds as many results as it can.
+    let max_memory_bytes = statement.context.limits.max_memory_bytes;
+    let is_memory_low = || scope.environment.get_available_memory_bytes() < max_memory_bytes / 4;
+    let has_enough_results = || is_full.get() && (!statement.context.in_transaction || is_memory_low());
+    // The index entries that such a scan reads are those from the cursor's start, when an index may not have existed.
+    if statement.context.in_transaction && scan.is_resumed {
+        source.hint = Hint::CollectionScan;
+    }
     loop {
         if stream.accepts_input() {
             let is_resumable = scan.is_resumable();
             // A `$lookup` may rebuild its join table after each pause, so the cursor holds the results of many batches.
-            let min_result_bytes = if stream.has_lookup() { statement.context.limits.max_memory_bytes / 32 } else { 0 };
-            let can_pause = || is_resumable && is_full.get() && result_bytes.get() >= min_result_bytes;
+            let min_result_bytes = if stream.has_lookup() { max_memory_bytes / 32 } else { 0 };
+            let can_pause = || is_resumable && has_enough_results() && result_bytes.get() >= min_result_bytes;
             let read_input = &mut |sink: &mut DocumentSink<'_>| {
                 scan.run(&source, &selection, expected_count, &mut |document| Ok(sink(document)? && !can_pause()))
             };
@@ -255,7 +266,7 @@ fn run_stream<'a>(
         let Some((collection_name, next_selection)) = stream.start_next_input() else { return Ok(None) };
         (source.collection, selection) = (metadata.find_collection(collection_name), next_selection);
         scan = source.plan_scan(&selection)?;
-        if is_full.get() && !scan.is_exhausted() && stream.accepts_input() {
+        if has_enough_results() && !scan.is_exhausted() && stream.accepts_input() {
             break;
         }
     }

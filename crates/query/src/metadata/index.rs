@@ -18,6 +18,9 @@ const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
 const PRIMARY_NAME: &str = "_id_";
 /// Two indexes of one collection must differ in one of these fields.
 const SIGNATURE_FIELDS: [&str; 5] = ["key", "unique", "sparse", "partialFilterExpression", "collation"];
+/// Set in `multikey_fields` if `KeyPattern::NESTED_ARRAY_FLAG` has been maintained since the index's first array.
+/// An index with more than 30 fields needs both bits for those, and has neither flag.
+const NESTING_KNOWN_FLAG: u32 = 1 << 31;
 
 pub(crate) struct Index<'a> {
     pub id: u16,
@@ -32,6 +35,7 @@ pub(crate) struct Index<'a> {
     pub expire_after_ms: Option<i64>,
     pub collation: Option<Arc<Collation>>,
     pub has_collection_collation: bool,
+    /// A bit for each field, and the flags that `has_flat_arrays` reads.
     pub multikey_fields: u32,
     /// The multikey fields whose paths have a numeric component. A filter can reach values on them that have no key.
     pub ambiguous_fields: u32,
@@ -109,6 +113,25 @@ impl<'a> Index<'a> {
     #[inline]
     pub fn is_multikey_field(&self, position: usize) -> bool {
         self.multikey_fields & (1 << position) != 0
+    }
+
+    /// Returns true only if no document has led a path through two arrays, so that each element has a single key.
+    #[inline]
+    pub fn has_flat_arrays(&self) -> bool {
+        self.multikey_fields & (NESTING_KNOWN_FLAG | KeyPattern::NESTED_ARRAY_FLAG) == NESTING_KNOWN_FLAG
+            && self.pattern.has_nesting_flag()
+    }
+
+    /// Returns `recorded_fields` with the result of `KeyPattern::generate_keys` added.
+    pub fn merge_multikey_fields(&self, recorded_fields: u32, added_fields: u32) -> u32 {
+        let is_nesting_known = recorded_fields == 0 && self.pattern.has_nesting_flag();
+        recorded_fields | added_fields | if is_nesting_known { NESTING_KNOWN_FLAG } else { 0 }
+    }
+
+    /// Returns whether the index is sparse or partial.
+    #[inline]
+    pub fn omits_documents(&self) -> bool {
+        self.pattern.is_sparse || self.partial_filter.is_some()
     }
 
     pub fn get_collation_specification(&self) -> Value<'_> {

@@ -106,6 +106,8 @@ define_tests! {
     compare_validators => "validators",
     compare_collations => "collations",
     compare_definitions => "definitions",
+    compare_planned_queries => "planned_queries",
+    compare_rewritten_pipelines => "rewritten_pipelines",
 }
 
 macro_rules! define_listed_tests {

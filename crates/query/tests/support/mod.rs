@@ -6,7 +6,7 @@
 pub mod grammar;
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use bson::{Bson, Document, doc};
 use bytes::Bytes;
@@ -27,6 +27,8 @@ pub struct MemoryKeyspace {
     pub rows: BTreeMap<Bytes, Bytes>,
     /// The rows that the latest statement has read, including missing ones.
     pub read_count: usize,
+    /// The keys on which the statements depend, as the transaction layer records them, while it is set.
+    pub read_ranges: Option<Vec<Range<Bytes>>>,
     /// The latest statement's writes, each with the value that it replaced.
     pub undo_log: Vec<(Bytes, Option<Bytes>)>,
     /// The length of `undo_log` at the latest savepoint.
@@ -39,6 +41,9 @@ pub struct MemoryKeyspace {
 impl KeyValueAccess for MemoryKeyspace {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         self.read_count += 1;
+        if let Some(ranges) = &mut self.read_ranges {
+            ranges.push(Bytes::copy_from_slice(key)..[key, &[0]].concat().into());
+        }
         Ok(self.rows.get(key).cloned())
     }
 
@@ -57,6 +62,13 @@ impl KeyValueAccess for MemoryKeyspace {
         } else {
             rows.extend(range.take(limit))
         }
+        let Some(ranges) = &mut self.read_ranges else { return Ok(()) };
+        let (start, end) = (Bytes::copy_from_slice(start), Bytes::copy_from_slice(end));
+        ranges.push(match rows.last().filter(|_| rows.len() == limit) {
+            Some((last_key, _)) if reverse => last_key.clone()..end,
+            Some((last_key, _)) => start..[&last_key[..], &[0]].concat().into(),
+            None => start..end,
+        });
         Ok(())
     }
 

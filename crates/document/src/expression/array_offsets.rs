@@ -1,0 +1,84 @@
+//! Random access to an array that the body of `$map`, `$filter` or `$reduce` reads once per element.
+//!
+//! BSON elements can only be read forward, so `$arrayElemAt`, `$slice` or `$size` in such a loop would take quadratic time.
+//!
+//! # Invariant
+//! An array is identified by its address, so a loop's `ArrayOffsets` describes only arrays that outlive the loop: those
+//! of the document, and those of variables that are defined outside it.
+
+use std::cell::RefCell;
+
+use super::Node;
+use super::operator::Call;
+use crate::reader::iter_elements;
+use crate::{CowValue, Document, Element, Result, Value};
+
+/// The offset of every `STRIDE`th element is recorded.
+const STRIDE: usize = 16;
+const MIN_INDEXED_BYTES: usize = 512;
+const MAX_ARRAY_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct ArrayOffsets(RefCell<Vec<IndexedArray>>);
+
+struct IndexedArray {
+    address: usize,
+    element_count: usize,
+    offsets: Vec<u32>,
+}
+
+impl IndexedArray {
+    fn new(array: Document<'_>) -> Self {
+        let (mut offsets, mut offset, mut element_count) = (Vec::new(), 0, 0);
+        for element in array.iter_elements() {
+            offsets.extend((element_count % STRIDE == 0).then_some(offset));
+            offset += element.bytes.len() as u32;
+            element_count += 1;
+        }
+        Self { address: array.as_bytes().as_ptr().addr(), element_count, offsets }
+    }
+}
+
+impl<'a> Call<'a> {
+    /// Applies `read` to the offsets of `array`, which is the first operand, if an enclosing loop can keep them.
+    fn read_offsets<T>(&self, array: Document<'_>, read: impl FnOnce(&IndexedArray) -> T) -> Result<Option<T>> {
+        let size_bytes = array.as_bytes().len();
+        let offsets = match (&self.operands[0], &self.values[0]) {
+            _ if size_bytes < MIN_INDEXED_BYTES => None,
+            (Node::Field(_), CowValue::Borrowed(_)) => self.scope.find_array_offsets(None),
+            (Node::Variable { name, .. }, CowValue::Borrowed(_)) => self.scope.find_array_offsets(Some(name)),
+            _ => None,
+        };
+        let Some(mut arrays) = offsets.map(|offsets| offsets.0.borrow_mut()) else { return Ok(None) };
+        if let Some(indexed) = arrays.iter().find(|indexed| indexed.address == array.as_bytes().as_ptr().addr()) {
+            return Ok(Some(read(indexed)));
+        }
+        if arrays.len() == MAX_ARRAY_COUNT {
+            return Ok(None);
+        }
+        self.scope.environment.check_memory(size_bytes / 8)?;
+        arrays.push(IndexedArray::new(array));
+        Ok(arrays.last().map(read))
+    }
+
+    /// `array` must be the first operand.
+    pub(super) fn count_elements(&self, array: Document<'_>) -> Result<usize> {
+        let count = self.read_offsets(array, |indexed| indexed.element_count)?;
+        Ok(count.unwrap_or_else(|| array.iter_elements().count()))
+    }
+
+    /// Returns the elements from `index` on. `array` must be the first operand.
+    pub(super) fn iter_elements_from(
+        &self,
+        array: Document<'a>,
+        index: usize,
+    ) -> Result<impl Iterator<Item = Value<'a>> + use<'a>> {
+        let bytes = array.get_element_bytes();
+        let find_position = |indexed: &IndexedArray| {
+            (indexed.offsets.get(index / STRIDE).map_or(bytes.len(), |&offset| offset as usize), index % STRIDE)
+        };
+        let position = if index < STRIDE { None } else { self.read_offsets(array, find_position)? };
+        let (offset, skipped_count) = position.unwrap_or((0, index));
+        Ok(iter_elements(&bytes[offset..]).skip(skipped_count).map(Element::get_value))
+    }
+}

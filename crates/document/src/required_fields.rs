@@ -1,0 +1,90 @@
+//! The fields of a document that the rest of a query reads, so that the others need not be copied or held.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::path::strip_ancestor;
+use crate::writer::trim_capacity;
+use crate::{Document, Result, Scope, Value, Writer};
+
+/// Bounds the comparisons per field of a document. With more paths, all fields count as required.
+const MAX_PATH_COUNT: usize = 64;
+/// Removing fields from a smaller document saves less time than it takes.
+const MIN_PRUNED_BYTES: usize = 128;
+
+/// Receives the paths that a specification reads, and returns whether the visit continues.
+pub(crate) type PathVisitor<'v, 'a> = dyn FnMut(&'a [u8]) -> Result<bool> + 'v;
+
+/// Dotted paths, or `None` for the whole document.
+#[derive(Clone, Default)]
+pub struct RequiredFields<'a>(Option<Vec<&'a [u8]>>);
+
+impl<'a> RequiredFields<'a> {
+    pub(crate) const ALL: Self = Self(None);
+    pub(crate) const NONE: Self = Self(Some(Vec::new()));
+
+    pub(crate) fn is_whole_document(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// Adds the paths that `visit_paths` reports. It returns false if no list of paths describes what it reads.
+    pub(crate) fn add_paths(
+        &mut self,
+        visit_paths: impl FnOnce(&mut PathVisitor<'_, 'a>) -> Result<bool>,
+    ) -> Result<()> {
+        let Some(paths) = &mut self.0 else { return Ok(()) };
+        let is_complete = visit_paths(&mut |path| {
+            if !paths.contains(&path) {
+                paths.push(path);
+            }
+            Ok(paths.len() <= MAX_PATH_COUNT)
+        })?;
+        if !is_complete {
+            *self = Self::ALL;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>) -> Result<bool> {
+        self.0.as_ref().map_or(Ok(false), |paths| crate::filter::try_all(paths, |path| visit(path)))
+    }
+
+    /// Returns a copy of `document` with at least the required fields, or `None` if `document` itself should be used.
+    /// An array is kept whole, so every required path reaches the same values as before.
+    pub fn prune_document(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<Option<Bytes>> {
+        let size_bytes = document.as_bytes().len();
+        let Some(paths) = self.0.as_ref().filter(|_| size_bytes >= MIN_PRUNED_BYTES) else { return Ok(None) };
+        scope.environment.prepare_copy(2 * size_bytes)?;
+        let mut writer = Writer::with_capacity(MIN_PRUNED_BYTES);
+        write_required_fields(&mut writer, document, paths, scope)?;
+        Ok(Some(trim_capacity(writer.into_bytes()).into()))
+    }
+}
+
+fn write_required_fields(
+    writer: &mut Writer,
+    document: Document<'_>,
+    paths: &[&[u8]],
+    scope: &Scope<'_>,
+) -> Result<()> {
+    for element in document.iter_elements() {
+        scope.environment.charge_work(10 + paths.len() * (4 + element.name.len() / 16))?;
+        if paths.contains(&element.name) {
+            writer.append_element(element);
+            continue;
+        }
+        let child_paths: SmallVec<[_; 4]> =
+            paths.iter().filter_map(|path| strip_ancestor(path, element.name)).collect();
+        if child_paths.is_empty() {
+            continue;
+        }
+        if let Value::Document(child) = element.get_value() {
+            let start = writer.begin_document(element.name);
+            write_required_fields(writer, child, &child_paths, scope)?;
+            writer.end_container(start);
+        } else {
+            writer.append_element(element);
+        }
+    }
+    Ok(())
+}
