@@ -225,7 +225,11 @@ impl Unwind<'_> {
             if let Some(index_path) = self.index_path {
                 bytes = set_nested_field(Document::new(&bytes), index_path, index);
             }
-            sink(finish_document(bytes, scope)?)
+            // Only a dotted `index_path` can make the output deeper than the input, and the check visits every value.
+            match self.index_path.is_some_and(|path| path.contains(&b'.')) {
+                true => sink(finish_document(bytes, scope)?),
+                false => sink(crate::writer::trim_capacity(bytes).into()),
+            }
         };
         match value {
             Value::Array(Document::EMPTY) if self.preserves_empty => emit_document(Some(Value::Missing), Value::Null),

@@ -54,6 +54,8 @@ pub(crate) struct Plan {
     pub is_exact: bool,
     pub has_duplicates: bool,
     pub is_collection_scan: bool,
+    /// Its only bound is of a kind that often selects most of a collection, such as `$ne`.
+    pub is_broad: bool,
 }
 
 impl Plan {
@@ -105,11 +107,21 @@ impl<'a> Planner<'a, '_> {
             let ranges = KeyRanges::from_buf([KeyRange { start: key, end: None }]);
             return Ok(Plan { ranges, is_exact: true, ..Plan::default() });
         }
-        self.compare_indexes()
+        let plan = self.compare_indexes(&selection.filter)?;
+        match (self.keyspace, self.hint) {
+            (Some(keyspace), Hint::None)
+                if plan.is_broad
+                    && (selection.sort.fields.is_empty() || plan.order == Order::Unsorted)
+                    && self.reads_much_of_index(keyspace, &plan)? =>
+            {
+                Planner { hint: Hint::CollectionScan, ..*self }.compare_indexes(&selection.filter)
+            }
+            _ => Ok(plan),
+        }
     }
 
-    fn compare_indexes(&self) -> Result<Plan> {
-        let conjuncts = self.selection.filter.get_conjuncts();
+    fn compare_indexes(&self, filter: &Filter<'_>) -> Result<Plan> {
+        let conjuncts = filter.get_conjuncts();
         self.scope.environment.charge_work(20 * conjuncts.len())?;
         let comparisons = evaluate_comparisons(conjuncts, self.scope)?;
         let mut constraints = Constraints::new();
@@ -125,7 +137,7 @@ impl<'a> Planner<'a, '_> {
         }
         let mut plans = vec![(best.cost, plan)];
         self.add_alternatives(&best, conditions, &mut plans)?;
-        self.add_unions(conditions, &mut plans)?;
+        self.add_unions(conjuncts, conditions, &mut plans)?;
         self.choose_plan(plans)
     }
 
@@ -199,7 +211,7 @@ impl<'a> Planner<'a, '_> {
         }
         plans.sort_by(|left, right| left.0.total_cmp(&right.0));
         let mut plans: Vec<_> = plans.into_iter().map(|(_, plan)| plan).collect();
-        // An index never has many more rows to read than the collection, so only the order can make that the better plan.
+        // Measuring a collection scan would take as long as running it, unless it can stop at a limit of its order.
         if plans.len() > 1 {
             let has_sort = !self.selection.sort.fields.is_empty();
             plans.retain(|plan| !plan.is_collection_scan || (has_sort && plan.order == Order::Sorted));

@@ -188,15 +188,15 @@ fn read_few_rows_for_selective_filters() {
             3,
             7,
         ),
-        ("filter: {status: {$ne: 'done'}}", 3, 7),
-        ("filter: {status: {$nin: ['done', 'late']}}", 3, 7),
-        ("filter: {$nor: [{status: 'done'}, {habit: 9}]}", 3, 30),
-        ("filter: {time: {$not: {$gt: 2}}}", 3, 7),
-        ("filter: {synced: {$exists: false}}", 3, 7),
-        ("filter: {status: {$type: 'number'}}", 3, 7),
+        ("filter: {status: {$ne: 'done'}}", 3, 10),
+        ("filter: {status: {$nin: ['done', 'late']}}", 3, 10),
+        ("filter: {$nor: [{status: 'done'}, {habit: 9}]}", 3, 35),
+        ("filter: {time: {$not: {$gt: 2}}}", 3, 10),
+        ("filter: {synced: {$exists: false}}", 3, 10),
+        ("filter: {status: {$type: 'number'}}", 3, 10),
         ("filter: {reminders: {$elemMatch: {kind: 1, due: {$gte: 1000, $lt: 1004}}}}", 2, 5),
         ("filter: {tags: {$elemMatch: {$gte: 'topic998', $lte: 'topic999'}}}", 6, 13),
-        ("filter: {$expr: {$gte: ['$time', 2998]}}", 2, 5),
+        ("filter: {$expr: {$gte: ['$time', 2998]}}", 2, 7),
         (
             "filter: {$expr: {$and: [{$lte: ['$$low', '$time']}, {$lt: ['$time', {$add: ['$$low', 2]}]}]}}, let: {low: 5}",
             2,
@@ -205,6 +205,15 @@ fn read_few_rows_for_selective_filters() {
         ("filter: {$expr: {$in: ['$client', ['c1', 'c2']]}}", 2, 5),
     ] {
         check_read_count(&mut database, &format!("{{find: 'entries', {options}}}"), result_count, max_read_count);
+    }
+}
+
+#[test]
+fn scan_the_collection_if_a_negation_selects_most_of_it() {
+    let mut database = create_entries("status: 1; deleted: 1");
+    for filter in ["status: {$ne: 0}", "deleted: {$exists: false}", "deleted: null", "status: {$type: 'string'}"] {
+        let command = format!("{{find: 'entries', filter: {{{filter}, day: -1}}}}");
+        check_read_count(&mut database, &command, 0, ENTRY_COUNT as usize + 300);
     }
 }
 
@@ -238,7 +247,7 @@ fn read_few_rows_for_pipelines() {
     let scan_count = ENTRY_COUNT as usize + 10;
     for (options, max_read_count) in [
         ("localField: '_id', foreignField: 'habit', pipeline: [{$sort: {time: -1}}, {$limit: 1}]", 16),
-        ("let: {start: '$_id'}, pipeline: [{$match: {$expr: {$lte: ['$time', '$$start']}}}]", 36),
+        ("let: {start: '$_id'}, pipeline: [{$match: {$expr: {$lte: ['$time', '$$start']}}}]", 51),
         ("pipeline: [{$group: {_id: null, last: {$max: '$time'}}}]", scan_count),
         (
             "let: {day: '$_id'}, pipeline: [{$sortByCount: '$day'}, {$match: {$expr: {$eq: ['$_id', '$$day']}}}]",

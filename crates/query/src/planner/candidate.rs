@@ -210,6 +210,9 @@ impl Candidate<'_> {
             is_exact: self.satisfied_count == conditions.conjunct_count,
             has_duplicates: self.has_duplicates(),
             is_collection_scan: self.index.is_primary && self.bounds.is_empty(),
+            is_broad: !self.index.is_primary
+                && !self.index.omits_documents()
+                && matches!(self.bounds[..], [bounds] if bounds.is_broad()),
         };
         self.append_ranges(&mut plan.ranges, scope)?;
         if !plan.is_reverse {

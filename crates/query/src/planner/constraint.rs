@@ -219,6 +219,20 @@ pub(super) enum FieldBounds<'a> {
     Outside(&'a Bound<'a>),
 }
 
+impl FieldBounds<'_> {
+    #[inline]
+    pub fn is_broad(self) -> bool {
+        match self {
+            Self::Points(values) => matches!(values, [Value::Null]),
+            Self::Range(sides) => {
+                sides.iter().flatten().any(|bound| !bound.has_single_type) && sides.iter().any(Option::is_none)
+            }
+            Self::Types(_) | Self::Complement(_) | Self::Outside(_) => true,
+            Self::Unbounded | Self::Prefix(_) => false,
+        }
+    }
+}
+
 /// What the constraints say about one index field.
 pub(super) struct FieldAccess<'a> {
     pub bounds: FieldBounds<'a>,

@@ -106,7 +106,7 @@ pub(super) fn append_ranges(
 }
 
 /// Appends the ranges of the keys that start with `prefix` and are in none of the ascending, disjoint `excluded` ranges.
-fn append_complement(
+pub(super) fn append_complement(
     ranges: &mut KeyRanges,
     prefix: KeyBuffer,
     excluded: impl IntoIterator<Item = KeyRange>,
@@ -115,7 +115,7 @@ fn append_complement(
     let mut remainder = KeyRange::from_prefix(prefix);
     for KeyRange { start, end } in excluded {
         scope.environment.charge_work(30 + start.len() / 8)?;
-        let next_start = end.expect("an excluded range has an end");
+        let next_start = end.unwrap_or_else(|| append_tag(&start, 0));
         ranges.push(KeyRange { start: std::mem::replace(&mut remainder.start, next_start), end: Some(start) });
     }
     ranges.push(remainder);

@@ -5,6 +5,7 @@
 
 use hearthdb_document::{Document, Result};
 
+use super::ranges::append_complement;
 use super::{KeyRanges, Order, Plan, Planner};
 use crate::keyspace::Keyspace;
 
@@ -14,6 +15,10 @@ const FIRST_TURN_ROW_COUNT: usize = 16;
 const MAX_TURN_COUNT: u32 = 12;
 /// After this many turns, or 4,080 rows, a sort of all results in memory no longer replaces an order that streams.
 const MAX_UNLIMITED_SORT_TURN_COUNT: u32 = 8;
+/// A collection scan reads about this many documents in the time in which an index scan fetches one.
+const COLLECTION_SCAN_SPEEDUP: usize = 4;
+/// An index scan of at most this many turns, or 112 rows, is kept for its narrower read set.
+const SHORT_SCAN_TURN_COUNT: u32 = 3;
 
 struct Trial {
     /// What remains to be read.
@@ -45,6 +50,30 @@ impl Planner<'_, '_> {
             }
         }
         Ok(0)
+    }
+
+    /// Returns whether a collection scan is faster than `plan`, which reads one whole index in ascending order of its
+    /// ranges. The entries outside those ranges stand in for the other documents, and are cheaper to read.
+    pub(super) fn reads_much_of_index(&self, keyspace: &Keyspace<'_>, plan: &Plan) -> Result<bool> {
+        let index = plan.ranges.last().and_then(|range| self.collection.find_index_of_key(&range.start));
+        let Some(index) = index else { return Ok(false) };
+        self.scope.environment.retain_memory(3 * plan.get_range_bytes())?;
+        let mut remainder = Plan { order: Order::Unsorted, ..Plan::default() };
+        append_complement(&mut remainder.ranges, index.prefix.clone(), plan.ranges.iter().rev().cloned(), self.scope)?;
+        let mut inside = Trial { ranges: plan.ranges.clone(), match_count: 0 };
+        let mut outside = Trial { ranges: std::mem::take(&mut remainder.ranges), match_count: 0 };
+        for turn in 0..MAX_TURN_COUNT {
+            let row_count = FIRST_TURN_ROW_COUNT << turn;
+            if self.run_turn(keyspace, &mut inside, plan, row_count)? {
+                break;
+            }
+            if turn >= SHORT_SCAN_TURN_COUNT
+                && self.run_turn(keyspace, &mut outside, &remainder, (COLLECTION_SCAN_SPEEDUP - 1) * row_count)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reads about `row_count` more rows, and returns whether `plan` would have ended by then.

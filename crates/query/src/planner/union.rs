@@ -14,11 +14,16 @@ const MAX_UNION_COUNT: usize = 4;
 const MAX_REPEATED_WORK_NS: usize = 30_000;
 
 impl Planner<'_, '_> {
-    pub(super) fn add_unions(&self, conditions: Conditions<'_>, plans: &mut Vec<RankedPlan>) -> Result<()> {
+    pub(super) fn add_unions(
+        &self,
+        conjuncts: &[Filter<'_>],
+        conditions: Conditions<'_>,
+        plans: &mut Vec<RankedPlan>,
+    ) -> Result<()> {
         // A hint also requests the order of its index.
         let has_hint = !matches!(self.hint, Hint::None);
         let max_count = plans.len() + MAX_UNION_COUNT;
-        for conjunct in self.selection.filter.get_conjuncts() {
+        for conjunct in conjuncts {
             let (Filter::Or(branches), true) = (conjunct, plans.len() < max_count) else { continue };
             for index in
                 self.get_allowed_indexes().iter().filter(|_| has_hint || !self.selection.sort.fields.is_empty())
