@@ -24,8 +24,9 @@ use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
 use continuation::{Continuation, Continuations};
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
-use hearthdb_catalog::{DirectoryClient, DirectoryEvent};
+use hearthdb_catalog::{DirectoryClient, DirectoryEvent, RouteCache};
 use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_protocol::message::{Message, Response};
 use hearthdb_protocol::service::CallError;
@@ -53,6 +54,7 @@ pub const MISSING_PROOF_CAUSE: &str = "this front cannot reach the directories o
 pub struct SharedState {
     pub(crate) settings: FrontSettings,
     pub(crate) sessions: Arc<SessionMap>,
+    routes: Arc<RouteCache>,
     lease_revocations: Arc<LeaseRevocations>,
     /// `ClaimOwner::front`, which the first worker draws.
     front_id: OnceLock<u32>,
@@ -75,6 +77,7 @@ impl SharedState {
         let create_memory_pool = |limit: usize| FairPool::new(limit.max(MIN_MEMORY_POOL_BYTES), MEMORY_SHARE_FACTOR);
         Arc::new(Self {
             sessions: Arc::default(),
+            routes: Arc::default(),
             lease_revocations: Arc::default(),
             front_id: OnceLock::new(),
             cursors: CursorTable::default(),
@@ -141,7 +144,8 @@ impl FrontWorker {
             now,
             start_time: now,
             router,
-            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random()),
+            directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random())
+                .with_route_cache(shared.routes.clone()),
             sessions: SessionTable::new(shared.sessions.clone(), shared.lease_revocations.clone(), settings),
             coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),
@@ -165,6 +169,7 @@ impl FrontWorker {
     /// not been applied. Returns whether there was anything to handle.
     fn handle_completions(&mut self, context: &mut dyn Context) -> bool {
         let mut has_progressed = false;
+        self.prefetch_completions();
         loop {
             if let Some(event) = self.directory.poll_event() {
                 self.handle_directory_event(context, event);
@@ -189,6 +194,20 @@ impl FrontWorker {
                 return has_progressed;
             }
             has_progressed = true;
+        }
+    }
+
+    /// Overlaps the CPU cache misses of a batch. The kernel's work on the sockets evicts a request's state between any two of
+    /// its steps. Each pass follows one level of pointers.
+    fn prefetch_completions(&self) {
+        let operations = self.router.iterate_completed_tokens().filter_map(|owner| match owner {
+            CallOwner::Operation(operation) => Some(&**operation),
+            _ => None,
+        });
+        operations.clone().for_each(prefetch_memory);
+        for operation in operations {
+            self.connections.get(&operation.request.connection).map(Box::as_ref).map(prefetch_memory);
+            operation.request.role.get_transaction().inspect(|number| self.sessions.prefetch_session(number.session));
         }
     }
 
@@ -253,6 +272,8 @@ impl FrontWorker {
 impl Worker for FrontWorker {
     fn handle_event(&mut self, context: &mut dyn Context, event: Event<'_>) {
         self.now = context.get_time();
+        // Completions are handled in batches, at the next other event or flush.
+        let is_message = matches!(event, Event::Message { .. });
         match event {
             Event::ClientData { connection, data } => self.handle_client_data(context, connection, data),
             Event::Message { message: Message::Response { call, response: Response::LongRunning, .. }, .. } => {
@@ -269,12 +290,15 @@ impl Worker for FrontWorker {
             Event::JobCompleted { job, output } => self.resume_job(context, job, output),
             Event::ShutdownRequested => self.start_shutdown(),
         }
-        self.handle_completions(context);
+        if !is_message {
+            self.handle_completions(context);
+        }
     }
 
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         let now = context.get_time();
         self.now = now;
+        self.handle_completions(context);
         if now >= self.next_maintenance_time {
             self.next_maintenance_time = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(context);
@@ -312,6 +336,7 @@ impl Worker for FrontWorker {
             .is_ok()
         });
         let has_progressed = self.handle_completions(context);
+        self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);
         let session_deadline = coordinator.flush_messages(&mut environment);
         if has_progressed || !self.resumable_connections.is_empty() {
