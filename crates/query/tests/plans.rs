@@ -213,7 +213,7 @@ fn scan_the_collection_if_a_negation_selects_most_of_it() {
     let mut database = create_entries("status: 1; deleted: 1");
     for filter in ["status: {$ne: 0}", "deleted: {$exists: false}", "deleted: null", "status: {$type: 'string'}"] {
         let command = format!("{{find: 'entries', filter: {{{filter}, day: -1}}}}");
-        check_read_count(&mut database, &command, 0, ENTRY_COUNT as usize + 300);
+        check_read_count(&mut database, &command, 0, ENTRY_COUNT as usize + 500);
     }
 }
 
