@@ -22,6 +22,8 @@ const SAMPLE_SIZE: usize = 5;
 pub(crate) struct Region {
     pub id: RegionId,
     pub map: RegionMap,
+    /// The router's owner passes in the changes to `map`, so queries only test reachability.
+    pub is_map_supplied: bool,
     /// The registered nodes of the region, from the topology and from `map`.
     nodes: Vec<NodeId>,
     sample_offset: usize,
@@ -39,6 +41,7 @@ impl Region {
         Self {
             id,
             map,
+            is_map_supplied: false,
             nodes: Vec::new(),
             sample_offset: 0,
             unanswered_round_count: 0,
@@ -128,7 +131,8 @@ impl Region {
             return;
         }
         self.last_query_time = Some(now);
-        let query = Message::MapQuery { region: self.id, known_version: self.map.version };
+        let known_version = if self.is_map_supplied { u64::MAX } else { self.map.version };
+        let query = Message::MapQuery { region: self.id, known_version };
         let was_query_unanswered = std::mem::replace(&mut self.is_query_unanswered, true);
         for node in self.sample_nodes(if has_answered && !was_query_unanswered { 1 } else { SAMPLE_SIZE }) {
             context.send_message(Address { node, worker: 0 }, &query);

@@ -372,6 +372,12 @@ impl<T> Router<T> {
         }
     }
 
+    /// Stops asking peers for the records of `region`, which the caller passes to `update_region_map` instead.
+    pub fn set_map_supplied(&mut self, region: RegionId) {
+        let region_index = self.resolve_region(region);
+        self.regions[region_index].is_map_supplied = true;
+    }
+
     /// Lets calls go to a store that neither the topology nor the map lists, but that can be sent messages.
     pub fn add_connected_store(&mut self, region: RegionId, node: NodeId) {
         let region_index = self.resolve_region(region);
