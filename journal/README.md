@@ -60,6 +60,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
+- [Spreading a failure over many stores](replication/failure-spread.md): one survivor took all leaders of a killed store.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)

@@ -62,6 +62,7 @@ pub fn create_store_factory(
         memory: hearthdb_store::StoreMemory::new(config.storage.memory_budget_bytes),
         unwritten_bytes: Arc::default(),
         link_meter: Default::default(),
+        map_cache: Default::default(),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
         loss_declaration: LossDeclaration::default(),

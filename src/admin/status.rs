@@ -120,6 +120,12 @@ fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> 
         list_shards().count(),
         format_value(region.get("replicaCount"))
     ))?;
+    if matches!(region.get_bool("isReplicaCountFixed"), Ok(false)) && list_documents(region, "stores").count() > 3 {
+        print_line(format!(
+            "The replicas follow the number of stores, so added stores only add copies. For capacity, run \
+             `hearthdb configure-region {name} --replicas 3`, or 5."
+        ))?;
+    }
     let fields = ["node", "zone", "state", "replicaCount", "leaderCount", "waitingFor"];
     let stores = list_documents(region, "stores").map(|store| format_fields(store, &fields));
     print_table(&["STORE", "ZONE", "STATE", "REPLICAS", "LEADERS", "WAITING FOR"], stores)?;

@@ -4,13 +4,19 @@
 //! same worker and generation, and its replicas of the same worker. Leaders use the last two. A replica or leader moves
 //! only to a store of strictly lower cost, so balancing terminates. Counting by generation makes a store that joins take
 //! its part of the loaded shards, and not only of the empty ones that are added for it. Measured load is not used,
-//! because its noise would keep replicas moving.
+//! because its noise would keep replicas moving. Among equally cheap stores, a copy goes to the one that shares the fewest
+//! shards with the other replicas. No replica moves for that reason alone.
 
 use crate::settings::PlacementSettings;
+use crate::spread::PeerMatrix;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
 use hearthdb_protocol::topology::NodeDescriptor;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// The generation of the placement and directory shards.
+pub(crate) const SYSTEM_GENERATION: u32 = 0;
 
 /// Returns the voters of a new region's placement shard. The result does not depend on the order of `stores`.
 pub fn select_initial_members(stores: &[NodeDescriptor], settings: &PlacementSettings) -> NodeList {
@@ -68,6 +74,7 @@ struct StoreLoad {
 pub(crate) struct Balancer {
     stores: Vec<StoreLoad>,
     store_indexes: FxHashMap<NodeId, usize>,
+    peers: PeerMatrix,
     replica_count: usize,
     max_copies_per_store: u32,
 }
@@ -91,7 +98,8 @@ impl Balancer {
             })
             .collect();
         let store_indexes = stores.iter().enumerate().map(|(index, store)| (store.node, index)).collect();
-        Self { stores, store_indexes, replica_count: replica_count as usize, max_copies_per_store }
+        let peers = PeerMatrix::new(stores.len());
+        Self { stores, store_indexes, peers, replica_count: replica_count as usize, max_copies_per_store }
     }
 
     /// Counts an existing shard. Every node of its target must be among the balancer's stores, and those that are not
@@ -105,15 +113,22 @@ impl Balancer {
         }
     }
 
-    /// Returns the target of a new shard, which is shorter than the replica count if too few stores accept replicas.
-    pub fn assign_new_shard(&mut self, class: ShardClass) -> NodeList {
-        let mut target = NodeList::new();
-        while target.len() < self.replica_count
-            && let Some(store) = self.find_cheapest_store(class, &target)
-        {
-            target.push(store.node);
-        }
-        self.finish_target(class, target)
+    /// Returns the target of a new shard in each of `classes`. It is shorter than the replica count if too few stores
+    /// accept replicas.
+    pub fn assign_new_shards(&mut self, classes: &[ShardClass]) -> Vec<NodeList> {
+        let mut targets = Vec::from_iter(classes.iter().map(|&class| {
+            let mut target = NodeList::new();
+            // Ties go by the stores' order. That forms disjoint sets of stores, in which the leaders balance exactly.
+            while target.len() < self.replica_count
+                && let Some(store) = self.find_cheapest_store(class, &target, |_| ())
+            {
+                target.push(store.node);
+            }
+            let target = self.finish_target(class, target);
+            self.list_store_indexes(&target).into_vec()
+        }));
+        self.peers.shuffle_followers(&mut targets, |shard, store| (classes[shard], self.stores[store].zone_index));
+        targets.iter().map(|target| target.iter().map(|store| self.stores[*store].node).collect()).collect()
     }
 
     pub fn needs_repair(&self, target: &NodeList) -> bool {
@@ -198,13 +213,22 @@ impl Balancer {
     }
 
     fn count_target(&mut self, class: ShardClass, target: &NodeList, amount: i32) {
+        self.peers.count_target(&self.list_store_indexes(target), amount);
         for (index, node) in target.iter().enumerate() {
             let store = self.get_store_mut(*node);
             store.replicas.add(class, amount);
             if index == 0 {
                 store.leaders.add(class, amount);
+                if class.generation == SYSTEM_GENERATION {
+                    // Such a leader has too little load to displace that of a data shard.
+                    *store.leaders.by_worker.entry(class.worker).or_default() -= amount;
+                }
             }
         }
+    }
+
+    fn list_store_indexes(&self, nodes: &NodeList) -> SmallVec<[usize; 5]> {
+        nodes.iter().map(|node| self.store_indexes[node]).collect()
     }
 
     fn list_zones(&self, nodes: &NodeList) -> Vec<usize> {
@@ -215,23 +239,31 @@ impl Balancer {
         (occupied_zones.iter().filter(|zone| **zone == store.zone_index).count(), store.replicas.get_cost(class))
     }
 
-    fn find_cheapest_store(&self, class: ShardClass, others: &NodeList) -> Option<&StoreLoad> {
+    /// `break_tie` receives the index of a store.
+    fn find_cheapest_store<T: Ord>(
+        &self,
+        class: ShardClass,
+        others: &NodeList,
+        break_tie: impl Fn(usize) -> T,
+    ) -> Option<&StoreLoad> {
         let zones = self.list_zones(others);
-        self.stores
-            .iter()
-            .filter(|store| store.eligibility == Eligibility::Accepting && !others.contains(&store.node))
-            .min_by_key(|store| {
-                let (zone_cost, count_cost) = self.get_cost(class, store, &zones);
-                (zone_cost, count_cost, self.is_at_copy_limit(store))
+        (self.stores.iter().enumerate())
+            .filter(|(_, store)| store.eligibility == Eligibility::Accepting && !others.contains(&store.node))
+            .min_by_key(|&(index, store)| {
+                (self.get_cost(class, store, &zones), self.is_at_copy_limit(store), break_tie(index))
             })
+            .map(|(_, store)| store)
     }
 
     /// Returns `None` while the cheapest store is busy: a costlier one would have to pass the replica on later.
     fn find_copy_destination(&self, class: ShardClass, others: &NodeList) -> Option<&StoreLoad> {
-        self.find_cheapest_store(class, others).filter(|store| !self.is_at_copy_limit(store))
+        let members = self.list_store_indexes(others);
+        self.find_cheapest_store(class, others, |store| self.peers.get_sharing_cost(store, &members))
+            .filter(|store| !self.is_at_copy_limit(store))
     }
 
-    /// Moves the cheapest leader to the front of `target`, and counts the result. A tie keeps the current leader.
+    /// Moves the cheapest leader to the front of `target`, and counts the result. A tie keeps the current leader, or else
+    /// chooses its successor.
     fn finish_target(&mut self, class: ShardClass, mut target: NodeList) -> NodeList {
         let get_cost = |store: &StoreLoad| (store.eligibility, store.leaders.get_cost(class));
         if let Some(index) = (0..target.len()).min_by_key(|index| get_cost(self.get_store(target[*index]))) {

@@ -3,10 +3,11 @@
 //! After a quorum override of the placement shard, the state may lack shards that exist and hold databases. Their
 //! leaders' reports restore the records, and new shards get indexes that the lost entries cannot have used.
 
-use crate::balancer::{Balancer, Eligibility, ShardClass};
+use crate::balancer::{Balancer, Eligibility, SYSTEM_GENERATION, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
 use crate::settings::{MAX_SHARD_COUNT, PlacementSettings, RETAINED_REPLICA_COUNT, compute_default_replica_count};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
+use crate::target_order::{assign_successors, balance_leaders};
 use hearthdb_base::{NodeId, RegionId, ShardId};
 use hearthdb_protocol::placement::{DiskProblem, ReplicaState, ShardReport};
 use hearthdb_protocol::region_map::{NodeList, ShardRecord};
@@ -16,8 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Bound the time of one round, during which the thread serves nothing else.
 const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
 const MAX_REPAIRED_SHARDS_PER_ROUND: usize = 512;
-/// The generation of the placement and directory shards.
-const SYSTEM_GENERATION: u32 = 0;
 /// A shard takes new databases while it exceeds the smallest one by at most this fraction of `max_shard_bytes`.
 const OPEN_SHARD_SLACK_DIVISOR: u64 = 16;
 /// The disk space that a replica needs for its merges, as a multiple of its size.
@@ -118,7 +117,7 @@ impl Planner<'_> {
         shards.rotate_left(first_index);
 
         let mut records = self.plan_new_shards(config, &mut balancer).unwrap_or_default();
-        let mut repaired_count = 0;
+        let (mut repaired_count, mut planned_shards) = (0, Vec::with_capacity(shards.len()));
         for (index, (shard, entry)) in shards.into_iter().enumerate() {
             let mut record = entry.record.clone();
             let class = get_class(shard, entry.generation);
@@ -157,11 +156,33 @@ impl Planner<'_> {
                     *disk = self.liveness.get_disk(*node, shard.worker).unwrap_or(*disk);
                 }
             }
-            if record != entry.record {
-                records.push(Record::Shard(shard, ShardEntry { generation: entry.generation, record }));
-            }
+            planned_shards.push((shard, ShardEntry { generation: entry.generation, record }));
         }
+        planned_shards.rotate_right(first_index);
+        self.order_targets(config, &mut planned_shards);
+        planned_shards.retain(|(shard, entry)| entry.record != self.state.shards[shard].record);
+        records.extend(planned_shards.into_iter().map(|(shard, entry)| Record::Shard(shard, entry)));
         records
+    }
+
+    /// Chooses the leaders and their successors. A founding shard keeps its order, on which its founders must agree. So do
+    /// the shards of a store that has failed, whose successors have already taken over.
+    fn order_targets(&self, config: RegionConfig, shards: &mut [(ShardId, ShardEntry)]) {
+        let mut unfit_stores = BTreeSet::from_iter(self.state.stores.keys());
+        unfit_stores.retain(|node| self.get_eligibility(**node, config) != Eligibility::Accepting);
+        let is_fit = |record: &ShardRecord| {
+            !record.is_founding() && !record.target.iter().any(|node| unfit_stores.contains(node))
+        };
+        let mut worker_shards = BTreeMap::<u8, Vec<_>>::new();
+        for (shard, ShardEntry { generation, record }) in
+            shards.iter_mut().filter(|(shard, entry)| shard.is_data() && !entry.record.is_abandoned())
+        {
+            worker_shards.entry(shard.worker).or_default().push((get_class(*shard, *generation), record));
+        }
+        worker_shards
+            .retain(|_, shards| self.liveness.is_complete() && shards.iter().all(|(_, record)| is_fit(record)));
+        worker_shards.values_mut().for_each(|shards| balance_leaders(shards));
+        plan_successors(shards, |record| !record.is_founding() && !unfit_stores.contains(&record.target[0]));
     }
 
     /// Returns a store that is to receive a copy of the shard, but cannot write it.
@@ -247,7 +268,7 @@ impl Planner<'_> {
         lost: &ShardRecord,
         balancer: &mut Balancer,
     ) -> Option<ShardRecord> {
-        let mut target = balancer.assign_new_shard(class);
+        let mut target = balancer.assign_new_shards(&[class]).pop()?;
         target.truncate(1);
         let founding_disks = vec![self.liveness.get_disk(*target.first()?, class.worker)?];
         let membership_position = LogPosition { term: lost.membership_position.term + DIRECTORY_TERM_JUMP, index: 0 };
@@ -290,14 +311,19 @@ impl Planner<'_> {
         });
         let directory = ShardId::for_directory(self.region);
         let missing_directory = (!self.state.shards.contains_key(&directory)).then_some((directory, SYSTEM_GENERATION));
-        data_shards
-            .chain(missing_directory)
-            .map(|(shard, generation)| {
-                let target = balancer.assign_new_shard(get_class(shard, generation));
-                let founding_disks =
-                    target.iter().map(|node| self.liveness.get_disk(*node, shard.worker)).collect::<Option<_>>()?;
-                let record = ShardRecord { target, founding_disks, ..ShardRecord::default() };
-                Some(Record::Shard(shard, ShardEntry { generation, record }))
+        let shards = Vec::from_iter(data_shards.chain(missing_directory));
+        let classes = Vec::from_iter(shards.iter().map(|&(shard, generation)| get_class(shard, generation)));
+        let mut shards = Vec::from_iter(shards.into_iter().zip(balancer.assign_new_shards(&classes)).map(
+            |((shard, generation), target)| {
+                (shard, ShardEntry { generation, record: ShardRecord { target, ..ShardRecord::default() } })
+            },
+        ));
+        plan_successors(&mut shards, |_| true);
+        (shards.into_iter())
+            .map(|(shard, mut entry)| {
+                let disks = entry.record.target.iter().map(|node| self.liveness.get_disk(*node, shard.worker));
+                entry.record.founding_disks = disks.collect::<Option<_>>()?;
+                Some(Record::Shard(shard, entry))
             })
             .collect()
     }
@@ -314,6 +340,17 @@ impl Planner<'_> {
             .min(MAX_SHARD_COUNT.into());
         (required_count as u32).saturating_sub(data_shards.count() as u32)
     }
+}
+
+/// Chooses the successors of those data shards that have several followers and satisfy `is_included`.
+fn plan_successors(shards: &mut [(ShardId, ShardEntry)], is_included: impl Fn(&ShardRecord) -> bool) {
+    let mut led_shards = BTreeMap::<NodeId, Vec<_>>::new();
+    for (shard, ShardEntry { generation, record }) in shards {
+        if shard.is_data() && record.target.len() > 2 && is_included(record) {
+            led_shards.entry(record.target[0]).or_default().push((get_class(*shard, *generation), record));
+        }
+    }
+    led_shards.values_mut().for_each(|shards| assign_successors(shards));
 }
 
 fn get_class(shard: ShardId, generation: u32) -> ShardClass {

@@ -29,6 +29,7 @@ pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> Regio
     let get_counts = |node| counts.get(node).copied().unwrap_or_default();
     RegionStatus {
         replica_count: state.config.map_or(0, |config| config.replica_count),
+        is_replica_count_fixed: state.config.map(|config| config.is_replica_count_fixed),
         stores: state.stores.iter().map(|(node, store)| describe_store(store, get_counts(node), liveness)).collect(),
         shards: state.iterate_shards().map(|(id, entry)| describe_shard(id, &entry.record, state, liveness)).collect(),
     }

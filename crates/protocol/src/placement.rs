@@ -68,6 +68,7 @@ pub struct WorkerReport {
     pub worker_count: u8,
     /// The sender's `RegionMap::founding_id`.
     pub founding_id: Option<u64>,
+    /// The response has the records after this version. `u64::MAX` asks only for the map's version.
     pub map_version: u64,
     pub topology_version: u64,
     pub disk_problem: Option<DiskProblem>,
@@ -150,6 +151,8 @@ pub enum StoreState {
 #[serde(rename_all = "camelCase")]
 pub struct RegionStatus {
     pub replica_count: u32,
+    /// Otherwise it follows the number of stores. `None` unless the placement shard's leader has answered.
+    pub is_replica_count_fixed: Option<bool>,
     pub stores: Vec<StoreStatus>,
     pub shards: Vec<ShardStatus>,
 }

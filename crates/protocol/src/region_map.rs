@@ -25,7 +25,7 @@ pub struct StoreRecord {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardRecord {
-    /// The voters that the shard's leader works towards. The first one should lead.
+    /// The voters that the shard's leader works towards. The first one should lead, and the second succeed it.
     pub target: NodeList,
     /// The last committed membership without learners that the shard's leader reported.
     pub voters: NodeList,

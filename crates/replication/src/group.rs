@@ -30,6 +30,7 @@ use crate::log::{FrameNumber, Record, StateRecord};
 use crate::{CommittedEntry, ReplicationEvent};
 use election::Campaign;
 use hearthdb_base::{Instant, NodeId, ShardId};
+use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::replication::{Entry, GroupMessage, Incarnation, LogPosition, MessageBody, ReplicaState};
 use leader::Leadership;
 use quorum_override::OverridePermission;
@@ -76,6 +77,8 @@ pub struct Group {
     last_frame: FrameNumber,
     state_frame: FrameNumber,
     campaign_time: Instant,
+    /// The order in which voters campaign after a failure. It affects no vote.
+    pub successor_order: NodeList,
     /// The rounds that this replica has started since it last knew a leader. They increase its timeouts.
     pre_vote_count: u32,
     vote_count: u32,
@@ -109,6 +112,7 @@ impl Group {
             last_frame: 0,
             state_frame: 0,
             campaign_time: host.now,
+            successor_order: NodeList::new(),
             pre_vote_count: 0,
             vote_count: 0,
             override_permission: None,

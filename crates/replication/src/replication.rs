@@ -310,6 +310,11 @@ impl Replication {
         self.update_group(shard, |group, host| group.transfer_leadership(host, target))
     }
 
+    /// Sets the order in which the shard's voters campaign when its leader fails. All of them should get the same order.
+    pub fn set_successor_order(&mut self, shard: ShardId, nodes: &[NodeId]) {
+        self.groups.entry(shard).and_modify(|group| group.successor_order = nodes.into());
+    }
+
     /// Removes a replica that missed its removal. `position` is a committed entry whose membership excludes this node.
     pub fn remove_replica(&mut self, shard: ShardId, position: LogPosition) {
         self.update_group(shard, |group, host| group.handle_removal(host, position));

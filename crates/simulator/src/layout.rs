@@ -7,7 +7,7 @@ use hearthdb_front::{FrontOptions, FrontSettings, derive_verifier};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use hearthdb_storage::StorageSettings;
-use hearthdb_store::{LogSettings, LossDeclaration, PlacementSettings, StoreSettings};
+use hearthdb_store::{LogSettings, LossDeclaration, MapCache, PlacementSettings, StoreSettings};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -152,7 +152,12 @@ impl Layout {
         }
     }
 
-    pub fn build_store_settings(&self, node: &NodeDescriptor, lost_nodes: &[String]) -> StoreSettings {
+    pub fn build_store_settings(
+        &self,
+        node: &NodeDescriptor,
+        lost_nodes: &[String],
+        map_cache: MapCache,
+    ) -> StoreSettings {
         StoreSettings {
             node: node.clone(),
             topology: self.build_topology(node),
@@ -163,6 +168,7 @@ impl Layout {
             memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
+            map_cache,
             placement: self.placement.clone(),
             log: self.log.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),

@@ -12,7 +12,7 @@ use hearthdb_base::{Address, MemoryFileSystem, NodeId};
 use hearthdb_front::{FrontWorker, SharedState};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{ConnectionId, Environment, Event, Worker, WorkerStatus};
-use hearthdb_store::StoreWorker;
+use hearthdb_store::{MapCache, StoreWorker};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -112,6 +112,7 @@ impl World {
         let front =
             (descriptor.role == NodeRole::Front).then(|| SharedState::new(layout.build_front_settings(descriptor)));
         let clock_origin = network.random.random_range(0..1000 * SECOND);
+        let map_cache = MapCache::default();
         let open_worker = |worker| {
             let (mut state, address) = (WorkerState::default(), Address { node: descriptor.get_id(), worker });
             state.clock_origin = clock_origin;
@@ -121,7 +122,7 @@ impl World {
                 if let Some(shared) = &front {
                     return Ok(Box::new(FrontWorker::new(shared.clone(), context)));
                 }
-                let settings = layout.build_store_settings(descriptor, &node.lost_nodes);
+                let settings = layout.build_store_settings(descriptor, &node.lost_nodes, map_cache.clone());
                 Ok(Box::new(
                     StoreWorker::open(settings, node.disk.clone(), context).map_err(|error| error.to_string())?,
                 ))

@@ -202,8 +202,8 @@ impl Handover {
         let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);
         if !is_unusable {
             successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });
-        } else if successors.first() != target.first() && !successors.is_empty() {
-            // Spreads this worker's shards over their followers.
+        } else if target.is_empty() && !successors.is_empty() {
+            // Without placement's order, this spreads the worker's shards over their followers.
             let offset = self.drains.len() % successors.len();
             successors.rotate_left(offset);
         }

@@ -23,9 +23,11 @@ const MAX_MAP_AGE: Duration = Duration::from_millis(1500);
 pub(crate) struct PlacementClient {
     disk: DiskId,
     is_heartbeat_in_flight: bool,
+    /// Whether that heartbeat asks for records.
+    is_fetching_map: bool,
     is_heartbeat_urgent: bool,
     last_heartbeat_time: Instant,
-    /// When the last completed heartbeat was sent. `None` if it failed.
+    /// When the last heartbeat was sent whose map version this worker has. `None` after a failed one.
     map_confirmation_time: Option<Instant>,
     processed_map_version: u64,
     assigned_shards: Option<Vec<ShardId>>,
@@ -36,6 +38,7 @@ impl PlacementClient {
         Self {
             disk,
             is_heartbeat_in_flight: false,
+            is_fetching_map: false,
             is_heartbeat_urgent: true,
             last_heartbeat_time: now,
             map_confirmation_time: None,
@@ -74,6 +77,7 @@ impl PlacementClient {
         uptime: Duration,
     ) {
         let now = context.get_time();
+        synchronize_map(context, host);
         if self.is_placement_reachable() {
             leaders.record_placement_response();
         }
@@ -85,6 +89,11 @@ impl PlacementClient {
         let elapsed = now - self.last_heartbeat_time;
         let is_due = self.is_heartbeat_urgent || elapsed >= HEARTBEAT_INTERVAL || host.get_map().shards.is_empty();
         if is_due && !self.is_heartbeat_in_flight {
+            let cache = &host.settings.map_cache;
+            self.is_fetching_map = cache.start_fetch(now, HEARTBEAT_TIMEOUT);
+            if !(self.is_fetching_map || self.is_placement_reachable() || cache.is_placement_responsive()) {
+                return;
+            }
             let led_shards = leaders.list_shards().into_iter().filter_map(|shard| {
                 let requests_per_second =
                     leaders.take_request_count(shard) * 1000 / (elapsed.as_millis() as u64).max(1);
@@ -95,7 +104,7 @@ impl PlacementClient {
                 disk: self.disk,
                 worker_count: host.settings.worker_count,
                 founding_id: host.founding_id,
-                map_version: host.get_map().version,
+                map_version: if self.is_fetching_map { host.get_map().version } else { u64::MAX },
                 topology_version: host.router.get_topology().version,
                 disk_problem,
                 lost_nodes: host.list_lost_nodes(),
@@ -125,9 +134,16 @@ impl PlacementClient {
         result: Result<Response, CallError>,
     ) -> Vec<ShardId> {
         self.is_heartbeat_in_flight = false;
+        host.settings.map_cache.finish_heartbeat(context.get_time(), self.is_fetching_map, result.is_ok());
         match result {
             Ok(Response::Placement(PlacementResponse::Map(delta))) => {
+                let current_version = delta.changes.version;
                 host.router.update_region_map(context, host.region, *delta);
+                synchronize_map(context, host);
+                if host.get_map().version < current_version {
+                    self.is_heartbeat_urgent = true;
+                    return Vec::new();
+                }
                 self.map_confirmation_time = Some(self.last_heartbeat_time);
                 if self.processed_map_version != host.get_map().version && !host.get_map().shards.is_empty() {
                     return self.process_map(host);
@@ -168,7 +184,7 @@ impl PlacementClient {
             } else if record.voters.contains(&node) {
                 assigned_shards.extend(record.target.contains(&node).then_some(shard));
             } else if record.target.contains(&node) {
-                continue;
+                // The shard's leader adds this replica.
             } else if host.orphaned_shards.contains(&shard) {
                 obsolete_shards.push(shard);
             } else if record.is_abandoned() {
@@ -176,8 +192,21 @@ impl PlacementClient {
             } else {
                 host.replication.remove_replica(shard, record.membership_position);
             }
+            host.replication.set_successor_order(shard, &record.target);
         }
         obsolete_shards
+    }
+}
+
+/// Exchanges records with the node's other workers.
+fn synchronize_map(context: &mut dyn Context, host: &mut Host) {
+    if host.address.worker > 0 {
+        host.router.set_map_supplied(host.region);
+    }
+    // A map from the `cluster-view` file has no founding id of its own.
+    host.settings.map_cache.add_changes(host.get_map(), host.get_map().founding_id.or(host.founding_id));
+    if let Some(delta) = host.settings.map_cache.find_changes(host.get_map().version, host.founding_id) {
+        host.router.update_region_map(context, host.region, delta);
     }
 }
 

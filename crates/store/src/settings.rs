@@ -1,5 +1,6 @@
 //! The configuration of a store or catalog node.
 
+use crate::MapCache;
 use crate::recovery::loss_declaration::LossDeclaration;
 use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
@@ -31,6 +32,8 @@ pub struct StoreSettings {
     pub unwritten_bytes: Arc<UnwrittenBytes>,
     /// Shared by the node's workers.
     pub link_meter: LinkMeter,
+    /// Shared by the node's workers.
+    pub map_cache: MapCache,
     pub placement: PlacementSettings,
     pub log: LogSettings,
     /// Required on a catalog node.

@@ -63,7 +63,7 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
             Some(format!("{} to {action}", host.get_node_name(node)))
         });
     let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for };
-    Some(RegionStatus { replica_count, stores: Vec::new(), shards: vec![shard] })
+    Some(RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards: vec![shard] })
 }
 
 pub(crate) fn has_recovering_follower(host: &Host) -> bool {
@@ -90,7 +90,7 @@ pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
         })
         .collect();
     let replica_count = shards.first().map_or(0, |shard| shard.replicas.len() as u32);
-    RegionStatus { replica_count, stores: Vec::new(), shards }
+    RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards }
 }
 
 /// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.

@@ -316,6 +316,7 @@ impl Cluster {
                     waiting_for: None,
                 };
                 let status = RegionStatus {
+                    is_replica_count_fixed: None,
                     replica_count: 1,
                     stores: Vec::new(),
                     shards: (0..shard_count).map(describe_shard).collect(),

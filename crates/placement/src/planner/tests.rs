@@ -38,6 +38,10 @@ fn get_node(index: usize) -> NodeId {
 
 impl Model {
     fn new(store_count: usize, replica_count: u32, min_shard_count: u32) -> Self {
+        Self::with_workers(store_count, replica_count, min_shard_count, 2)
+    }
+
+    fn with_workers(store_count: usize, replica_count: u32, min_shard_count: u32, worker_count: u8) -> Self {
         let mut model = Self {
             settings: PlacementSettings::default(),
             config: RegionConfig {
@@ -45,7 +49,7 @@ impl Model {
                 is_replica_count_fixed: true,
                 min_replica_count: 3,
                 founding_id: 1,
-                worker_count: 2,
+                worker_count,
                 min_shard_count,
             },
             state: RegionState::default(),
@@ -91,7 +95,10 @@ impl Model {
             return None;
         }
         let get_state = |node| if is_silent(node) { ReplicaState::Down } else { ReplicaState::Healthy };
-        let replicas = entry.record.target.iter().map(|node| ReplicaReport {
+        // A membership lists its voters in the order in which they joined.
+        let mut nodes = entry.record.target.clone();
+        nodes.sort_by_key(|node| entry.record.voters.iter().position(|voter| voter == node).unwrap_or(usize::MAX));
+        let replicas = nodes.iter().map(|node| ReplicaReport {
             node: *node,
             state: get_state(node),
             lag_entries: 0,
@@ -160,6 +167,21 @@ impl Model {
             targets.clone().filter(|target| target.contains(&node)).count(),
             targets.filter(|target| target[0] == node).count(),
         )
+    }
+
+    fn iterate_data_targets(&self) -> impl Iterator<Item = &NodeList> {
+        self.state.iterate_shards().filter(|(shard, _)| shard.is_data()).map(|(_, entry)| &entry.record.target)
+    }
+
+    /// Returns the most shards of one leader that have the same successor.
+    fn count_max_successions(&self) -> usize {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.iterate_data_targets().for_each(|target| *counts.entry((target[0], target[1])).or_default() += 1);
+        counts.into_values().max().unwrap()
+    }
+
+    fn count_peers(&self, node: NodeId) -> usize {
+        BTreeSet::from_iter(self.iterate_data_targets().filter(|target| target.contains(&node)).flatten()).len() - 1
     }
 
     fn assert_spread(&self, max_replicas_per_zone: usize) {
@@ -415,4 +437,60 @@ fn count_no_finished_copy_of_a_shard_whose_learner_is_lost() {
     model.run_round();
     let repaired_shards = model.state.iterate_shards().filter(|(_, entry)| !entry.record.target.contains(&get_node(1)));
     assert_eq!(repaired_shards.count() as u32, 2 * model.settings.max_copies_per_store);
+}
+
+#[test]
+fn spread_the_leaders_and_the_rebuild_of_each_store_over_its_peers() {
+    for (store_count, worker_count, shard_count) in
+        [(3, 4, 24), (6, 2, 24), (9, 4, 72), (12, 1, 192), (24, 2, 96), (24, 8, 384), (48, 8, 3072)]
+    {
+        let model = Model::with_workers(store_count, 3, shard_count, worker_count);
+        model.assert_spread(1);
+        let even_share = f64::from(shard_count) / (store_count * (store_count - 1)) as f64;
+        let succession_count = model.count_max_successions() as f64;
+        assert!(
+            succession_count <= (2.0 * even_share).max(even_share + 1.0),
+            "{succession_count} of {store_count} stores"
+        );
+        for node in (0..store_count).map(get_node) {
+            let targets = model.iterate_data_targets().filter(|target| target.contains(&node));
+            let senders = BTreeSet::from_iter(targets.map(|target| target[usize::from(target[0] == node)]));
+            assert!(senders.len() >= store_count / 3, "{} of {store_count} stores send the rebuild", senders.len());
+        }
+    }
+}
+
+#[test]
+fn limit_the_peers_of_a_store_in_a_large_region() {
+    let model = Model::new(99, 3, 2376);
+    (0..99).for_each(|index| assert!((24..=32).contains(&model.count_peers(get_node(index))), "store {index}"));
+}
+
+#[test]
+fn restore_the_leaders_and_successors_after_a_failure() {
+    let mut model = Model::with_workers(12, 3, 1, 8);
+    model.liveness = Liveness::new(Instant::default(), 60_000);
+    let list_targets = |model: &Model| Vec::from_iter(model.iterate_data_targets().cloned());
+    let expected_targets = list_targets(&model);
+    for node in (0..12).map(get_node) {
+        model.silent_stores.push(node);
+        model.run_until_stable();
+        for (target, previous) in list_targets(&model).iter().zip(&expected_targets) {
+            assert_eq!(target[0], previous[usize::from(previous[0] == node)]);
+        }
+        model.silent_stores.clear();
+        model.run_until_stable();
+        assert_eq!(list_targets(&model), expected_targets);
+    }
+}
+
+#[test]
+fn spread_the_leaders_of_a_region_that_has_grown() {
+    let mut model = Model::with_workers(3, 3, 1, 8);
+    for index in 3..12 {
+        model.set_store(index, false);
+        model.run_until_stable();
+    }
+    // Each store leads about 16 shards.
+    assert!(model.count_max_successions() <= 4);
 }

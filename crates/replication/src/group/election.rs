@@ -11,7 +11,8 @@ use crate::host::Host;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicaState, VoteReply, VoteRequest};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -91,11 +92,18 @@ impl Group {
         host.timer_deadline = host.timer_deadline.min(self.campaign_time);
     }
 
-    /// Schedules a campaign in this voter's turn. The order depends on the shard, which spreads a failed node's groups.
+    /// Schedules a campaign in this voter's turn. Active voters come first, in `successor_order`, and otherwise by a hash
+    /// of the shard and the voter. Both spread a failed node's groups.
     pub(super) fn schedule_failover(&mut self, host: &mut Host, previous_leader: Option<NodeId>) {
-        let candidates = self.entries.get_membership().voters.iter().filter(|&&node| Some(node) != previous_leader);
-        let position = candidates.clone().position(|&node| node == host.node);
-        let rank = position.map_or(0, |position| (position + self.shard.index as usize) % candidates.count());
+        let membership = self.entries.get_membership();
+        let get_turn = |node: NodeId| {
+            let position = self.successor_order.iter().position(|successor| *successor == node);
+            let hash = SmallRng::seed_from_u64(node.0 ^ u64::from(self.shard.index)).next_u64();
+            (!membership.is_active_voter(node), position.unwrap_or(usize::MAX), hash)
+        };
+        let candidates = membership.voters.iter().filter(|&&node| Some(node) != previous_leader);
+        let is_voter = membership.voters.contains(&host.node);
+        let rank = candidates.filter(|&&node| is_voter && get_turn(node) < get_turn(host.node)).count();
         let stagger = host.config.campaign_stagger;
         let delay = stagger * rank as u32 + stagger / 8 + host.generate_jitter(stagger / 8);
         self.schedule_campaign(host, delay);

@@ -99,3 +99,16 @@ fn fail_over_across_wide_area_network() {
         assert!(duration.as_millis() <= 1000, "seed={seed} duration={duration:?}");
     }
 }
+
+#[test]
+fn elect_the_first_successor_in_the_given_order() {
+    for order in [[A, B, C], [A, C, B]] {
+        let mut cluster = Cluster::with_group(21);
+        for node in order {
+            cluster.update_replication(node, |replication| replication.set_successor_order(SHARD, &order));
+        }
+        cluster.kill_node(A);
+        cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
+        assert_eq!(cluster.find_leader(SHARD), Some(order[1]));
+    }
+}

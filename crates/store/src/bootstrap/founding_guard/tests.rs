@@ -88,6 +88,7 @@ impl TestStore {
             memory: StoreMemory::new(1 << 30),
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
+            map_cache: Default::default(),
             placement: Default::default(),
             log: Default::default(),
             catalog: None,
