@@ -4,6 +4,7 @@ use super::empty_ranges::{EmptyRanges, build_successor_key};
 use super::write_set::{CursorSerial, WriteSet, to_bounds};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
+use hearthdb_protocol::service::ProposalId;
 use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub(crate) struct View {
     pub pending_writes: Option<Arc<WriteSet>>,
     /// A large commit that follows `pending_writes`.
     pub large_writes: Option<Arc<WriteSet>>,
+    /// Views of one `ServingCopy` that have the same version have the same definitions. `None` if it is unknown.
+    pub definitions_version: Option<ProposalId>,
 }
 
 impl View {
@@ -42,6 +45,14 @@ impl View {
         match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
             Some(value) => Ok(value.clone()),
             None => self.snapshot.get(key, mode),
+        }
+    }
+
+    /// See `Snapshot::get_in_group`.
+    pub fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.snapshot.get_in_group(key, prefix_length, mode),
         }
     }
 
