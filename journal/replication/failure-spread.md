@@ -37,7 +37,9 @@ Real processes with three replicas and no load, on 4 shared cores; one run each.
 | | After | 64 | 2 each, every time | 8 | 1.6% |
 | 24, 8, 1,536 | Before | 14 | 32, 24 and 8 | 4 | 3.4% |
 | | After | 498 | 3 to 7; the plan is 4 | 16 | 8.2% |
+| 24, 8, 384; two kills | After | 301 | 1 each, except one with 2 | 16 | 4.4% |
 
+We did not find out why the elections on 24 stores deviate from the plan; the cores were saturated, and a turn lasts 40 ms.
 The cost is in messages: a worker with more peers has smaller batches. Few peers per worker and many per store would avoid that,
 but would put a failed worker's load on fewer threads. In the planner's model, a region that grows from 3 to 12 stores one at a
 time ends with up to 4 of 16 leaders on one successor, because no replica moves only to spread them.

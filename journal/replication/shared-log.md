@@ -53,3 +53,10 @@ weak evidence. We kept the limit because it bounds the interference.
 
 A store with 818 MB of log, retained for a dead peer, opened in 0.47 to 1.21 s with a peak of 290 MB of memory, on a loaded
 machine. Entries that a checkpoint covers are indexed but not kept in memory.
+
+## Replication's share of the main job
+
+In one profile of the `wide` workload, with 3,000 databases on 3 cores and tmpfs, all functions of this crate took 1.8% of the
+samples, none over 0.1%, and the log's threads 2.9%. An entry holds every commit of a shard since the last write, the commit
+index travels with the next append, and a worker's messages to one peer share a batch. So removing allocations or messages
+per entry was not attempted.
