@@ -3,9 +3,12 @@
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::path::split_path;
-use hearthdb_document::{Document, Element, MemoryReservation, Result, Value, measure_key_comparison, to_text};
+use hearthdb_document::{
+    Document, Element, MemoryReservation, Result, Value, copy_or_share, measure_key_comparison, to_text,
+};
 use smallvec::SmallVec;
 
+use crate::change_stream::UpdateKind;
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
 use crate::metadata::{Collection, Index, Position};
 use crate::statement::Statement;
@@ -68,6 +71,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
         let stored = if has_timestamp { self.replace_empty_timestamps(stored)? } else { stored };
         self.write_document(None, Some(&stored))?;
+        self.statement.capture_write(self.collection, None, Some(Document::new(&stored)))?;
         Ok(stored)
     }
 
@@ -79,13 +83,15 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     }
 
     /// `document` must have the `_id` of `previous`.
-    pub fn replace_document(&self, previous: Document<'_>, document: &Bytes) -> Result<()> {
-        self.write_document(Some(previous), Some(document))
+    pub fn replace_document(&self, previous: Document<'_>, document: &Bytes, update: UpdateKind<'_>) -> Result<()> {
+        self.write_document(Some(previous), Some(document))?;
+        self.statement.capture_update(self.collection, previous, Document::new(document), update)
     }
 
     /// It can fail between two indexes, and the caller must then roll back its writes.
     pub fn delete_document(&self, previous: Document<'_>) -> Result<()> {
-        self.write_document(Some(previous), None)
+        self.write_document(Some(previous), None)?;
+        self.statement.capture_write(self.collection, Some(previous), None)
     }
 
     fn write_document(&self, previous: Option<Document<'_>>, stored: Option<&Bytes>) -> Result<()> {
@@ -152,7 +158,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             version.inspect(|version| self.statement.record_row_change(&document_key, version.as_bytes(), sign));
         }
         match stored {
-            Some(stored) => keyspace.put(document_key, stored.clone()),
+            Some(stored) => keyspace.put(document_key, copy_or_share(stored)),
             None => keyspace.delete(document_key),
         }
     }
@@ -173,7 +179,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 
     fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
         self.statement.record_row_change(&key, document_key, 1);
-        self.statement.keyspace.put_index_entry(key, document_key.clone())
+        self.statement.keyspace.put_index_entry(key, copy_or_share(document_key))
     }
 
     fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {
