@@ -89,6 +89,7 @@ impl TestStore {
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
             route_view: Default::default(),
+            map_cache: Default::default(),
             placement: Default::default(),
             log: Default::default(),
             catalog: None,
