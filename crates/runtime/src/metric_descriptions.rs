@@ -11,6 +11,7 @@ const RARE_COUNTERS: &[&str] = &[
     "log_corruptions_total",
     "log_write_errors_total",
     "peer_connect_failures_total",
+    "recoveries_during_suspension_total",
     "replica_divergences_total",
     "schema_adoption_failures_total",
     "storage_checkpoints_total",
@@ -18,6 +19,7 @@ const RARE_COUNTERS: &[&str] = &[
     "store_damaged_replicas_total",
     "store_snapshot_sent_bytes_total",
     "store_snapshots_installed_total",
+    "voter_status_changes_total",
 ];
 
 /// In the order of the names, which omit `hearthdb_`.
@@ -38,6 +40,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("commits_total", "Commits on this store's leaders."),
     ("conflicts_total", "Transactions that were aborted by a conflict."),
     ("connections_refused_total", "Connections that were closed at a listener's limit."),
+    ("database_summary_bytes", "Memory of the summaries of databases on this store's leaders."),
     ("directory_lag_changes", "The changes of a feed that this directory is behind the catalog."),
     ("directory_proof_age_seconds", "The time since this directory last read a majority of the regions."),
     ("directory_snapshot_rows_total", "Rows that this directory has loaded from snapshots."),
@@ -93,6 +96,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("peer_writes_total", "Writes to connections to other nodes."),
     ("process_cpu_microseconds_total", "The CPU time of the process."),
     ("process_resident_bytes", "The resident memory of the process."),
+    (
+        "recoveries_during_suspension_total",
+        "Replicas that caught up after a restart while another voter was suspended.",
+    ),
     ("repairs_total", "Conflicting transactions that were executed again at their commit."),
     ("replica_divergences_total", "Leaders that lacked an entry which this node had committed."),
     ("schema_adoption_failures_total", "Failed attempts of databases to adopt a version of their schema."),
@@ -107,6 +114,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("storage_erasure_lag_seconds", "The longest time for which a shard's due erasure has made no progress."),
     ("storage_snapshot_disk_bytes", "Obsolete files that cursors and transactions retain."),
     ("storage_unwritten_bytes", "Changes in memory that no checkpoint has written."),
+    ("storage_working_set_bytes", "Memory of the working sets."),
+    ("storage_working_set_loads_total", "Loads of working sets."),
+    ("storage_working_set_misses_total", "Reads that a working set could not answer."),
+    ("storage_working_sets", "Databases whose working set is in memory."),
     ("storage_written_bytes_total", "Bytes that checkpoints and merges have written."),
     ("store_applied_bytes_total", "Bytes of log entries that this store has applied."),
     ("store_damaged_replicas_total", "Replicas that were found damaged."),
@@ -118,6 +129,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("store_snapshots_installed_total", "Replica copies received."),
     ("transaction_bytes", "Memory of open transactions and cursors."),
     ("unsent_reply_bytes", "Replies that this store has not sent yet."),
+    ("voter_status_changes_total", "Exclusions, suspensions and returns of voters that this node has proposed."),
 ];
 
 pub fn describe_metrics() {
