@@ -78,6 +78,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The catalog and its feeds](catalog/catalog.md): 20,000 creates a second across a WAN, in constant memory.
 - [Control commands that arrive late](catalog/late-commands.md): a timed-out drop must not delete the next database.
 - [Revocation](catalog/revocation.md): a limit of 10 s that does not depend on the catalog.
+- [Removing a region](catalog/region-removal.md): two majorities during the change, and a scan instead of a counter.
 - [Bugs](catalog/bugs.md)
 
 ## Moves

@@ -78,7 +78,13 @@ pub enum AdminCommand {
     /// Bootstrap and register a region that has been appended to the configuration file, and whose stores run
     #[command(alias = "addRegion")]
     AddRegion(Remote<regions::AddArgs>),
-    /// Change the replica count or the minimum shard count of a region
+    /// Take a draining, empty region and its catalog nodes out of the cluster, for good
+    #[command(alias = "removeRegion")]
+    RemoveRegion(Remote<NameArg>),
+    /// Add a catalog node, or replace one by another in any region
+    #[command(alias = "addCatalogNode")]
+    AddCatalogNode(Remote<regions::CatalogNodeArgs>),
+    /// Change the replica count or the minimum shard count of a region, or drain it
     #[command(alias = "configureRegion")]
     ConfigureRegion(Remote<regions::ConfigureArgs>),
     /// Move all replicas off a store, so that it can be switched off
@@ -128,6 +134,8 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::ListUsers(remote) => print_listing(remote, &listing::USERS).await,
         AdminCommand::DescribeRegion(remote) => remote.run_with(status::print_region_status).await,
         AdminCommand::AddRegion(remote) => remote.run_with(regions::add_region).await,
+        AdminCommand::RemoveRegion(remote) => run_name_command(remote, "removeRegion").await,
+        AdminCommand::AddCatalogNode(remote) => remote.run_with(regions::add_catalog_node).await,
         AdminCommand::ConfigureRegion(remote) => remote.run_with(regions::configure_region).await,
         AdminCommand::DecommissionStore(remote) => remote.run_with(regions::decommission_store).await,
         AdminCommand::Upgrade(command) => upgrade::run_command(command).await,

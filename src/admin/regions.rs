@@ -15,14 +15,32 @@ pub struct AddArgs {
 }
 
 #[derive(clap::Args)]
+pub struct CatalogNodeArgs {
+    name: String,
+    /// The node's region
+    #[arg(long)]
+    region: String,
+    /// How other nodes reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// The catalog node that leaves once the new one has caught up
+    #[arg(long, value_name = "NAME")]
+    replaces: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).args(["replicas", "min_shards", "draining"]))]
 pub struct ConfigureArgs {
     name: String,
     /// The replicas per shard: an odd number, at least 3
-    #[arg(long, required_unless_present = "min_shards", conflicts_with = "min_shards")]
+    #[arg(long)]
     replicas: Option<u8>,
     /// Add data shards until the region has this many
     #[arg(long)]
     min_shards: Option<u32>,
+    /// Refuse new databases and incoming moves
+    #[arg(long)]
+    draining: Option<bool>,
 }
 
 #[derive(clap::Args)]
@@ -64,9 +82,19 @@ pub async fn add_region(connection: &Connection, AddArgs { name, bootstrap }: Ad
     if !is_registered {
         expected_names.push(name.clone());
     }
-    let is_expected = config.regions.iter().map(|region| &region.name).eq(&expected_names);
+    let catalog = connection.run_idempotent_command(doc! {"describeCatalog": 1}).await?;
+    let removed_names = Vec::from_iter(catalog.get_array("removedRegions")?.iter().filter_map(|name| name.as_str()));
+    let listed_names =
+        config.regions.iter().map(|region| &region.name).filter(|name| !removed_names.contains(&name.as_str()));
+    let is_expected =
+        listed_names.eq(&expected_names) && config.regions.len() == expected_names.len() + removed_names.len();
     let Some(region) = config.regions.last().filter(|_| is_expected) else {
-        return Err(source.locate_error(KeyError::new("regions", format!("expected {expected_names:?}"))).into());
+        let note = if removed_names.is_empty() {
+            String::new()
+        } else {
+            format!(", and the removed {removed_names:?} at their positions")
+        };
+        return Err(source.locate_error(KeyError::new("regions", format!("expected {expected_names:?}{note}"))).into());
     };
     if is_registered {
         eprintln!(
@@ -78,9 +106,15 @@ pub async fn add_region(connection: &Connection, AddArgs { name, bootstrap }: Ad
     run_and_print(connection, build_add_region_command(region)).await
 }
 
+pub async fn add_catalog_node(connection: &Connection, args: CatalogNodeArgs) -> anyhow::Result<()> {
+    let CatalogNodeArgs { name, region, address, replaces } = args;
+    let command = doc! {"addCatalogNode": name, "region": region, "address": address, "replaces": replaces};
+    run_and_print(connection, remove_null_fields(command)).await
+}
+
 pub async fn configure_region(connection: &Connection, args: ConfigureArgs) -> anyhow::Result<()> {
     let (replica_count, shard_count) = (args.replicas.map(i64::from), args.min_shards.map(i64::from));
-    let command = doc! {"configureRegion": args.name, "replicas": replica_count, "minShards": shard_count};
+    let command = doc! {"configureRegion": args.name, "replicas": replica_count, "minShards": shard_count, "draining": args.draining};
     run_and_print(connection, remove_null_fields(command)).await
 }
 

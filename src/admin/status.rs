@@ -116,9 +116,14 @@ fn print_catalog(catalog: &Document) -> anyhow::Result<()> {
     print_line(format!("Catalog nodes: {}{wait_note}", replicas.join(", ")))?;
     let directories = list_documents(catalog, "regions").map(|directory| {
         let lag = directory.get_document("lag").map(|lag| format_fields(lag, &["names", "control"]));
-        [format_fields(directory, &["name", "isReachable"]), lag.unwrap_or_default()].concat()
+        [
+            format_fields(directory, &["name", "isReachable"]),
+            lag.unwrap_or_default(),
+            format_fields(directory, &["isDraining"]),
+        ]
+        .concat()
     });
-    print_table(&["DIRECTORY", "REACHABLE", "NAME LAG", "REVOCATION LAG"], directories)
+    print_table(&["DIRECTORY", "REACHABLE", "NAME LAG", "REVOCATION LAG", "DRAINING"], directories)
 }
 
 fn print_region(name: &str, region: &Document, is_shown: impl Fn(&&Document) -> bool) -> anyhow::Result<()> {

@@ -129,7 +129,11 @@ impl ClusterFiles {
         let stores = layout.list_nodes(region, NodeRole::Store).filter(|node| node.is_initial_member).map(|node| {
             StoreEntry { name: node.name.clone(), zone: Some(node.zone.clone()), address: self.get_address(node) }
         });
-        RegionEntry { name: region.to_owned(), stores: stores.collect() }
+        RegionEntry {
+            name: region.to_owned(),
+            stores: stores.collect(),
+            removed: layout.removed_regions.iter().any(|name| name == region),
+        }
     }
 
     /// Returns the path of the written file.
@@ -140,7 +144,7 @@ impl ClusterFiles {
             NodeRole::Store => (Some(layout.store_thread_count), store_cpus),
             NodeRole::Catalog => (None, &None),
         };
-        let peers = || layout.nodes.iter().filter(|node| node.role != NodeRole::Front);
+        let peers = || layout.iterate_active_nodes().filter(|node| node.role != NodeRole::Front);
         let catalog_nodes = peers().filter(|node| node.role == NodeRole::Catalog).map(|node| CatalogNodeEntry {
             name: node.name.clone(),
             region: node.region.clone(),
@@ -177,7 +181,7 @@ impl ClusterFiles {
     }
 
     pub fn write_description(&self, layout: &Layout, processes: &BTreeMap<String, NodeProcess>) -> anyhow::Result<()> {
-        let regions = layout.regions.iter().map(|region| {
+        let regions = layout.iterate_active_regions().map(|region| {
             (region.clone(), json!({"uri": self.build_connection_string(layout.list_nodes(region, NodeRole::Front))}))
         });
         let nodes = layout.nodes.iter().filter_map(|node| {

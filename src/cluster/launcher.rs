@@ -79,7 +79,7 @@ impl Launcher {
         self.start_new_nodes(layout.clone()).await?;
         self.is_serving.set(true);
         println!("The cluster in {} is serving. Press Ctrl-C to stop it.", self.files.args.dir.display());
-        for region in &layout.regions {
+        for region in layout.iterate_active_regions() {
             println!("{region}: {}", self.build_region_uri(region));
         }
         self.update_description()?;
@@ -124,7 +124,7 @@ impl Launcher {
 
     /// Adopts `layout`, starts its nodes that have never run, and waits until they are ready.
     async fn start_new_nodes(self: &Rc<Self>, layout: Layout) -> anyhow::Result<()> {
-        let mut new_nodes = layout.nodes.clone();
+        let mut new_nodes = Vec::from_iter(layout.iterate_active_nodes().cloned());
         new_nodes.retain(|node| !self.processes.borrow().contains_key(&node.name));
         // Otherwise another cluster on the same ports would answer the readiness checks.
         for address in new_nodes.iter().map(|node| self.files.get_metrics_address(node)) {
@@ -155,14 +155,27 @@ impl Launcher {
         let process = NodeProcess::spawn_node(&self.files, node, &config_path, binary)?;
         self.processes.borrow_mut().insert(node.name.clone(), process.clone());
         let (launcher, monitored_process) = (Rc::downgrade(self), process.clone());
+        let region = node.region.clone();
         tokio::task::spawn_local(async move {
             let exit_description = monitored_process.wait_for_exit().await;
+            if let Some(launcher) = launcher.upgrade().filter(|_| monitored_process.is_region_removed()) {
+                launcher.record_removal(region).unwrap_or_else(|error| eprintln!("{error:#}"));
+            }
             if let Some(launcher) = launcher.upgrade().filter(|launcher| launcher.is_serving.get()) {
                 launcher.update_description().unwrap_or_else(|error| eprintln!("{error:#}"));
                 eprintln!("{exit_description}");
             }
         });
         self.update_description().map(|()| process)
+    }
+
+    /// Keeps the next start from running the region's nodes.
+    fn record_removal(&self, region: String) -> anyhow::Result<()> {
+        let mut layout = self.layout.borrow_mut();
+        if !layout.removed_regions.contains(&region) {
+            layout.removed_regions.push(region);
+        }
+        self.files.write_layout(&layout)
     }
 
     async fn restart_node(
@@ -217,7 +230,9 @@ impl Launcher {
     async fn add_region(self: &Rc<Self>, region: &str) -> anyhow::Result<String> {
         let _guard = self.growth_lock.lock().await;
         let mut layout = self.layout.borrow().clone();
-        let uri = self.files.build_connection_string(layout.nodes.iter().filter(|node| node.role == NodeRole::Front));
+        let uri = self
+            .files
+            .build_connection_string(layout.iterate_active_nodes().filter(|node| node.role == NodeRole::Front));
         layout.add_region(region)?;
         let command =
             bson::RawDocumentBuf::try_from(build_add_region_command(&self.files.build_region_entry(&layout, region)))?;

@@ -53,6 +53,9 @@ pub struct Layout {
     zone_count: NonZeroU8,
     pub store_thread_count: NonZeroU8,
     pub regions: Vec<String>,
+    /// They stay in `regions` and `nodes`, whose positions determine ids and ports.
+    #[serde(default)]
+    pub removed_regions: Vec<String>,
     pub nodes: Vec<LocalNode>,
 }
 
@@ -87,6 +90,7 @@ impl Layout {
             zone_count: shape.zones.unwrap_or(DEFAULT_ZONE_COUNT),
             store_thread_count: shape.store_threads.unwrap_or(NonZeroU8::MIN),
             regions: Vec::new(),
+            removed_regions: Vec::new(),
             nodes: Vec::new(),
         };
         regions.iter().try_for_each(|region| layout.add_region(region))?;
@@ -122,6 +126,7 @@ impl Layout {
 
     pub fn add_node(&mut self, region: &str, role: NodeRole) -> anyhow::Result<&mut LocalNode> {
         ensure!(self.has_region(region), "there is no region {region:?}; the regions are {}", self.regions.join(", "));
+        ensure!(self.iterate_active_regions().any(|name| name == region), "region {region:?} has been removed");
         let index = self.list_nodes(region, role).count();
         let front_count = self.nodes.iter().filter(|node| node.role == NodeRole::Front).count();
         let (role_name, port_offset) = match role {
@@ -146,6 +151,15 @@ impl Layout {
 
     pub fn has_region(&self, name: &str) -> bool {
         self.regions.iter().any(|region| region == name)
+    }
+
+    /// Iterates over the nodes outside the removed regions.
+    pub fn iterate_active_nodes(&self) -> impl Iterator<Item = &LocalNode> {
+        self.nodes.iter().filter(|node| !self.removed_regions.contains(&node.region))
+    }
+
+    pub fn iterate_active_regions(&self) -> impl Iterator<Item = &String> {
+        self.regions.iter().filter(|region| !self.removed_regions.contains(region))
     }
 
     pub fn find_node(&self, name: &str) -> Option<&LocalNode> {

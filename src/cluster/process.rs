@@ -3,7 +3,7 @@
 use super::files::ClusterFiles;
 use super::layout::LocalNode;
 use anyhow::{Context, bail, ensure};
-use hearthdb_protocol::topology::NodeRole;
+use hearthdb_protocol::topology::{NodeRole, REMOVED_REGION_REASON};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::net::SocketAddr;
@@ -68,6 +68,12 @@ impl NodeProcess {
 
     pub fn has_stopped_gracefully(&self) -> bool {
         self.exit_status.borrow().is_some_and(|status| status.success())
+    }
+
+    /// Returns whether the process has exited because its region is no longer part of the cluster.
+    pub fn is_region_removed(&self) -> bool {
+        self.exit_status.borrow().is_some_and(|status| status.code() == Some(1))
+            && self.read_log_tail().contains(REMOVED_REGION_REASON)
     }
 
     /// Returns a description of how the process ended.

@@ -20,7 +20,11 @@ pub struct CatalogNodeEntry {
 #[serde(deny_unknown_fields)]
 pub struct RegionEntry {
     pub name: String,
+    #[serde(default)]
     pub stores: Vec<StoreEntry>,
+    /// The entry only keeps the positions of the later regions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,7 +78,9 @@ fn check_not_empty<T>(key: &str, entries: &[T]) -> Result<(), KeyError> {
 
 fn find_region_id(topology: &Topology, key: &str, name: &str) -> Result<RegionId, KeyError> {
     let region = topology.find_region(name);
-    region.map(|region| region.id).ok_or_else(|| KeyError::new(key, format!("{name:?} is not listed in `regions`")))
+    let is_removed = topology.removed_regions.iter().any(|region| region.name == name);
+    let problem = if is_removed { "is listed as removed" } else { "is not listed" };
+    region.map(|region| region.id).ok_or_else(|| KeyError::new(key, format!("{name:?} {problem} in `regions`")))
 }
 
 impl NodeConfig {
@@ -95,13 +101,18 @@ impl NodeConfig {
             let [name_key, stores_key] = ["name", "stores"].map(|field| format!("regions[{region_index}].{field}"));
             let name = parse_name(&region.name).map_err(|problem| KeyError::new(&name_key, problem))?;
             check_unique(&mut region_names, &name_key, &name)?;
+            let id = RegionId(region_index as u16 + 1);
+            if region.removed {
+                topology.removed_regions.push(RegionDescriptor { id, name, stores: Vec::new() });
+                continue;
+            }
             check_not_empty(&stores_key, &region.stores)?;
             let stores = region.stores.iter().enumerate().map(|(index, store)| {
                 let zone = store.zone.as_ref().unwrap_or(&store.name);
                 build_node(format!("{stores_key}[{index}]."), NodeRole::Store, &store.name, &name, zone, &store.address)
             });
             let stores = stores.collect::<Result<_, _>>()?;
-            topology.regions.push(RegionDescriptor { id: RegionId(region_index as u16 + 1), name, stores });
+            topology.regions.push(RegionDescriptor { id, name, stores });
         }
         for (index, CatalogNodeEntry { name, region, address }) in self.catalog_nodes.iter().enumerate() {
             let key_prefix = format!("catalog_nodes[{index}].");

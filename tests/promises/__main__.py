@@ -17,6 +17,7 @@ from promises.faults import FaultInjector
 from promises.history import Fault, Plan, append_record, get_record_path, read_history
 from promises.loss_faults import LossInjector
 from promises.recorder import Recording
+from promises.removal_faults import REMOVED_REGION, RemovalInjector
 from promises.stalls import StallIndex, describe_slowdown
 from promises.upgrade_faults import UpgradeInjector
 from promises.workload import record_clients
@@ -56,6 +57,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--load-databases", type=int, default=500, help="its databases per region (default: 500)")
     run.add_argument("--lossy", action="store_true", help="inject only the faults that lose commits")
     run.add_argument("--upgrade-to", type=Path, metavar="BINARY", help="instead of faults, upgrade and roll back")
+    run.add_argument(
+        "--remove-region", action="store_true", help="remove a fourth region, and then inject three faults"
+    )
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
     run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
     run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
@@ -88,7 +92,8 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
         options = ["--base-port", base_port, "--stores", arguments.replicas, "--front-threads", 2]
         settings = [*(SMALL_BUFFER_SETTINGS if arguments.small_buffers else ()), *arguments.set]
         options += ["--store-threads", arguments.store_threads, *(f"--set={setting}" for setting in settings)]
-        cluster = Cluster(directory / "cluster", REGIONS, options, {})
+        regions = (REMOVED_REGION, *REGIONS) if arguments.remove_region else REGIONS
+        cluster = Cluster(directory / "cluster", regions, options, {})
         cleanup.callback(cluster.stop_nodes)
         cleanup.callback(cluster.close_clients)
         cluster.start_nodes()
@@ -107,6 +112,8 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
         with run_load(directory, uris, get_load_options(arguments)):
             if arguments.upgrade_to:
                 UpgradeInjector(cluster, directory, arguments.seed, arguments.upgrade_to).run_upgrade()
+            elif arguments.remove_region:
+                RemovalInjector(cluster, directory, arguments.seed).run_removal()
             else:
                 injector.run_schedule(arguments.duration_s, arguments.fault)
 

@@ -17,6 +17,7 @@ mod ordering;
 mod presence;
 mod queries;
 mod recovery;
+mod region_removal;
 mod regions;
 mod schema_failures;
 mod service;
@@ -40,6 +41,7 @@ use hearthdb_storage::ReadMode;
 use ordering::CommandOrdering;
 use recovery::lost_moves::LostMoveScan;
 use recovery::lost_shards::LostShards;
+use region_removal::RegionRemoval;
 use regions::Regions;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{Blocked, RegionPair, RowKey, State};
@@ -86,6 +88,7 @@ struct Catalog {
     state: State,
     tasks: Tasks,
     regions: Regions,
+    region_removal: RegionRemoval,
     waiters: Waiters,
     ordering: CommandOrdering,
     lost_move_scan: LostMoveScan,
@@ -233,6 +236,7 @@ impl Catalog {
             Condition::InMajority(sequence) => self.regions.get_majority_names_sequence() < sequence,
             Condition::ControlAcknowledged(sequence) => self.regions.get_acknowledged_control_sequence() < sequence,
             Condition::CommitApplied(number) => self.state.get_applied_commit_number() < number,
+            Condition::RegionRemoved(region) => !self.state.applied_metadata.topology.is_region_removed(region),
             Condition::MoveEnded { .. } => true,
         };
         if let Some(condition) = waiter.outcome.conditions.iter().find(is_unmet) {
@@ -313,6 +317,7 @@ impl Catalog {
         self.tasks.resend_steps(context, &self.state, &self.regions);
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
+        self.advance_region_removal(context);
         self.advance_lost_move_scan(context);
         if !std::mem::replace(&mut self.lost_shards.has_pending_work, true) {
             self.run_work(context, Work::EndLostDrops);
@@ -334,6 +339,7 @@ impl Catalog {
                     "waiting for a majority of the regions".into()
                 }
                 Condition::CommitApplied(_) => "waiting for a majority of the catalog's replicas".into(),
+                Condition::RegionRemoved(_) => "the removal has started, and waits for the other regions".into(),
                 Condition::MoveEnded { .. } => "the move has not ended".into(),
             };
             send_pending(context, waiter.caller, reason);
@@ -414,6 +420,7 @@ impl ShardService for Catalog {
     }
 
     fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
+        let Some(output) = self.region_removal.handle_job(job, output, context.get_time()) else { return };
         let Some(work) = self.read_jobs.remove(&job) else { return self.reader.handle_job(context, job, output) };
         self.reading_work_count -= work.len();
         work.into_iter().for_each(|work| self.run_work(context, work));

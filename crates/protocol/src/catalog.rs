@@ -145,6 +145,12 @@ pub enum Command {
     /// The automatic `CreateDatabase` of the retryable `write`. Fails with `TransactionTooOld` if a dropped database of
     /// that name has run it, or a later write of its session.
     CreateDatabaseForWrite { name: String, region: String, write: TransactionId },
+    /// Replies `Done`.
+    SetRegionDraining { name: String, is_draining: bool },
+    /// Replies `Done` once the region and its catalog nodes have left the topology. The region must be draining and empty.
+    RemoveRegion { name: String },
+    /// Replies `Done` once the topology lists `node`, in the place of the node `replaced_name` if that is given.
+    AddCatalogNode { node: Box<NodeDescriptor>, replaced_name: Option<String> },
 }
 
 impl Command {
@@ -159,6 +165,9 @@ impl Command {
             Self::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
             Self::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),
             Self::ChangeUser { name, .. } => EntryKey::User(name.clone()),
+            Self::SetRegionDraining { .. } | Self::RemoveRegion { .. } | Self::AddCatalogNode { .. } => {
+                EntryKey::Topology
+            }
             Self::StageDatabase(_)
             | Self::RenewStagedDatabase { .. }
             | Self::AbortStagedDatabase { .. }
@@ -315,12 +324,14 @@ pub struct CatalogStatus {
     /// Databases that cannot adopt a version of their schema.
     pub schema_failure_count: u64,
     pub regions: Vec<RegionStatus>,
+    pub removed_regions: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegionStatus {
     pub name: String,
     pub is_reachable: bool,
+    pub is_draining: bool,
     /// The changes of each feed that the region's directory has not confirmed.
     pub lag: FeedSequences,
 }

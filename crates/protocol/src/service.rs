@@ -100,7 +100,7 @@ pub trait LeaderContext: Environment {
 
     /// Returns the names of the regions in this node's configuration, which may be newer than `get_topology`.
     fn list_configured_regions(&self) -> Vec<String> {
-        self.get_topology().regions.iter().map(|region| region.name.clone()).collect()
+        self.get_topology().list_names_by_id()
     }
 
     /// Returns the stores that this node's configuration lists in its region. `get_topology` may have those of a lost

@@ -319,6 +319,9 @@ impl<T> Router<T> {
             TopologyVerdict::Ignore => return,
             TopologyVerdict::Fail(reason) => return self.failure = Some(reason),
             TopologyVerdict::Replace => self.forget_regions(topology),
+            TopologyVerdict::Adopt if topology.removed_regions != self.topology.removed_regions => {
+                self.forget_regions(topology)
+            }
             TopologyVerdict::Adopt => {}
         }
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());

@@ -10,7 +10,7 @@
 
 use hearthdb_base::RegionId;
 use hearthdb_protocol::catalog::split_id;
-use hearthdb_protocol::topology::Topology;
+use hearthdb_protocol::topology::{REMOVED_REGION_REASON, Topology};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum TopologyVerdict {
@@ -31,10 +31,13 @@ pub(crate) fn judge_topology(
         return TopologyVerdict::Ignore;
     }
     if !candidate.conflicts_with(current) {
+        if let Some(own) = candidate.removed_regions.iter().find(|region| Some(region.id) == own_region) {
+            return TopologyVerdict::Fail(format!("region {:?} {REMOVED_REGION_REASON}", own.name));
+        }
         // The configuration of a new region's nodes lists that region before the catalog does.
         let lacks_region = |region: RegionId| candidate.get_region(region).is_none();
         let is_complete = !own_region.is_some_and(lacks_region)
-            && (current.version == 0 || candidate.regions.len() >= current.regions.len());
+            && (current.version == 0 || candidate.count_region_ids() >= current.count_region_ids());
         return if is_complete && candidate.version > current.version {
             TopologyVerdict::Adopt
         } else {
@@ -86,7 +89,7 @@ fn has_lost_last_region(current: &Topology, candidate: &Topology) -> bool {
 }
 
 fn format_region_order(topology: &Topology) -> String {
-    topology.regions.iter().map(|region| region.name.as_str()).collect::<Vec<_>>().join(", ")
+    topology.list_names_by_id().join(", ")
 }
 
 #[cfg(test)]
@@ -99,7 +102,7 @@ mod tests {
         let regions = (1..).zip(names.chars());
         let regions =
             regions.map(|(id, name)| RegionDescriptor { id: RegionId(id), name: name.into(), stores: vec![] });
-        Topology { version, catalog_nodes: Vec::new(), regions: regions.collect() }
+        Topology { version, regions: regions.collect(), ..Topology::default() }
     }
 
     fn judge_configuration(names: &str, own_name: &str) -> TopologyVerdict {

@@ -33,7 +33,7 @@ impl CatalogReachability {
     pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, is_healthy: bool, now: Instant) {
         let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return self.state = None };
         let is_reachable = |region| host.router.is_region_reachable(region);
-        let reaches_majority = find_majority_value(&host.router.get_topology().regions, is_reachable) == Some(true);
+        let reaches_majority = find_majority_value(host.router.get_topology(), is_reachable) == Some(true);
         self.state = self.state.filter(|(previous, _)| *previous == reaches_majority).or(Some((reaches_majority, now)));
         self.is_healthy = is_healthy;
         if host.is_leader(ShardId::CATALOG)

@@ -168,7 +168,7 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn list_configured_regions(&self) -> Vec<String> {
-        self.host.settings.topology.regions.iter().map(|region| region.name.clone()).collect()
+        self.host.settings.topology.list_names_by_id()
     }
 
     fn list_configured_stores(&self) -> Vec<NodeId> {

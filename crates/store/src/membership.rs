@@ -1,6 +1,7 @@
 //! Moves a led group's membership towards its target, one change at a time.
 
 use crate::host::Host;
+use crate::leaders::Leaders;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::Membership;
 use hearthdb_protocol::topology::NodeDescriptor;
@@ -29,15 +30,30 @@ pub(crate) fn advance_membership(host: &mut Host, shard: ShardId, target: &[Node
     change.inspect(|change| tracing::info!(%shard, ?change, "changing membership")).is_some()
 }
 
-/// Adds the catalog nodes that a quorum override has dropped. No placement shard does that for the catalog.
-pub(crate) fn restore_catalog_members(host: &mut Host) {
+/// Makes the catalog nodes of the topology the catalog's members. No placement shard does that for the catalog.
+pub(crate) fn advance_catalog_membership(host: &mut Host, leaders: &mut Leaders) {
     let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return };
     // Version 0 is the configuration's list, which may differ from the one that the catalog has stored.
-    if host.router.get_topology().version > 0 {
-        let catalog_nodes = host.router.get_topology().catalog_nodes.iter().map(NodeDescriptor::get_id);
-        let target: Vec<_> = catalog_nodes.chain(status.membership.voters).collect();
-        advance_membership(host, ShardId::CATALOG, &target);
+    if host.router.get_topology().version == 0 {
+        return;
     }
+    let mut target = Vec::from_iter(host.router.get_topology().catalog_nodes.iter().map(NodeDescriptor::get_id));
+    // Until the catalog serves, the topology may lack a node that was added.
+    if leaders.get_service(ShardId::CATALOG).is_none_or(|service| service.explain_wait().is_some()) {
+        target.extend(&status.membership.voters);
+    }
+    if !target.contains(&host.address.node) && is_target_voting(&status.membership, &target) {
+        leaders.propose_open_batches(host);
+        let followers =
+            status.followers.iter().filter(|follower| follower.is_caught_up && target.contains(&follower.node));
+        if followers
+            .into_iter()
+            .any(|follower| host.replication.transfer_leadership(ShardId::CATALOG, follower.node).is_ok())
+        {
+            return tracing::info!("transferred the catalog's leadership, because this node is no longer listed");
+        }
+    }
+    advance_membership(host, ShardId::CATALOG, &target);
 }
 
 pub(crate) fn is_target_voting(membership: &Membership, target: &[NodeId]) -> bool {

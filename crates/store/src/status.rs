@@ -50,6 +50,8 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
         ReplicaStatus { node: node.name.clone(), state, lag_entries, is_suspended }
     }));
     let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
+    let is_listed = |node| host.router.get_topology().catalog_nodes.iter().any(|listed| listed.get_id() == node);
+    let has_former_member = report.replicas.iter().any(|replica| !is_listed(replica.node));
     let ShardReport { shard: id, size_bytes, requests_per_second, .. } = report;
     let followers = host.replication.get_status(id)?.followers.into_iter().filter(|follower| follower.state.is_some());
     let own_disk = (host.address.node, host.replication.get_disk_health());
@@ -62,6 +64,7 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
             };
             Some(format!("{} to {action}", host.get_node_name(node)))
         });
+    let waiting_for = waiting_for.or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
     let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for };
     Some(RegionStatus { replica_count, stores: Vec::new(), shards: vec![shard] })
 }

@@ -12,7 +12,7 @@ use crate::handover::Handover;
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
 use crate::leader::send_response;
 use crate::leaders::Leaders;
-use crate::membership::restore_catalog_members;
+use crate::membership::advance_catalog_membership;
 use crate::placement_client::PlacementClient;
 use crate::recovery::quorum_override::QuorumOverride;
 use crate::recovery::rebuild::{Grant, RebuildArbiter};
@@ -415,7 +415,7 @@ impl Worker for StoreWorker {
         let now = context.get_time();
         if now >= self.next_tick_time {
             self.host.assert_invariants();
-            restore_catalog_members(&mut self.host);
+            advance_catalog_membership(&mut self.host, &mut self.leaders);
             self.handle_tick(context, now);
         }
         let host = &mut self.host;

@@ -101,6 +101,10 @@ impl Caches {
 
     pub fn merge_topology(&mut self, topology: Arc<Topology>) {
         if should_adopt_topology(&self.topology, &topology) {
+            if topology.removed_regions.len() > self.topology.removed_regions.len() {
+                // No shard is left there to redirect a request.
+                self.routes.retain_routes(|route| !topology.is_region_removed(route.home.shard.region));
+            }
             self.topology = topology.clone();
             self.events.push_back(DirectoryEvent::TopologyChanged(topology));
         }

@@ -37,6 +37,7 @@ impl Peers {
         for region in context.get_topology().regions.iter().filter(|region| region.id != local_region) {
             self.peers.entry(region.id).or_default();
         }
+        self.peers.retain(|region, _| !context.get_topology().is_region_removed(*region));
         for (region, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.read.is_none()) {
             let send_time = context.get_time();
             let request = Request::Directory(DirectoryRequest::GetPosition { history_number });
@@ -70,6 +71,6 @@ impl Peers {
     pub fn get_proof_age(&self, topology: &Topology, local_region: Option<RegionId>, now: Instant) -> Option<Duration> {
         let get_reached_time =
             |region| if Some(region) == local_region { Some(now) } else { self.peers.get(&region)?.reached_time };
-        Some(now - find_majority_value(&topology.regions, get_reached_time)??)
+        Some(now - find_majority_value(topology, get_reached_time)??)
     }
 }

@@ -214,6 +214,9 @@ impl Catalog {
             }
             Command::ChangeUser { name, change, .. } => self.change_user(context, name, change),
             Command::AddRegion { name, stores } => self.add_region(context, name, stores),
+            Command::SetRegionDraining { name, is_draining } => self.set_draining(name, *is_draining),
+            Command::RemoveRegion { name } => self.remove_region(context, name),
+            Command::AddCatalogNode { node, replaced_name } => self.add_catalog_node(node, replaced_name.as_deref()),
         }
     }
 
@@ -234,7 +237,7 @@ impl Catalog {
         Ok(region.id)
     }
 
-    fn await_control_feed(&self, reply: Reply) -> Outcome {
+    pub(super) fn await_control_feed(&self, reply: Reply) -> Outcome {
         Outcome::new(reply, [Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control))])
     }
 
@@ -303,17 +306,24 @@ impl Catalog {
         if let Some(node) = topology.iterate_nodes().find(|node| stores.iter().any(|store| store.name == node.name)) {
             return refuse_command(ErrorCode::BadValue, format!("a node named {:?} already exists", node.name));
         }
-        if topology.regions.len() >= MAX_REGIONS {
-            return refuse_command(ErrorCode::BadValue, format!("a cluster has at most {MAX_REGIONS} regions"));
+        if topology.removed_regions.iter().any(|region| region.name == name) {
+            return refuse_command(
+                ErrorCode::BadValue,
+                format!("region {name:?} has been removed; choose another name"),
+            );
         }
-        if self.regions.get_acknowledged_control_sequence() < self.state.metadata.region_addition_sequence {
-            return defer_command("a majority of the regions has not learned of the previous new region".to_owned());
+        if topology.count_region_ids() >= MAX_REGIONS {
+            return refuse_command(
+                ErrorCode::BadValue,
+                format!("a cluster has at most {MAX_REGIONS} regions, removed ones included"),
+            );
         }
-        let id = RegionId(topology.regions.len() as u16 + 1);
+        self.check_regions_are_settled()?;
+        let id = RegionId(topology.count_region_ids() as u16 + 1);
         topology.regions.push(RegionDescriptor { id, name: name.to_owned(), stores: stores.to_vec() });
         // The new region counts in every majority from now on, but its stores may start much later.
         let is_responsive = |region| self.regions.is_responsive(region, context.get_time());
-        if find_majority_value(&topology.regions, is_responsive) != Some(true) {
+        if find_majority_value(&topology, is_responsive) != Some(true) {
             let silent_region = topology.regions.iter().find(|region| !is_responsive(region.id));
             return Err(Failure::Unreachable(silent_region.map_or(id, |region| region.id)));
         }

@@ -94,6 +94,7 @@ impl Catalog {
             }
             self.last_used_schema = Some(schema.into());
         }
+        self.check_not_draining(region)?;
         self.check_reachable(context, region)?;
         let Some(shard) = self.regions.choose_shard(region) else {
             return defer_command(format!("region {:?} has no data shard yet", self.get_region_name(region)));

@@ -44,7 +44,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     let (description, described) =
         (format!("0161 {route} 0172 010174 00"), format!(r#"DatabaseDescription "a" {ROUTE} "r" Some "t" None"#));
     let topology = "05 01 0161 02 0162 0163 0164 01 07 0165 02 00 00 00 00 00 00 01 00 00 00";
-    let topology_values = r#"Topology 5 NodeDescriptor "a" Catalog "b" "c" "d" RegionDescriptor RegionId 7 "e" NodeDescriptor "" Front "" "" "" NodeDescriptor "" Store "" "" """#;
+    let topology_values = r#"Topology 5 NodeDescriptor "a" Catalog "b" "c" "d" RegionDescriptor RegionId 7 "e" NodeDescriptor "" Front "" "" "" NodeDescriptor "" Store "" "" "" None"#;
     let mut rows = Vec::new();
     let mut add_row = |decode: Decoder, hex: &str, values: &str| rows.push((decode, parse_hex(hex), values.to_owned()));
 
@@ -65,6 +65,8 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(decode_row::<Entry>, &format!("02 00 {route}"), &format!("Route {ROUTE}"));
     add_row(decode_row::<Entry>, "02 02 05 026162", r#"Schema Schema 5 b"ab""#);
     add_row(decode_row::<Entry>, &format!("02 03 {topology}"), &format!("Topology {topology_values}"));
+    let long_values = r#"Topology Topology 5 RegionDescriptor RegionId 2 "b" RegionId 3 Some RegionId 4"#;
+    add_row(decode_row::<Entry>, "02 03 00 01 02 0162 00 01 03 01 04 05 00 00", long_values);
     let change_values = format!(r#"Change User "a" Some {user_values} 7"#);
     add_row(decode_row::<Vec<Change>>, &format!("02 01 010161 01 {user} 07"), &change_values);
     add_row(decode_row::<Entry>, "01 02 05 026162", r#"Schema Schema 5 b"ab""#);

@@ -51,15 +51,30 @@ fn visit_rows<T: Row>(
     prefix: &[u8],
     mut visit: impl FnMut(&[u8], T),
 ) -> Result<(), ReadError> {
+    let visit_row = |key: &[u8], value| {
+        visit(key, value);
+        None::<()>
+    };
+    find_row(snapshot, prefix, visit_row).map(drop)
+}
+
+/// Like `visit_rows`, but ends with the first result of `visit`.
+pub(super) fn find_row<T: Row, U>(
+    snapshot: &dyn Snapshot,
+    prefix: &[u8],
+    mut visit: impl FnMut(&[u8], T) -> Option<U>,
+) -> Result<Option<U>, ReadError> {
     let mut start_key = Some(Bytes::new());
     while let Some(key) = start_key {
         let page = scan_rows(snapshot, prefix, &key, SCAN_PAGE_ROWS, usize::MAX)?;
         for (key, value) in &page.rows {
-            visit(&key[prefix.len()..], decode_value(value)?);
+            if let Some(result) = visit(&key[prefix.len()..], decode_value(value)?) {
+                return Ok(Some(result));
+            }
         }
         start_key = page.next_key;
     }
-    Ok(())
+    Ok(None)
 }
 
 impl StoredCatalog {

@@ -165,6 +165,7 @@ impl Catalog {
         if self.is_repeated_move(&database, to_region, should_wait) {
             return Ok(self.reply_with_last_move(&database));
         }
+        self.check_not_draining(to_region)?;
         if database.moves.len() >= MAX_MOVES_PER_DATABASE {
             let message = format!("database {name:?} already has {MAX_MOVES_PER_DATABASE} queued moves");
             return refuse_command(ErrorCode::ConflictingOperationInProgress, message);

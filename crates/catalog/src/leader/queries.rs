@@ -219,6 +219,7 @@ impl Catalog {
             RegionStatus {
                 name: region.name.clone(),
                 is_reachable: self.regions.is_reachable(region.id, now),
+                is_draining: metadata.topology.draining_regions.contains(&region.id),
                 lag: PerFeed::from_fn(|feed| metadata.feeds[feed].log.sequence.saturating_sub(sequences[feed])),
             }
         });
@@ -230,6 +231,7 @@ impl Catalog {
             pending_cleanup_count: self.tasks.get_cleanup_count() as u64,
             schema_failure_count: metadata.schema_failure_count,
             regions: regions.collect(),
+            removed_regions: metadata.topology.removed_regions.iter().map(|region| region.name.clone()).collect(),
         }
     }
 }

@@ -168,7 +168,7 @@ impl Recovery {
         let Stage::Claiming { reports, .. } = &self.stage else { return Vec::new() };
         let topology = self.metadata.get_known_topology(context);
         let silent_regions = topology.regions.iter().filter(|region| !reports.contains_key(&region.id));
-        let unknown_names = context.list_configured_regions().into_iter().skip(topology.regions.len());
+        let unknown_names = context.list_configured_regions().into_iter().skip(topology.count_region_ids());
         let lost_regions = context.get_catalog_permission().lost_regions;
         let names = silent_regions.map(|region| region.name.clone()).chain(unknown_names);
         names.filter(|name| !lost_regions.contains(name)).collect()
@@ -288,7 +288,7 @@ impl Recovery {
         let awaited_regions = self.list_awaited_regions(context);
         let Stage::Claiming { reports, deadline, .. } = &mut self.stage else { return };
         let (now, topology) = (context.get_time(), self.metadata.get_known_topology(context));
-        if find_majority_value(&topology.regions, |region| reports.contains_key(&region)) != Some(true) {
+        if find_majority_value(&topology, |region| reports.contains_key(&region)) != Some(true) {
             return;
         }
         // Both conditions are stored, and hold until the recovery has ended. The catalog's first commit sets `generation`.
@@ -305,12 +305,12 @@ impl Recovery {
         let has_lost_commits = newer_history.is_some() || find_source(&replica, reports).is_some();
         // The disks may be from before the addition of a region. The catalog cannot address that region, but the empty
         // directories copy from it.
-        let has_unknown_region = context.list_configured_regions().len() > topology.regions.len();
+        let has_unknown_region = context.list_configured_regions().len() > topology.count_region_ids();
         if has_unknown_region || topology.regions.iter().any(|region| !reports.contains_key(&region.id)) {
             let summary = &self.report_summary;
             let has_majority = |is_counted: &dyn Fn(RegionId, &ClaimReport) -> bool| {
                 let has_report = |region| reports.get(&region).is_some_and(|report| is_counted(region, report));
-                find_majority_value(&topology.regions, has_report) == Some(true)
+                find_majority_value(&topology, has_report) == Some(true)
             };
             // A round that follows a pull can show no loss although another feed is still missing.
             let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
@@ -356,7 +356,7 @@ impl Recovery {
     }
 
     fn finish_pull(&mut self, context: &mut dyn LeaderContext, source: Source, response: Option<DirectoryResponse>) {
-        let (feed, old_region_count) = (source.feed, self.metadata.topology.regions.len());
+        let (feed, old_region_count) = (source.feed, self.metadata.topology.count_region_ids());
         let min_page_sequence = self.metadata.to_replica().get_min_snapshot_sequence(feed);
         let (mut result, mut needs_snapshot) = (Ok(()), false);
         match response {
@@ -364,7 +364,7 @@ impl Recovery {
                 self.propose_update(context, |replica, writes| {
                     result = batches.iter().try_for_each(|batch| replica.apply_batch(writes, feed, batch));
                 });
-                if (1..self.metadata.topology.regions.len()).contains(&old_region_count) {
+                if (1..self.metadata.topology.count_region_ids()).contains(&old_region_count) {
                     self.metadata.region_addition_sequence = self.metadata.feeds.control.log.sequence;
                 }
             }
@@ -401,9 +401,10 @@ impl Recovery {
         self.metadata.has_lost_commits |=
             std::mem::replace(&mut self.metadata.override_term, override_term) < override_term;
         // Directories that have lost commits themselves cannot show that the catalog has lost no move.
-        let regions = &self.metadata.get_known_topology(context).regions;
+        let topology = self.metadata.get_known_topology(context);
+        let regions = &topology.regions;
         let is_verified = |region| reports.get(&region).is_some_and(|report| !report.is_unverified);
-        if regions.len() > 1 && find_majority_value(regions, is_verified) != Some(true) {
+        if regions.len() > 1 && find_majority_value(&topology, is_verified) != Some(true) {
             self.metadata.unscanned_regions = regions.iter().map(|region| region.id).collect();
         }
         let (number, sequences) = (self.metadata.claimed_number, self.metadata.get_sequences());

@@ -8,7 +8,7 @@
 use super::recovery::salvage::Salvage;
 use super::state::{Metadata, State};
 use crate::client::POLL_INTERVAL;
-use crate::quorum::find_majority_value;
+use crate::quorum::{find_majority_among, find_majority_value};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     CatalogClock, DirectoryPosition, DirectoryRequest, DirectoryResponse, FeedBatch, FeedPush, FeedSequences, History,
@@ -108,6 +108,10 @@ impl Regions {
 
     pub fn is_in_current_history(&self, region: RegionId) -> bool {
         self.links.get(&region).is_some_and(|link| link.is_in_current_history)
+    }
+
+    pub fn forget_region(&mut self, region: RegionId) {
+        self.links.remove(&region);
     }
 
     pub fn get_salvage(&mut self, region: RegionId) -> Option<&mut Salvage> {
@@ -224,7 +228,7 @@ impl Regions {
                     link.record_position(applied, region, position);
                 }
                 (link.silence_start_time, link.is_in_other_cluster) = (None, false);
-                let sequence = find_majority_value(&applied.topology.regions, |id| self.get_sequences(id).names);
+                let sequence = find_majority_value(&applied.topology, |id| self.get_sequences(id).names);
                 self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
                 Some((region, Vec::new()))
             }
@@ -246,14 +250,15 @@ impl Regions {
         let get_sequence = |region| {
             self.links.get(&region).filter(|link| !link.is_unconfirmed).map_or(0, |link| link.sequences.control)
         };
-        let find_sequence = |regions| find_majority_value(regions, get_sequence);
         let previous_regions = &regions[..regions.len().saturating_sub(1)];
-        if find_sequence(previous_regions).unwrap_or(0) >= applied.region_addition_sequence {
+        if find_majority_among(previous_regions.iter(), get_sequence)
+            .is_none_or(|sequence| sequence >= applied.region_addition_sequence)
+        {
             let responsive_links = self
                 .links
                 .values()
                 .filter(|link| link.salvage.is_none() && link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT);
-            let majority_sequence = find_sequence(regions).unwrap_or(0);
+            let majority_sequence = find_majority_value(&applied.topology, get_sequence).unwrap_or(0);
             let sequence = responsive_links.map(|link| link.sequences.control).fold(majority_sequence, u64::min);
             let last_entry = self.replicated_control_sequences.back();
             if sequence > last_entry.map_or(self.acknowledged_control_sequence, |(_, sequence)| *sequence) {

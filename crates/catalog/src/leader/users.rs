@@ -155,8 +155,9 @@ impl Catalog {
             }
             (Some(old_user), _) => {
                 let user = build_updated_user(&old_user, change, &self.state.metadata.history);
-                let region = user.as_ref().and_then(|user| user.auto_create_region.as_ref());
-                region.map(|region| self.find_region(region)).transpose()?;
+                if let UserChange::Update { auto_create_region: Some(Some(region)), .. } = change {
+                    self.find_region(region)?;
+                }
                 if let Some(count) = user.as_ref().map(|user| user.roles.len()).filter(|count| *count > MAX_ROLE_COUNT)
                 {
                     let message =

@@ -21,6 +21,8 @@ pub enum Condition {
     InMajority(u64),
     /// The control feed is acknowledged up to this sequence number.
     ControlAcknowledged(u64),
+    /// The region has left the applied topology.
+    RegionRemoved(RegionId),
     /// Never stored, because commits are numbered per term.
     CommitApplied(u64),
     /// Never stored, and never holds: the end of the move replaces the waiter's outcome.
@@ -42,6 +44,7 @@ define_enum_layout!(Condition {
     1 => InDirectory(region, sequence),
     2 => InMajority(sequence),
     3 => ControlAcknowledged(sequence),
+    4 => RegionRemoved(region),
     else Self::CommitApplied(_) | Self::MoveEnded { .. }
 });
 define_struct_layout!(Outcome { result, conditions });

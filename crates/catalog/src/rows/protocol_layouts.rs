@@ -69,7 +69,36 @@ define_struct_layout!(SchemaFailure { schema, adopted_version, failed_version, r
 define_enum_layout!(NodeRole { 0 => Front, 1 => Store, 2 => Catalog });
 define_struct_layout!(NodeDescriptor { name, role, region, zone, peer_address });
 define_struct_layout!(RegionDescriptor { id, name, stores });
-define_struct_layout!(Topology { version, catalog_nodes, regions });
+
+/// No published topology has version 0. That byte therefore marks the longer form, which cluster version 4 has added.
+impl Layout for Topology {
+    fn write(&self, output: &mut Vec<u8>) {
+        let Self { version, catalog_nodes, regions, removed_regions, draining_regions, leaving_region } = self;
+        let is_long =
+            *version == 0 || !removed_regions.is_empty() || !draining_regions.is_empty() || leaving_region.is_some();
+        if is_long {
+            output.push(0);
+            removed_regions.write(output);
+            draining_regions.write(output);
+            leaving_region.write(output);
+        }
+        version.write(output);
+        catalog_nodes.write(output);
+        regions.write(output);
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        let (removed_regions, (draining_regions, leaving_region)) = match input.strip_prefix(&[0]) {
+            Some(remainder) => {
+                *input = remainder;
+                Layout::read(input)?
+            }
+            None => Default::default(),
+        };
+        let (version, (catalog_nodes, regions)) = Layout::read(input)?;
+        Some(Self { version, catalog_nodes, regions, removed_regions, draining_regions, leaving_region })
+    }
+}
 
 define_enum_layout!(EntryKey {
     0 => Route(name),

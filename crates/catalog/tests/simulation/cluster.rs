@@ -9,7 +9,7 @@ use hearthdb_protocol::catalog::{Actor, Command, Reply, ScramVerifier, User};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus, ShardStatus};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, ShardService};
-use hearthdb_protocol::topology::{RegionDescriptor, Topology};
+use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
@@ -410,5 +410,13 @@ impl Cluster {
 /// Names each region after its number.
 fn build_topology(region_count: u16) -> Topology {
     let build_region = |id: u16| RegionDescriptor { id: RegionId(id), name: id.to_string(), stores: Vec::new() };
-    Topology { regions: (1..=region_count).map(build_region).collect(), ..Topology::default() }
+    let build_node = |name: &str| {
+        let [name, region, zone, peer_address] = [name, "", "", ""].map(str::to_owned);
+        NodeDescriptor { name, role: NodeRole::Catalog, region, zone, peer_address }
+    };
+    Topology {
+        catalog_nodes: ["c1", "c2"].map(build_node).into(),
+        regions: (1..=region_count).map(build_region).collect(),
+        ..Topology::default()
+    }
 }

@@ -11,6 +11,7 @@ mod ordering_tests;
 mod random_tests;
 mod recovery_tests;
 mod region_addition_tests;
+mod region_removal_tests;
 mod replication_tests;
 mod requests;
 mod schema_tests;

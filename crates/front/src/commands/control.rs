@@ -87,6 +87,8 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "finalizeUpgrade" => (Write, nodes::finalize_upgrade),
         "listContendedDatabases" => (Read, regions::list_contended_databases),
         "addRegion" => (Write, regions::add_region),
+        "removeRegion" => (Write, regions::remove_region),
+        "addCatalogNode" => (Write, regions::add_catalog_node),
         "configureRegion" => (Write, regions::configure_region),
         "decommissionStore" => (Write, regions::decommission_store),
         _ => return None,

@@ -192,6 +192,7 @@ impl Fixture {
             version: 0,
             catalog_nodes: vec![describe_node("catalog", NodeRole::Catalog)],
             regions: [(1, "local"), (2, "remote")].map(describe_region).into(),
+            ..Topology::default()
         };
         let describe_store =
             |name: &&str| NodeDescriptor { region: "local".into(), ..describe_node(name, NodeRole::Store) };

@@ -258,7 +258,7 @@ impl Initializer {
     fn check_configuration(&self, groups: &[Group]) -> Result<(), Obstacle> {
         let Survey { configured_topology, cluster_topology, .. } = &self.survey;
         if configured_topology.conflicts_with(cluster_topology) {
-            let names = Vec::from_iter(cluster_topology.regions.iter().map(|region| &region.name));
+            let names = cluster_topology.list_names_by_id();
             return refuse_request(format!(
                 "`regions` must start with the cluster's regions in their order, {names:?}"
             ));

@@ -84,7 +84,11 @@ impl Survey {
 
     /// Returns the names of the configured regions and of those that the cluster has registered.
     pub fn list_region_names(&self) -> Vec<&str> {
-        let added_regions = self.cluster_topology.regions.iter().skip(self.configured_topology.regions.len());
+        let added_regions = self
+            .cluster_topology
+            .regions
+            .iter()
+            .filter(|region| usize::from(region.id.0) > self.configured_topology.count_region_ids());
         self.configured_topology.regions.iter().chain(added_regions).map(|region| &*region.name).collect()
     }
 

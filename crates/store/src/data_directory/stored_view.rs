@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(super) struct StoredView {
     topology_version: u64,
     catalog_nodes: Vec<StoredNode>,
-    /// The id, the name and the stores of each region.
+    /// The id, the name and the stores of each region. A removed one has no stores.
     regions: Vec<(u16, String, Vec<StoredNode>)>,
     map_version: u64,
     /// Here and in `shards`: the id, the version of the map in which the record changed, and the record.
@@ -23,12 +23,12 @@ fn convert_items<T, U: From<T>>(items: Vec<T>) -> Vec<U> {
 }
 
 impl StoredView {
-    pub fn new(Topology { version, catalog_nodes, regions }: Topology, map: RegionMap) -> Self {
+    pub fn new(Topology { version, catalog_nodes, regions, removed_regions, .. }: Topology, map: RegionMap) -> Self {
         let store_region = |RegionDescriptor { id, name, stores }| (id.0, name, convert_items(stores));
         Self {
             topology_version: version,
             catalog_nodes: convert_items(catalog_nodes),
-            regions: regions.into_iter().map(store_region).collect(),
+            regions: regions.into_iter().chain(removed_regions).map(store_region).collect(),
             map_version: map.version,
             stores: map.stores.into_iter().map(|(id, entry)| (id.0, entry.version, entry.record.into())).collect(),
             shards: map.shards.into_iter().map(|(id, entry)| (id.into(), entry.version, entry.record.into())).collect(),
@@ -38,10 +38,14 @@ impl StoredView {
     pub fn into_view(self) -> (Topology, RegionMap) {
         let load_region =
             |(id, name, stores)| RegionDescriptor { id: RegionId(id), name, stores: convert_items(stores) };
+        let (removed_regions, regions) =
+            self.regions.into_iter().map(load_region).partition(|region| region.stores.is_empty());
         let topology = Topology {
             version: self.topology_version,
             catalog_nodes: convert_items(self.catalog_nodes),
-            regions: self.regions.into_iter().map(load_region).collect(),
+            regions,
+            removed_regions,
+            ..Topology::default()
         };
         let stores = self.stores.into_iter();
         let stores = stores.map(|(id, version, store)| (NodeId(id), Versioned { version, record: store.into() }));
@@ -74,8 +78,12 @@ mod tests {
         };
         let region =
             RegionDescriptor { id: RegionId(1), name: "r".to_owned(), stores: vec![build_node(NodeRole::Store)] };
-        let topology =
-            Topology { version: 2, catalog_nodes: vec![build_node(NodeRole::Catalog)], regions: vec![region] };
+        let topology = Topology {
+            version: 2,
+            catalog_nodes: vec![build_node(NodeRole::Catalog)],
+            regions: vec![region],
+            ..Topology::default()
+        };
         let store = StoreRecord { node: build_node(NodeRole::Store), is_decommissioned: false };
         let shard = ShardRecord { target: [NodeId(4)][..].into(), ..ShardRecord::default() };
         let map = RegionMap {

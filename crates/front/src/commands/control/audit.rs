@@ -19,18 +19,20 @@ use std::fmt::{self, Write};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-const LOGGED_FIELDS: [&str; 21] = [
+const LOGGED_FIELDS: [&str; 23] = [
     "address",
     "autoCreateRegion",
     "cancel",
     "db",
     "defaultRegion",
+    "draining",
     "expectedVersion",
     "minShards",
     "name",
     "prefix",
     "region",
     "replace",
+    "replaces",
     "replicas",
     "role",
     "roles",

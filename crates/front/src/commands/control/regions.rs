@@ -130,14 +130,64 @@ pub fn add_region(worker: &mut FrontWorker, context: &mut dyn Context, request: 
     Ok(())
 }
 
+pub fn remove_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let name =
+        validate_name("region", Arguments::from_command(&request.command.body, &[])?.get_required("removeRegion")?)?;
+    worker.run_catalog_command(context, request.client, Command::RemoveRegion { name }, request.respond);
+    Ok(())
+}
+
+pub fn add_catalog_node(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    request.require_root()?;
+    let arguments = Arguments::from_command(&request.command.body, &["region", "address", "replaces"])?;
+    let name = validate_name("node", arguments.get_required("addCatalogNode")?)?;
+    let peer_address = validate_name("host", arguments.get_required("address")?)?;
+    if peer_address.rsplit_once(':').is_none_or(|(host, port)| host.is_empty() || port.parse::<u16>().is_err()) {
+        return Err(CommandError::new(
+            ErrorCode::BadValue,
+            format!("address must be HOST:PORT, found {peer_address:?}"),
+        ));
+    }
+    let region = validate_name("region", arguments.get_required("region")?)?;
+    let node = Box::new(NodeDescriptor { zone: name.clone(), name, role: NodeRole::Catalog, region, peer_address });
+    let replaced_name = arguments.get_optional("replaces")?.map(|name| validate_name("node", name)).transpose()?;
+    worker.run_catalog_command(
+        context,
+        request.client,
+        Command::AddCatalogNode { node, replaced_name },
+        request.respond,
+    );
+    Ok(())
+}
+
 pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_root()?;
-    let arguments = Arguments::from_command(&request.command.body, &["replicas", "minShards"])?;
+    let arguments = Arguments::from_command(&request.command.body, &["replicas", "minShards", "draining"])?;
     let region = find_region(worker.router.get_topology(), arguments.get_required("configureRegion")?)?;
-    let change = match (arguments.get_optional("replicas")?, arguments.get_optional("minShards")?) {
-        (Some(replica_count), None) => PlacementRequest::SetReplicaCount { replica_count },
-        (None, Some(shard_count)) => PlacementRequest::SetMinShardCount { shard_count },
-        _ => return Err(CommandError::new(ErrorCode::BadValue, "configureRegion takes one of replicas and minShards")),
+    let change = match (
+        arguments.get_optional("replicas")?,
+        arguments.get_optional("minShards")?,
+        arguments.get_optional("draining")?,
+    ) {
+        (None, None, Some(is_draining)) => {
+            let name = arguments.get_required::<&str>("configureRegion")?.to_owned();
+            worker.run_catalog_command(
+                context,
+                request.client,
+                Command::SetRegionDraining { name, is_draining },
+                request.respond,
+            );
+            return Ok(());
+        }
+        (Some(replica_count), None, None) => PlacementRequest::SetReplicaCount { replica_count },
+        (None, Some(shard_count), None) => PlacementRequest::SetMinShardCount { shard_count },
+        _ => {
+            return Err(CommandError::new(
+                ErrorCode::BadValue,
+                "configureRegion takes one of replicas, minShards and draining",
+            ));
+        }
     };
     change_placement(worker, context, request.client, region, change, request.respond);
     Ok(())
@@ -158,7 +208,7 @@ pub fn decommission_store(worker: &mut FrontWorker, context: &mut dyn Context, r
 pub fn build_catalog_status(status: &CatalogStatus) -> RawDocumentBuf {
     let directories = status.regions.iter().map(|region| {
         let lag = rawdoc! { "control": region.lag.control as i64, "names": region.lag.names as i64 };
-        rawdoc! { "name": region.name.as_str(), "isReachable": region.is_reachable, "lag": lag }
+        rawdoc! { "name": region.name.as_str(), "isReachable": region.is_reachable, "isDraining": region.is_draining, "lag": lag }
     });
     rawdoc! {
         "databaseCount": status.database_count as i64,
@@ -168,6 +218,7 @@ pub fn build_catalog_status(status: &CatalogStatus) -> RawDocumentBuf {
         "pendingCleanupCount": status.pending_cleanup_count as i64,
         "schemaFailureCount": status.schema_failure_count as i64,
         "regions": directories.collect::<RawArrayBuf>(),
+        "removedRegions": status.removed_regions.iter().map(String::as_str).collect::<RawArrayBuf>(),
     }
 }
 

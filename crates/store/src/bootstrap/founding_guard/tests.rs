@@ -80,6 +80,7 @@ impl TestStore {
                 version: 0,
                 catalog_nodes: vec![build_node("catalog", NodeRole::Catalog)],
                 regions: vec![RegionDescriptor { id: REGION, name: "us-east".into(), stores }],
+                ..Topology::default()
             },
             cluster_id: "test".into(),
             worker_count: 1,

@@ -23,7 +23,7 @@ fn build_topology(version: u64, region_names: &[&str]) -> Topology {
         name: (*name).to_owned(),
         stores: build_group(name),
     });
-    Topology { version, catalog_nodes: build_group("c"), regions: regions.collect() }
+    Topology { version, catalog_nodes: build_group("c"), regions: regions.collect(), ..Topology::default() }
 }
 
 /// Nodes that answer with a fixed status, in a cluster whose configuration lists the regions `a` and `b`.
