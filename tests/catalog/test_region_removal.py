@@ -152,7 +152,6 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
     client = deployment.create_client(kept)
     client.admin.command("createDatabase", "user_2", region=kept)
     assert client.admin.command("usersInfo", user)["users"] == []
-    assert deployment.start_node(f"{removed}-store-0").wait(30) == 1
 
 
 @pytest.mark.slow

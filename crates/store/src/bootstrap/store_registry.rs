@@ -55,8 +55,13 @@ impl StoreRegistry {
     }
 
     /// Lets stores that have all changed their addresses find each other, because the map needs their quorum first.
+    /// A store of a removed region gets the topology instead, because the exit of the others may have left it no quorum.
     pub fn build_address_notice(&self, host: &Host, receiver: &NodeDescriptor) -> Option<StoreMessage> {
-        let listed_stores = &host.router.get_topology().find_region(&receiver.region)?.stores;
+        let topology = host.router.get_topology();
+        if topology.removed_regions.iter().any(|region| region.name == receiver.region) {
+            return Some(StoreMessage::Topology(Box::new(topology.clone())));
+        }
+        let listed_stores = &topology.find_region(&receiver.region)?.stores;
         let stores: Vec<_> = (self.announced_stores.values().map(|(store, _)| store))
             .filter(|store| store.region == receiver.region && store.name != receiver.name)
             .filter(|store| !listed_stores.contains(store))
