@@ -40,7 +40,8 @@ def test_remove_a_region_without_a_failed_request(private_cluster: Cluster) -> N
     cluster = private_cluster
     first, second, removed = cluster.regions
     client, idle_client = cluster.connect_client(first), cluster.connect_client(second)
-    admin, names = client.admin, [cluster.create_database(removed).name for _ in range(2)]
+    admin, names = client.admin, [generate_name() for _ in range(2)]
+    admin.command("createDatabases", names, region=removed)
     idle_client[names[1]].entries.insert_one({"_id": 1})
     admin.command("createUser", "importer", pwd=PASSWORD, roles=[], autoCreateRegion=removed)
     with run_counter_writers([client[names[0]], cluster.create_database(second)]):
