@@ -150,7 +150,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         &format!("01 0102 0304 {counters}"),
         &format!(
             "Metadata PerFeed FeedState FeedLog 1 2 0 None 0 0 FeedState FeedLog 3 4 0 None 0 0 {counter_values} 0 0 false 0 false 0 \
-             {unstored} Topology 0"
+             {unstored} Topology 0 None"
         ),
     );
     let load = r#"Some SnapshotLoad SnapshotPosition 7 8 9 b"k""#;
@@ -159,7 +159,9 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(
         decode_row::<Metadata>,
         &format!("02 {feeds} {counters} 10 11 01 12 0113 01 14"),
-        &format!("Metadata {feed_values} {counter_values} 16 17 true 18 RegionId 19 true 20 {unstored} Topology 0"),
+        &format!(
+            "Metadata {feed_values} {counter_values} 16 17 true 18 RegionId 19 true 20 {unstored} Topology 0 None"
+        ),
     );
     let (users, user_values) = ("01 010162 00 07 0c 0d", r#"Change User "b" None 7 12 13"#);
     add_row(
