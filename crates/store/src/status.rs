@@ -66,7 +66,7 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
         });
     let waiting_for = waiting_for.or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
     let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for };
-    Some(RegionStatus { replica_count, stores: Vec::new(), shards: vec![shard] })
+    Some(RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards: vec![shard] })
 }
 
 pub(crate) fn has_recovering_follower(host: &Host) -> bool {
@@ -93,7 +93,7 @@ pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
         })
         .collect();
     let replica_count = shards.first().map_or(0, |shard| shard.replicas.len() as u32);
-    RegionStatus { replica_count, stores: Vec::new(), shards }
+    RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards }
 }
 
 /// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.
