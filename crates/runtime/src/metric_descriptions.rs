@@ -40,7 +40,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("commits_total", "Commits on this store's leaders."),
     ("conflicts_total", "Transactions that were aborted by a conflict."),
     ("connections_refused_total", "Connections that were closed at a listener's limit."),
-    ("database_summary_bytes", "Memory of the summaries of databases on this store's leaders."),
+    ("database_summaries_bytes", "Memory of the summaries of databases on this store's leaders."),
     ("directory_lag_changes", "The changes of a feed that this directory is behind the catalog."),
     ("directory_proof_age_seconds", "The time since this directory last read a majority of the regions."),
     ("directory_snapshot_rows_total", "Rows that this directory has loaded from snapshots."),

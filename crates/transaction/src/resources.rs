@@ -34,7 +34,7 @@ impl WorkerResources {
     pub fn with_store_memory(limits: Limits, store_memory: StoreMemory) -> Self {
         Self(Rc::new(Resources {
             limits: Arc::new(limits),
-            summary_bytes: Account::new(gauge!("hearthdb_database_summary_bytes")),
+            summary_bytes: Account::new(gauge!("hearthdb_database_summaries_bytes")),
             reported_summary_bytes: Cell::new(0),
             max_summary_bytes: Cell::new(store_memory.summaries.replace_part(0, 0)),
             store_memory,
