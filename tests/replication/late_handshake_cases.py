@@ -31,7 +31,7 @@ class HandshakeDelayingNetwork(ProxiedNetwork):
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
             header = await reader.readexactly(8)
             hello = await reader.readexactly(int.from_bytes(header[6:], "little"))
-            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-1] == 1
+            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-4] == 1
             peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", self.peer_ports[acceptor])
             peer_writer.write(header + hello)
             if self.should_hold_proof and not is_probe and (initiator, acceptor) == (FRONT, STORE):
