@@ -151,6 +151,8 @@ def run_definitions(database: Database) -> list[list[Document]]:
     database.entries.drop_index("a_1")
     database.dropped.insert_one({"_id": 1, "a": {"0": 1}})
     database.dropped.update_one({"_id": 1}, {"$set": {"a.0": 2}})
+    database.dropped.create_index("a")
+    database.command("collMod", "dropped")
     database.dropped.drop()
     database.entries.rename("target", dropTarget=True)
     return [read_events(database, stream) for stream in streams]

@@ -115,6 +115,13 @@ impl Statement<'_> {
                 owners.for_each(|record| record.indexes.push(build.index.clone()));
             }
         })?;
+        let metadata = self.get_metadata();
+        for record in records.iter().filter(|record| record.indexes.iter().any(|index| ids.contains(&index.id))) {
+            self.capture_definition(
+                initial_metadata.find_collection(&record.name),
+                metadata.require_collection(&record.name)?,
+            )?;
+        }
         Ok(BuildStatus::Finished)
     }
 

@@ -77,8 +77,12 @@ impl CollectionRecord {
     }
 }
 
-fn list_specifications<'a>(indexes: impl Iterator<Item = &'a IndexRecord>) -> OwnedValue {
-    let indexes: OwnedValue = indexes.map(|index| Document::new(&index.specification).into()).collect();
+fn is_same_index(left: &IndexRecord, right: &IndexRecord) -> bool {
+    left.id == right.id && left.get_name() == right.get_name()
+}
+
+fn list_specifications(indexes: &[&IndexRecord]) -> OwnedValue {
+    let indexes: OwnedValue = indexes.iter().map(|index| Document::new(&index.specification).into()).collect();
     build_document! { "indexes" => indexes.as_value() }
 }
 
@@ -151,6 +155,22 @@ impl Statement<'_> {
         })
     }
 
+    /// Records a `collMod` of `previous`. `change` is its `operationDescription`.
+    pub fn capture_modification(
+        &self,
+        previous: &Collection<'_>,
+        change: &OwnedValue,
+        index_options: Value<'_>,
+    ) -> Result<()> {
+        let (name, mut options) = (&previous.record.name, Writer::default());
+        options.append("uuid", Value::Binary(UUID_SUBTYPE, &self.derive_uuid(name)));
+        options.append_fields(Document::new(&previous.build_options()?));
+        let state =
+            build_document! { "collectionOptions" => options.into_value().as_value(), "indexOptions" => index_options };
+        let [subject, previous] = [change, &state].map(|fields| fields.as_document().as_bytes());
+        self.append_event(Event { subject, previous, ..Event::new(EventKind::Modify, name) })
+    }
+
     /// Records the difference between two definitions of a collection, and starts recording if `current` requires it.
     pub fn capture_definition(&self, previous: Option<&Collection<'_>>, current: &Collection<'_>) -> Result<()> {
         if current.record.requires_recording() {
@@ -159,55 +179,59 @@ impl Statement<'_> {
         if !self.is_recording_changes() {
             return Ok(());
         }
-        let append_event = |kind, subject: &OwnedValue, previous: &[u8]| {
-            let subject = subject.as_document().as_bytes();
-            self.append_event(Event { subject, previous, ..Event::new(kind, &current.record.name) })
-        };
         let (options, mut subject) = (current.build_options()?, Writer::default());
-        let previous_options = previous.map(Collection::build_options).transpose()?.unwrap_or_default();
-        let (options, previous_options) = (Document::new(&options), previous.map(|_| Document::new(&previous_options)));
-        for (name, value) in
-            options.iter().filter(|(name, value)| previous_options.unwrap_or_default().get(name) != *value)
-        {
-            subject.append(name, value);
-        }
-        let append_modification = |subject: &OwnedValue, index_options: Value<'_>| {
-            let mut collection_options = Writer::default();
-            collection_options.append("uuid", Value::Binary(UUID_SUBTYPE, &self.derive_uuid(&current.record.name)));
-            collection_options.append_fields(previous_options.unwrap_or_default());
-            let state = build_document! {
-                "collectionOptions" => collection_options.into_value().as_value(), "indexOptions" => index_options,
-            };
-            append_event(EventKind::Modify, subject, state.as_document().as_bytes())
-        };
-        if previous.is_none() {
+        let Some(previous) = previous else {
+            subject.append_fields(Document::new(&options));
             subject.append("idIndex", current.get_primary_index().build_specification().as_value());
-            append_event(EventKind::Create, &subject.into_value(), &[])?;
-        } else if previous_options.map(Document::as_bytes) != Some(options.as_bytes()) {
-            append_modification(&subject.into_value(), Value::Missing)?;
+            self.append_definition_event(EventKind::Create, current, &subject.into_value())?;
+            return self.capture_new_indexes(&[], current);
+        };
+        let previous_options = previous.build_options()?;
+        if options != previous_options {
+            let is_changed = |(name, value): &(&[u8], Value<'_>)| Document::new(&previous_options).get(name) != *value;
+            Document::new(&options).iter().filter(is_changed).for_each(|(name, value)| subject.append(name, value));
+            self.capture_modification(previous, &subject.into_value(), Value::Missing)?;
         }
-        let (previous_indexes, indexes) =
-            (previous.map_or(&[][..], |previous| &previous.record.indexes), &current.record.indexes);
-        let is_same =
-            |left: &IndexRecord, right: &IndexRecord| left.id == right.id && left.get_name() == right.get_name();
-        for index in previous_indexes {
-            match indexes.iter().find(|other| is_same(index, other)) {
-                None => append_event(EventKind::DropIndexes, &list_specifications([index].into_iter()), &[])?,
+        for index in &previous.record.indexes {
+            match current.record.indexes.iter().find(|other| is_same_index(index, other)) {
+                None => {
+                    self.append_definition_event(EventKind::DropIndexes, current, &list_specifications(&[index]))?
+                }
                 Some(changed) if changed.get_ttl_seconds() != index.get_ttl_seconds() => {
                     let [previous_seconds, seconds] =
                         [index, changed].map(|index| index.get_ttl_seconds().map_or(Value::Missing, Value::Int64));
                     let change = build_document! { "name" => index.get_name(), "expireAfterSeconds" => seconds };
-                    let previous_state = build_document! { "expireAfterSeconds" => previous_seconds };
-                    append_modification(&build_document! { "index" => change.as_value() }, previous_state.as_value())?;
+                    let state = build_document! { "expireAfterSeconds" => previous_seconds };
+                    self.capture_modification(
+                        previous,
+                        &build_document! { "index" => change.as_value() },
+                        state.as_value(),
+                    )?;
                 }
                 Some(_) => {}
             }
         }
-        let added = indexes.iter().filter(|index| !previous_indexes.iter().any(|other| is_same(index, other)));
-        match added.clone().next() {
-            Some(_) => append_event(EventKind::CreateIndexes, &list_specifications(added), &[]),
-            None => Ok(()),
+        self.capture_new_indexes(&previous.record.indexes, current)
+    }
+
+    fn capture_new_indexes(&self, previous_indexes: &[IndexRecord], current: &Collection<'_>) -> Result<()> {
+        let is_new = |index: &&IndexRecord| !previous_indexes.iter().any(|other| is_same_index(index, other));
+        match &Vec::from_iter(current.record.indexes.iter().filter(is_new))[..] {
+            [] => Ok(()),
+            indexes => self.append_definition_event(EventKind::CreateIndexes, current, &list_specifications(indexes)),
         }
+    }
+
+    fn append_definition_event(
+        &self,
+        kind: EventKind,
+        collection: &Collection<'_>,
+        subject: &OwnedValue,
+    ) -> Result<()> {
+        self.append_event(Event {
+            subject: subject.as_document().as_bytes(),
+            ..Event::new(kind, &collection.record.name)
+        })
     }
 
     /// Makes this commit the first one of the history, unless the database records its changes already.

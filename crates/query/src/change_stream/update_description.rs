@@ -86,8 +86,10 @@ pub(super) fn describe_update(
         disambiguated_paths: Writer::default(),
     };
     differ.compare_documents(previous, document, &[&tree])?;
-    // The constant stands for the framing of MongoDB's oplog entry, which decides the same for small documents.
-    if differ.is_pipeline && differ.get_size_bytes() + 15 >= document.as_bytes().len() {
+    // This estimates the size of MongoDB's oplog entry, which has some framing, and a shorter form of a truncation.
+    if differ.is_pipeline
+        && differ.get_size_bytes() - differ.truncated_arrays.get_size_bytes() / 2 + 15 >= document.as_bytes().len()
+    {
         return Ok(None);
     }
     let description = build_document! {

@@ -104,6 +104,9 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     if !get_option(command, "index").is_missing() {
         change_expiry(collection, command.get("index").require_document("index")?, &mut record, &mut reply)?;
     }
+    if record == *collection.record {
+        statement.capture_modification(collection, &Writer::default().into_value(), Value::Missing)?;
+    }
     statement.define_collection(record)?;
     Ok(StatementOutput::from_reply(reply))
 }
