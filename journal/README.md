@@ -45,6 +45,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Queries
 
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
+- [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
 - [Work and memory inside a statement](queries/statement-metering.md): making a statement interruptible, and counting its memory.
 - [Bugs](queries/bugs.md)
@@ -61,6 +62,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
+- [Spreading a failure over many stores](replication/failure-spread.md): one survivor took all leaders of a killed store.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
