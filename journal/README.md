@@ -56,6 +56,10 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
+## Change streams
+
+- [The change history is rows of the watched database](streams/change-history.md): positions that survive moves, at no cost to other databases.
+
 ## Replication
 
 - [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
