@@ -76,6 +76,10 @@ def judge_notes_after_crash(database: Database, stores: list[Node], acknowledged
     return stored_count == acknowledged_count, f"{acknowledged_count=}, {stored_count=}, {is_ready=}, {error_count=}"
 
 
+# The log keeps this much, and one more segment, as spares.
+SPARE_SEGMENT_ARGUMENTS = ("--set", f"raft_log.checkpoint_log_bytes={256 << 20}")
+
+
 def release_segments_after_burst(cluster: Cluster, should_fail_sync: bool) -> Verdict:
     stores, database, segment_bytes = start_stores(cluster), cluster.create_database(), 16 << 20
 
@@ -106,14 +110,14 @@ def release_segments_after_burst(cluster: Cluster, should_fail_sync: bool) -> Ve
 
 
 @pytest.mark.slow
-@define_case()
+@define_case(cluster_arguments=SPARE_SEGMENT_ARGUMENTS)
 def check_failed_sync_of_log_directory(cluster: Cluster) -> Verdict:
     """Acknowledged writes survive SIGKILL of all stores, each of which had one failed directory sync much earlier."""
     return release_segments_after_burst(cluster, should_fail_sync=True)
 
 
 @pytest.mark.slow
-@define_case()
+@define_case(cluster_arguments=SPARE_SEGMENT_ARGUMENTS)
 def check_failed_sync_of_log_directory_control(cluster: Cluster) -> Verdict:
     """Acknowledged writes survive SIGKILL of all stores."""
     return release_segments_after_burst(cluster, should_fail_sync=False)

@@ -5,7 +5,7 @@
 //!
 //! Every other run is kept larger than all newer ones together. The number of runs, and of times that a row is
 //! rewritten, is then logarithmic in the size of its keyspace and independent of the shard's.
-//! `journal/checkpoint-cost.md` compares other thresholds.
+//! `journal/storage/checkpoint-cost.md` compares other thresholds.
 
 use super::keyspace::{Image, sum_raw_bytes};
 use super::segment::{SegmentMap, SegmentUsage};
