@@ -1,0 +1,87 @@
+# The cost and the timing of checkpoints
+
+## The problem
+
+With 100,000 active databases, a checkpoint finds about 3 KB of changes in each. It read, merged and compressed the newest
+runs of every one, which took 75 us per transaction over three replicas. All shards also reached the age limit together, on
+all replicas, and throughput halved for 6 s.
+
+A transaction applies 1.1 KB. The floor per replica is about 3.5 us: 0.3 to append it, 2.3 to compress it once, and 0.9 to
+write it. The goal was 11 us for three.
+
+## The design
+
+| Part | Choice |
+| --- | --- |
+| Apply | One arena per shard and checkpoint, with a chain per keyspace. No tree unless a snapshot reads the rows. |
+| Small changes | An uncompressed delta, appended without a read. |
+| Merging deltas | A quarter of the key range per checkpoint. Segments are in key order, so the reads are sequential. |
+| Larger runs | Merged when the newer ones together reach their size, instead of when the next one reaches half of it. |
+| Interval | The engine writes its largest shard at a memory threshold. The log's limit, now 768 MiB, is a backstop. |
+| Phase | Shards take turns, and each turn is early by up to 40% of the interval. A hash of the clock is the random source. |
+
+No stored format changed. A shared delta file with its own index was not built: it would save only the descriptors, 2% of
+the bytes, and erasure, scrub and moves would each need a second path. Neither was merging on one replica only, which needs
+equal files on all of them.
+
+## Each change's gain
+
+`wide` at a tenth of its size, with all servers on 3 cores of a busy machine. Single runs of 30 s, in us of the three stores'
+threads per transaction. The figures include the generator's final check of the data.
+
+| Cumulative | Saturated: background, workers | 3,600/s: background, workers | p99 at 3,600/s, ms |
+| --- | --- | --- | --- |
+| Before | 77, 254 | 77, 378 | 99 |
+| The arena, deltas and `crc-fast` | 39, 276 | 36, 388 | 34 |
+| [Working sets](working-sets.md) | 38, 223 | 33, 330 | 22 |
+| Turns, the longer log, jemalloc, and changes outside the engine | 29, 231 (20 s) | 24, 336 | 23 |
+
+Deltas alone make reads dearer, because there are more runs. Turns were not timed alone. With databases of 4 MB, the
+background threads went from 29 and 25 us to 17 and 18, and on `cold` from 120 and 116 to 38 and 42.
+
+An earlier prototype timed the first parts apart, with `storage_benchmark follower` on 25,000 databases of 64 KB, per replica:
+
+| Cumulative | Jobs, us in three runs | Written per byte applied |
+| --- | --- | --- |
+| Before | 19.4, 17.5, 19.2 | 3.2 |
+| The arena | 17.2, 15.3, 17.9 | 3.2 |
+| Deltas, lazier merges and `crc-fast` | 12.5, 11.1, 12.1 | 2.4 |
+| Three times the log | 8.9, 7.5, 9.1 | 1.6 |
+
+At full size on 9 cores of an idle machine, in the first two minutes of load, the background threads took 14 to 17 us at
+saturation and 31 to 40 us at 60 to 75% of it. The goal is missed.
+
+## Pacing the job
+
+We expected checkpoints to be most of the tail, and tried a sleep of 250 us after every six blocks, and no checkpoints at all.
+Each cell is the p99 in ms of one step of 12 s, at full size. The first run's host was disturbed.
+
+| Rate | Unchanged | With the sleep | No checkpoints |
+| --- | --- | --- | --- |
+| 11,300/s, in this order | 38 | 38 | 29 |
+| 16,400/s, the sleep first | 66 | 28 | 89 |
+
+The tail remains without checkpoints, and the p99 of a sync was 1 ms throughout the second run. So these runs show neither
+that checkpoints cause the tail nor that the sleep helps, and it was not kept. The job only yields its CPU.
+
+## What did not help in the prototype
+
+| Attempt | Bytes written per byte applied |
+| --- | --- |
+| Deltas with the old size ratio | 2.7 against 1.7, and with the old interval 4.2, which is worse than no deltas |
+| A rotation of 6 checkpoints instead of 4 | 11% less, for 0.6 more reads per cold database |
+| Compressing at 16 KiB instead of 32 | 13% less, and no less CPU time. 24 KiB was chosen |
+| Dead bytes up to half of the live ones | 6% less, for 12% more disk |
+
+## The log's syncs
+
+For the prototype, three threads synced 120 KiB every 2 ms, while three others each wrote and deleted 96 MiB per second, on
+ext4 with `discard`. The wrong guess was that the writes disturb the log. Most of it was the discard of a deleted segment.
+
+| Segments | p99 of a sync, ms |
+| --- | --- |
+| None | 0.9, 1.7, 2.2 |
+| A sync every 2 MiB | 7.0, 7.9 |
+| `sync_file_range` every 256 KiB | 8.3 |
+| **The same, and truncated in steps of 4 MiB** | 2.7 |
+| The same, with recycled files, which keep erased rows | 1.9, 1.5 |
