@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 
 const HISTORY_LOST: i32 = 286;
 const CURSOR_NOT_FOUND: i32 = 43;
+/// Half of the default retention. No run lasts for the other half.
+const MIN_EXPIRING_CLOCK_ERROR_MS: i64 = 1_800_000;
 
 /// The event of one append.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,7 @@ pub struct StreamRecord {
     /// The highest token of an event or a batch.
     token: String,
     events: Vec<AppendEvent>,
-    /// A quorum override or `compact` has ended the stream.
+    /// A quorum override, `compact` or a majority of wrong clocks has ended the stream.
     is_lost: bool,
 }
 
@@ -87,6 +89,7 @@ impl Watcher<'_> {
         let result = self.driver.run_command(self.database, &command).await;
         let has_loss = simulation.history.borrow().may_have_lost_commit(0);
         let may_be_compacted = simulation.history.borrow().databases[self.database].may_be_compacted;
+        let may_be_expired = simulation.history.borrow().may_have_wrong_clock_majority(MIN_EXPIRING_CLOCK_ERROR_MS);
         let cursor = match &result {
             Ok(reply) => reply.get_document("cursor").unwrap(),
             Err(failure) => {
@@ -94,7 +97,8 @@ impl Watcher<'_> {
                     || matches!(failure, Failure::NoReply | Failure::NotSent)
                     || failure.get_code() == Some(CURSOR_NOT_FOUND)
                     || (failure.is_transient() && self.cursor_id.is_none());
-                self.record.is_lost = (has_loss || may_be_compacted) && failure.get_code() == Some(HISTORY_LOST);
+                self.record.is_lost =
+                    (has_loss || may_be_compacted || may_be_expired) && failure.get_code() == Some(HISTORY_LOST);
                 assert!(is_resumable || self.record.is_lost, "a change stream has failed with {failure:?}: {command}");
                 self.cursor_id = None;
                 simulation.sleep_up_to(200 * MILLISECOND).await;

@@ -191,6 +191,18 @@ impl History {
         self.losses.iter().find(|loss| loss.region.is_some())
     }
 
+    /// Returns whether a majority of a shard's clocks may have been ahead, or behind, by more than `min_error_ms`.
+    pub fn may_have_wrong_clock_majority(&self, min_error_ms: i64) -> bool {
+        let count_wrong_stores = |stores: &BTreeMap<String, Vec<(u64, i64)>>, sign: i64| {
+            stores
+                .values()
+                .filter(|changes| changes.iter().any(|(_, offset_ms)| sign * offset_ms > min_error_ms))
+                .count()
+        };
+        let mut regions = self.clock_changes.values();
+        regions.any(|stores| [1, -1].iter().any(|sign| count_wrong_stores(stores, *sign) >= self.min_majority_count))
+    }
+
     /// Returns the earliest time at which `store_count` stores of one region may all have reached `date_ms`.
     pub fn find_earliest_time(&self, date_ms: i64, store_count: usize) -> u64 {
         // A leader rounds the readings of the other stores up.

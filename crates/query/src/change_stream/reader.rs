@@ -265,7 +265,7 @@ impl Reader<'_, '_> {
     /// Reads the events after `offset`, and returns whether the batch had room for all of them.
     fn read_commit(&mut self, time: CommitTime, commit: &CommitRow, mut offset: u32) -> Result<bool> {
         let (statement, nonce) = (self.statement, commit.get_nonce());
-        if offset < commit.size_bytes && time.to_unix_ms() < statement.context.now_ms - statement.get_retention_ms() {
+        if offset < commit.size_bytes && statement.has_commit_expired(time, commit) {
             return Err(build_trimmed_error());
         }
         if self.is_full() {

@@ -37,6 +37,14 @@ impl Statement<'_> {
         seconds.max().flatten().map_or(DEFAULT_RETENTION_MS, |seconds| seconds.saturating_mul(1000))
     }
 
+    /// Like the expiry of a document, this needs the clocks of a majority of the shard's replicas.
+    pub(super) fn has_commit_expired(&self, time: CommitTime, commit: &CommitRow) -> bool {
+        // Commit times never decrease, so they stay ahead after a wrong clock is corrected. That must not delay erasure.
+        let is_ahead = time.to_unix_ms() > self.context.now_ms.saturating_add(DEFAULT_RETENTION_MS);
+        let time_ms = if is_ahead { commit.batch.time_ms } else { time.to_unix_ms() };
+        time_ms < self.get_expiry_time_ms() - self.get_retention_ms()
+    }
+
     fn read_watch_time_ms(&self) -> Result<Option<i64>> {
         self.keyspace.get(WATCH_TIME_KEY)?.map(|row| decode_row(&row)).transpose()
     }
@@ -67,7 +75,7 @@ impl Statement<'_> {
         {
             self.change_definitions(|definitions| definitions.history_state = HistoryState::Deleting)?;
         }
-        let (erases_all, min_time_ms) = (erases_all || !self.is_recording_changes(), time_ms - self.get_retention_ms());
+        let erases_all = erases_all || !self.is_recording_changes();
         let min_total_bytes = row.head.commit.get_total_bytes().saturating_sub(self.context.limits.max_history_bytes);
         let (budget, mut trimmed_key) = (StepBudget::new(self.context.limits.max_step_bytes), None);
         // The range excludes later commits, which must not conflict with this step.
@@ -76,7 +84,7 @@ impl Statement<'_> {
             let (time, commit) = (decode_commit_key(key), decode_row::<CommitRow>(&value)?);
             // A commit that exceeds the limit by itself stays until the next one, so that a waiting stream can read it.
             let is_above_limit = commit.previous_bytes < min_total_bytes && time < row.head.time;
-            if !erases_all && !is_above_limit && time.to_unix_ms() >= min_time_ms {
+            if !erases_all && !is_above_limit && !self.has_commit_expired(time, &commit) {
                 return Ok(false);
             }
             if let Some(key) = trimmed_key.replace(Bytes::copy_from_slice(key)) {

@@ -98,7 +98,8 @@ impl ServingCopy {
                     false => self.get_applied_view(shard),
                 };
                 let kind = ProgramKind::ReadChanges(request.clone());
-                let program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let mut program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                program.schema.max_expiry_time_ms = Some(shard.context.get_expiry_time_ms());
                 progress.timer.operation_time = shard.state.commit_clock.get_read_time(program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
                 (self.executor.run_program(shard, &view, &program, &mut ReadWriteSet::default(), reserve)?, false)
