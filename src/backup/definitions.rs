@@ -3,8 +3,8 @@
 use super::{CollectionDefinition, DatabaseHeader, SchemaDefinition};
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use hearthdb_document::{
-    Collation, Document, ExpiryScope, UNLIMITED_TTL_SECONDS, Value, Writer, compare_values, is_collation_declared,
-    resolve_declared_collation,
+    Collation, Document, ExpiryScope, UNLIMITED_TTL_SECONDS, Value, Writer, build_default_index_name, compare_values,
+    has_same_index_key, is_collation_declared, resolve_declared_collation,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,12 +48,12 @@ fn get_ttl_seconds(index: Document<'_>) -> Option<i64> {
 /// Returns the name that an index of a declaration gets.
 fn get_declared_name(declared: Document<'_>) -> String {
     let key = declared.get("key").as_document().unwrap_or_default();
-    let name_parts = key.iter_named().map(|(path, order)| format!("{path}_{}", order.to_f64().unwrap_or_default()));
-    declared.get("name").as_str().map_or_else(|| name_parts.collect::<Vec<_>>().join("_"), str::to_owned)
+    declared.get("name").as_str().map_or_else(|| build_default_index_name(key), str::to_owned)
 }
 
 fn has_equal_fields(left: Document<'_>, right: Document<'_>, names: &[&str]) -> bool {
     names.iter().all(|name| match *name {
+        "key" => has_same_index_key(left, right),
         "unique" | "sparse" => left.get(name).is_truthy() == right.get(name).is_truthy(),
         _ => compare_values(left.get(name), right.get(name), None).is_eq(),
     })

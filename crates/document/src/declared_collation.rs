@@ -4,10 +4,11 @@
 //! documents an index refuses or expires unless the schema says so. The two differ only if an earlier release has dropped
 //! a collated collection, or if a restore has given the schema to a database.
 
-use crate::{Collation, Document, Result, Value, compare_values};
+use crate::{Collation, Document, Result, Value, compare_values, has_same_index_key, is_text_index};
 
 fn has_same_key_and_filter(left: Document<'_>, right: Document<'_>) -> bool {
-    ["key", "partialFilterExpression"].iter().all(|name| compare_values(left.get(name), right.get(name), None).is_eq())
+    let [left_filter, right_filter] = [left, right].map(|index| index.get("partialFilterExpression"));
+    has_same_index_key(left, right) && compare_values(left_filter, right_filter, None).is_eq()
 }
 
 /// Returns whether both indexes have one collation. A specification omits the simple one, and has the defaults of any other.
@@ -41,7 +42,8 @@ pub fn resolve_declared_collation<'a>(
     options: Document<'a>,
     existing: impl Iterator<Item = Document<'a>>,
 ) -> Value<'a> {
-    if has_collation(&declared) {
+    // A text index inherits none.
+    if has_collation(&declared) || is_text_index(declared) {
         return declared.get("collation");
     }
     existing

@@ -14,7 +14,7 @@ use crate::collation::count_combining_mark_pairs;
 use crate::comparison::compare_metered;
 use crate::expression::ArrayOffsets;
 use crate::key_encoding::{KeyBuffer, append_integer_key, append_key_metered};
-use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, Value};
+use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, TextScore, Value};
 
 /// Work is reported to the meter once this much has accumulated.
 pub(crate) const WORK_REPORT_INTERVAL_NS: usize = 20_000;
@@ -62,6 +62,8 @@ impl<F: Fn(u64) -> Result<()>> ResourceMeter for F {
 /// The state of one statement.
 pub struct Environment<'a> {
     pub now_ms: i64,
+    /// That of the document that is being filtered or pushed through a pipeline. A stage that holds documents restores it.
+    pub text_score: Cell<TextScore>,
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
     meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
@@ -93,6 +95,7 @@ impl<'a> Environment<'a> {
     ) -> Self {
         Self {
             now_ms,
+            text_score: Cell::default(),
             regex_cache,
             meter,
             unreported_work_ns: Cell::new(0),

@@ -11,7 +11,7 @@ mod position;
 use std::sync::Arc;
 
 use crate::path::split_path;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value};
+use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, TextQuery, TextScore, Value};
 pub use parser::TypeSet;
 pub(crate) use parser::is_path_operator;
 
@@ -24,6 +24,8 @@ pub enum Filter<'a> {
     Field(&'a [u8], Predicate<'a>),
     Expression(Box<Expression<'a>>),
     Schema(Arc<JsonSchema<'a>>),
+    /// The scan evaluates it with its index, and leaves the result in `Environment::text_score`.
+    Text(TextQuery<'a>),
 }
 
 #[derive(Clone)]
@@ -75,6 +77,15 @@ impl<'a> Filter<'a> {
         }
     }
 
+    #[inline]
+    pub fn find_text_query(&self) -> Option<&TextQuery<'a>> {
+        match self {
+            Self::Text(query) => Some(query),
+            Self::And(filters) | Self::Or(filters) => filters.iter().find_map(Self::find_text_query),
+            _ => None,
+        }
+    }
+
     pub fn matches_document(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(3)?;
         match self {
@@ -84,6 +95,7 @@ impl<'a> Filter<'a> {
             Self::Not(filter) => Ok(!filter.matches_document(document, scope)?),
             Self::Expression(expression) => Ok(expression.evaluate(document, scope)?.as_value().is_truthy()),
             Self::Schema(schema) => Ok(schema.find_violation(document.into(), scope)?.is_none()),
+            Self::Text(_) => Ok(matches!(scope.environment.text_score.get(), TextScore::Matched(_))),
         }
     }
 
@@ -107,7 +119,7 @@ impl<'a> Filter<'a> {
             Self::And(filters) => try_all(filters, |filter| filter.matches_value(value, scope)),
             Self::Or(filters) => try_any(filters, |filter| filter.matches_value(value, scope)),
             Self::Not(filter) => Ok(!filter.matches_value(value, scope)?),
-            Self::Expression(_) | Self::Schema(_) => Ok(false),
+            Self::Expression(_) | Self::Schema(_) | Self::Text(_) => Ok(false),
         }
     }
 }

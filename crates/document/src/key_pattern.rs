@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::key_encoding::KeyBuffer;
 use crate::path::{follow_path, parse_array_index, split_path, validate_field_path};
 use crate::required_fields::PathVisitor;
-use crate::{Document, ErrorCode, OwnedValue, Result, Scope, Value, Writer, to_text};
+use crate::{Document, ErrorCode, OwnedValue, Result, Scope, TEXT_SCORE_PATH, Value, Writer, to_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyField<'a> {
@@ -89,11 +89,27 @@ impl<'a> KeyPattern<'a> {
 
     #[inline]
     pub fn parse_sort(specification: Document<'a>) -> Result<Self> {
+        Self::parse_fields(specification, false)
+    }
+
+    /// Like `parse_sort`, but also accepts `{$meta: "textScore"}`.
+    #[inline]
+    pub fn parse_query_sort(specification: Document<'a>) -> Result<Self> {
+        Self::parse_fields(specification, true)
+    }
+
+    #[inline]
+    fn parse_fields(specification: Document<'a>, allows_score: bool) -> Result<Self> {
         let mut fields = Vec::new();
         for (path, direction) in specification.iter() {
-            let is_descending = match direction.to_truncated_integer() {
-                Some(1) => false,
-                Some(-1) => true,
+            let (key_path, is_descending) = match direction.to_truncated_integer() {
+                Some(1) => (path, false),
+                Some(-1) => (path, true),
+                _ if let Some(("$meta", name)) =
+                    direction.as_document().and_then(Document::get_only_field).filter(|_| allows_score) =>
+                {
+                    crate::text::check_metadata_name(name).map(|()| (TEXT_SCORE_PATH, true))?
+                }
                 _ => {
                     let code = if direction.is_number() { 15975 } else { 15974 };
                     fail!((code), "the sort direction of '{}' must be 1 or -1, but is {direction}", to_text(path));
@@ -103,7 +119,7 @@ impl<'a> KeyPattern<'a> {
             if fields.len() == Self::MAX_FIELD_COUNT {
                 fail!(BadValue, "a sort can have at most {} fields", Self::MAX_FIELD_COUNT);
             }
-            fields.push(KeyField { path, is_descending });
+            fields.push(KeyField { path: key_path, is_descending });
         }
         Ok(Self { fields, is_sparse: false })
     }
@@ -147,7 +163,10 @@ impl<'a> KeyPattern<'a> {
         let mut states: SmallVec<[Progress<'_>; 4]> = SmallVec::new();
         for (index, field) in self.fields.iter().enumerate() {
             scope.environment.charge_work(10 + (document.as_bytes().len() + field.path.len()) / 32)?;
-            let position = follow_path(document, field.path);
+            let position = match field.path {
+                TEXT_SCORE_PATH => (scope.environment.text_score.get().to_value()?, None),
+                path => follow_path(document, path),
+            };
             multikey_fields |= u32::from(matches!(position.0, Value::Array(_) | Value::Undefined)) << index;
             states.push(Progress::new(position));
         }

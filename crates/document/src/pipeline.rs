@@ -16,7 +16,8 @@ pub use stream::{PipelineStream, StreamPosition};
 
 use crate::path::{get_nested_field, set_nested_field};
 use crate::{
-    Document, Expression, Filter, KeyPattern, Projection, RequiredFields, Result, Scope, Sorter, Value, Writer,
+    Document, Expression, Filter, KeyPattern, Projection, RequiredFields, Result, Scope, Sorter, TextScore, Value,
+    Writer,
 };
 
 /// Receives documents, and returns whether it accepts more.
@@ -57,14 +58,28 @@ impl<'a> Selection<'a> {
                 let pruned = self.required_fields.prune_document(Document::new(&document), scope)?;
                 let document = pruned.unwrap_or_else(|| crate::detach_document(document));
                 let size_bytes = document.len();
-                sorter.push(key, document, size_bytes)?;
+                sorter.push(key, (document, scope.environment.text_score.get()), size_bytes)?;
             }
             Ok(true)
         })?;
-        let documents = sorter.into_sorted()?.skip(self.skip);
-        crate::filter::try_all(documents, |document| scope.environment.charge_work(10).and_then(|()| sink(document)))
-            .map(drop)
+        emit_scored_documents(sorter.into_sorted()?.skip(self.skip), scope, sink)
     }
+}
+
+/// A document that a sort holds.
+type ScoredDocument = (Bytes, TextScore);
+
+fn emit_scored_documents(
+    documents: impl Iterator<Item = ScoredDocument>,
+    scope: &Scope<'_>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<()> {
+    crate::filter::try_all(documents, |(document, score)| {
+        scope.environment.text_score.set(score);
+        scope.environment.charge_work(10).and_then(|()| sink(document))
+    })?;
+    scope.environment.text_score.take();
+    Ok(())
 }
 
 /// The one document of each group that determines the output of a `$group`.

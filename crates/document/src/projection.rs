@@ -143,6 +143,8 @@ impl<'a, 's> Parser<'a, 's> {
             _ if is_flag && value.is_truthy() => Action::Include,
             _ if is_flag => Action::Exclude,
             Some(("$slice", operand)) if let Some(action) = parse_slice(operand) => action,
+            // It is neither an inclusion nor an exclusion.
+            Some(("$meta", _)) => return parse_expression(),
             Some(("$elemMatch", _)) if depth > 0 => fail!(31275, "Cannot use $elemMatch projection on a nested field"),
             Some(("$elemMatch", _)) => Action::ElementMatch(Box::new(Filter::parse_field(name, value, self.scope)?)),
             _ if value == Value::Document(Document::EMPTY) => {

@@ -1,6 +1,6 @@
 //! Changes a collection's definition, and brings its rows in line.
 
-use hearthdb_document::Result;
+use hearthdb_document::{Document, Result, is_text_index};
 
 use crate::keyspace::StepBudget;
 use crate::metadata::{CollectionRecord, IndexRecord, select_collation};
@@ -27,6 +27,14 @@ pub(crate) fn check_new_collection_name(name: &str) -> Result<()> {
 pub(crate) fn check_index_count(record: &CollectionRecord) -> Result<()> {
     if record.indexes.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes", record.name);
+    }
+    let mut text_indexes = record.indexes.iter().filter(|index| is_text_index(Document::new(&index.specification)));
+    if let (Some(first), Some(second)) = (text_indexes.next(), text_indexes.next()) {
+        let (name, first, second) = (&record.name, first.get_name(), second.get_name());
+        fail!(
+            IndexOptionsConflict,
+            "collection {name:?} can have only one text index, but would have {first:?} and {second:?}"
+        );
     }
     Ok(())
 }

@@ -11,8 +11,11 @@
 mod candidate;
 mod constraint;
 mod ranges;
+mod text;
 mod trial;
 mod union;
+
+use std::sync::Arc;
 
 use candidate::{Candidate, UNIQUE_SELECTIVITY};
 use constraint::{Constraint, Constraints, collect_constraints, evaluate_comparisons};
@@ -20,6 +23,8 @@ use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::{Comparison, Filter, Predicate, Result, Scope, Selection};
 pub(crate) use ranges::build_comparison_range;
 use smallvec::SmallVec;
+use text::TextPlan;
+pub(crate) use text::find_text_index;
 
 use crate::keyspace::{KeyRange, Keyspace};
 use crate::metadata::{Collection, Index};
@@ -56,6 +61,7 @@ pub(crate) struct Plan {
     pub is_collection_scan: bool,
     /// Its only bound is of a kind that often selects most of a collection, such as `$ne`.
     pub is_broad: bool,
+    pub text: Option<Arc<TextPlan>>,
 }
 
 impl Plan {
@@ -106,6 +112,9 @@ impl<'a> Planner<'a, '_> {
             scope.append_key(&mut key, *id, false)?;
             let ranges = KeyRanges::from_buf([KeyRange { start: key, end: None }]);
             return Ok(Plan { ranges, is_exact: true, ..Plan::default() });
+        }
+        if let (Some(query), Some(keyspace)) = (selection.filter.find_text_query(), self.keyspace) {
+            return self.plan_text_search(query, keyspace);
         }
         let plan = self.compare_indexes(&selection.filter)?;
         match (self.keyspace, self.hint) {

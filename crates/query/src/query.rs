@@ -8,7 +8,7 @@ use hearthdb_document::{
 use crate::description::PlanSummary;
 use crate::keyspace::Keyspace;
 use crate::metadata::{Collection, Index};
-use crate::planner::{Hint, Plan, Planner};
+use crate::planner::{Hint, Plan, Planner, find_text_index};
 use crate::scan::Scan;
 use crate::statement::Statement;
 
@@ -82,6 +82,9 @@ impl<'a> Query<'a> {
             }
             (Value::Document(_) | Value::String(_), None) => Ok(Hint::None),
             (Value::Document(_) | Value::String(_), Some(collection)) => match collection.find_indexes(hint)[..] {
+                [index] if index.text.is_some() => {
+                    fail!(BadValue, "a hint does not support the text index {:?}", index.name)
+                }
                 [index] => Ok(Hint::Index(index)),
                 [] => fail!(BadValue, "hint provided does not correspond to an existing index: {hint}"),
                 _ => fail!(IndexNotFound, "the hint {hint} matches several indexes; use the index's name"),
@@ -96,8 +99,8 @@ impl<'a> Query<'a> {
             return Err(build_natural_order_error());
         }
         Ok(Selection {
-            filter: Filter::parse(self.filter, scope)?,
-            sort: KeyPattern::parse_sort(self.sort)?,
+            filter: Filter::parse_query(self.filter, scope)?,
+            sort: KeyPattern::parse_query_sort(self.sort)?,
             skip: self.skip,
             limit: if self.limit == 0 { usize::MAX } else { self.limit },
             required_fields: RequiredFields::default(),
@@ -150,7 +153,10 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline(always)]
     fn choose_plan(&self, selection: &Selection<'_>, keyspace: Option<&Keyspace<'a>>) -> Result<Plan> {
-        let Some(collection) = self.collection else { return Ok(Plan::default()) };
+        let Some(collection) = self.collection else {
+            selection.filter.find_text_query().map(|_| find_text_index(None)).transpose()?;
+            return Ok(Plan::default());
+        };
         let planner = Planner { collection, selection, hint: self.hint, scope: &self.scope, keyspace };
         self.scope.environment.run_scoped(|| planner.plan_selection())
     }
@@ -181,7 +187,8 @@ impl<'s, 'a> Source<'s, 'a> {
     /// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
     pub fn find_distinct_index(&self, path: &[u8]) -> Option<&'s Index<'s>> {
         self.collection?.indexes.iter().find(|index| {
-            index.pattern.fields[0].path == path
+            index.text.is_none()
+                && index.pattern.fields[0].path == path
                 && !index.is_multikey_field(0)
                 && (!index.is_unique || index.pattern.fields.len() > 1)
                 && index.partial_filter.is_none()

@@ -40,10 +40,10 @@ impl Scan {
     #[inline]
     pub fn new(plan: Plan, selection: &Selection<'_>) -> Self {
         Self {
+            examined_key_count: plan.text.as_ref().map_or(0, |text| text.examined_key_count),
             plan,
             needs_documents: true,
             is_resumed: false,
-            examined_key_count: 0,
             examined_document_count: 0,
             stream_position: None,
             distinct_field_count: 0,
@@ -65,7 +65,8 @@ impl Scan {
 
     pub fn get_memory_bytes(&self) -> usize {
         let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
-        size_of::<Self>() + position_bytes + self.visited_bytes + self.plan.get_range_bytes()
+        let text_bytes = self.plan.text.as_ref().map_or(0, |text| text.get_memory_bytes());
+        size_of::<Self>() + text_bytes + position_bytes + self.visited_bytes + self.plan.get_range_bytes()
     }
 
     /// Lets a new scan omit documents that have the same value at `path` as one that it has yielded, where null equals a
@@ -111,6 +112,7 @@ impl Scan {
             return self.run_with_sort(source, selection, memory, sink);
         }
         while !self.is_exhausted() && self.read_range(source, selection, expected_count, memory, sink)? {}
+        source.scope.environment.text_score.take();
         Ok(())
     }
 
@@ -158,6 +160,7 @@ impl Scan {
         let distinct_index = if self.distinct_field_count > 0 { self.find_current_index(source) } else { None };
         let mut repetitions = distinct_index.map(|index| Repetitions::new(index, self.distinct_field_count));
         let expected_count = if repetitions.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
+        let range_index = self.plan.ranges.len().saturating_sub(1);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
@@ -187,7 +190,7 @@ impl Scan {
                     self.visited_bytes += size_bytes;
                     memory.grow(size_bytes)?;
                 }
-                self.examined_key_count += usize::from(!self.plan.is_collection_scan);
+                self.examined_key_count += usize::from(!self.plan.is_collection_scan && self.plan.text.is_none());
                 let mut document = value;
                 if is_primary || !self.plan.is_exact || (self.needs_documents && self.remaining_skip == 0) {
                     self.examined_document_count += 1;
@@ -198,6 +201,13 @@ impl Scan {
                     }
                 } else {
                     document = Bytes::from_static(Document::EMPTY.as_bytes());
+                }
+                if let Some(text) = &self.plan.text {
+                    scope.environment.text_score.set(text.match_document(
+                        range_index,
+                        Document::new(&document),
+                        scope,
+                    )?);
                 }
                 if !self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)? {
                     return Ok(true);

@@ -212,7 +212,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let suffix =
             if index.is_unique { &[] } else { &document_key[self.collection.get_primary_index().prefix.len()..] };
         let scope = statement.create_scope(&index.collation);
-        let multikey_fields = index.pattern.generate_keys(document, &index.prefix, &scope, &mut |mut key| {
+        let multikey_fields = index.generate_keys(document, &scope, &mut |mut key| {
             key.extend_from_slice(suffix);
             memory.grow(size_of::<KeyBuffer>() + measure_heap_bytes(&key))?;
             keys.push(key);
@@ -333,8 +333,10 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 }
 
 fn has_same_indexed_fields(index: &Index<'_>, previous: Document<'_>, document: Document<'_>) -> bool {
-    let mut names = index.pattern.fields.iter().map(|field| split_path(field.path).0);
-    index.partial_filter.is_none() && names.all(|name| previous.get(name) == document.get(name))
+    let is_unchanged = |path: &[u8]| previous.get(split_path(path).0) == document.get(split_path(path).0);
+    index.partial_filter.is_none()
+        && index.pattern.fields.iter().all(|field| is_unchanged(field.path))
+        && !index.may_change_terms(is_unchanged)
 }
 
 /// Refuses an `_id` that a filter would mistake for an operator.

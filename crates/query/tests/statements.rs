@@ -55,7 +55,7 @@ fn apply_the_rules_of_transactions_and_retryable_writes() {
 fn refuse_unsupported_features_by_name() {
     let mut database = create_items(1, 0);
     database.check_error("{find: 'items', tailable: true}", 40415, "tailable");
-    database.check_error("{find: 'items', filter: {$text: {$search: 'a'}}}", 238, "$text");
+    database.check_error("{find: 'items', filter: {$where: 'true'}}", 238, "$where");
     database.check_error("{aggregate: 'items', pipeline: [{$out: 'other'}]}", 40324, "$out");
     database.check_error(&build_evaluation("{$function: {}}"), 168, "$function");
     database.check_error("{create: 'log', capped: true, size: 1000}", 40415, "capped");

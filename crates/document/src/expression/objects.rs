@@ -6,6 +6,7 @@ use super::operator::{Call, Operator, Signature, UNARY, VARIADIC, propagate_null
 use crate::{CowValue, OwnedValue, Result, Scope, Value, Writer, build_document};
 
 pub(super) const OPERATORS: &[Operator] = &[
+    Operator::new("$meta", UNARY, |call| Ok(call.scope.environment.text_score.get().to_value()?.into())),
     Operator::new("$mergeObjects", VARIADIC, super::numbers::accumulate_operands),
     Operator::new("$objectToArray", UNARY, |call| {
         propagate_null!(call, [0]);

@@ -178,6 +178,7 @@ impl<'a> Node<'a> {
             "$and" => Self::parse_all(operand.iter_flattened(), scope).map(Self::And),
             "$or" => Self::parse_all(operand.iter_flattened(), scope).map(Self::Or),
             "$ifNull" => Self::parse_positional(name, operand, (2, usize::MAX), scope).map(Self::IfNull),
+            "$meta" => crate::text::check_metadata_name(operand).and_then(|()| Self::parse_call(name, operand, scope)),
             "$cond" | "$switch" => Self::parse_conditional(name, operand, scope),
             "$let" | "$map" | "$filter" | "$reduce" => Self::parse_binding_operator(name, operand, scope),
             _ => Self::parse_call(name, operand, scope),

@@ -6,7 +6,7 @@ use super::{Filter, Predicate};
 use crate::path::is_reference_field;
 use crate::regex::split_regex;
 use crate::value::TYPE_NAMES;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value, to_text};
+use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, TextQuery, Value, to_text};
 
 /// A set of BSON element types.
 #[derive(Clone, Copy)]
@@ -87,22 +87,35 @@ fn is_operator_document(document: Document<'_>) -> bool {
     document.starts_with_operator() && !document.iter_elements().take(1).any(|element| is_reference_field(element.name))
 }
 
+struct Permissions {
+    allows_expression: bool,
+    /// It becomes false with the first `$text`.
+    allows_text: bool,
+}
+
 impl<'a> Filter<'a> {
+    /// Parses a filter that no text index serves, such as a validator.
     pub fn parse(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, true, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_text: false }, scope)
     }
 
-    /// Parses a filter on an array element, in which `$expr` is not allowed.
+    /// Parses a filter that selects the documents of a collection.
+    #[inline]
+    pub fn parse_query(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_text: true }, scope)
+    }
+
+    /// Parses a filter on an array element.
     pub(crate) fn parse_nested(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, false, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: false, allows_text: false }, scope)
     }
 
-    fn parse_document(specification: Document<'a>, is_top_level: bool, scope: &Scope<'_>) -> Result<Self> {
+    fn parse_document(specification: Document<'a>, permissions: &mut Permissions, scope: &Scope<'_>) -> Result<Self> {
         let mut conjunction = Self::default();
         for (name, value) in specification.iter() {
             conjunction.add_conjunct(match name {
                 [b'$', ..] if !is_reference_field(name) => {
-                    Self::parse_pathless(to_text(name), value, is_top_level, scope)?
+                    Self::parse_pathless(to_text(name), value, permissions, scope)?
                 }
                 _ => Self::parse_field(name, value, scope)?,
             });
@@ -129,7 +142,12 @@ impl<'a> Filter<'a> {
         Self::Not(Box::new(self))
     }
 
-    fn parse_pathless(operator: &str, operand: Value<'a>, is_top_level: bool, scope: &Scope<'_>) -> Result<Self> {
+    fn parse_pathless(
+        operator: &str,
+        operand: Value<'a>,
+        permissions: &mut Permissions,
+        scope: &Scope<'_>,
+    ) -> Result<Self> {
         scope.environment.charge_work(30)?;
         Ok(match operator {
             "$and" | "$or" | "$nor" => {
@@ -137,7 +155,7 @@ impl<'a> Filter<'a> {
                 for branch in operand.as_array().unwrap_or_default().iter_values() {
                     let Value::Document(branch) = branch else { fail!(BadValue, "{operator} entries must be objects") };
                     scope.environment.charge_syntax_node()?;
-                    let filter = Self::parse_document(branch, is_top_level, scope)?;
+                    let filter = Self::parse_document(branch, permissions, scope)?;
                     // Each enclosing `$and` moves the conjuncts again.
                     scope.environment.charge_work(10 * filter.get_conjuncts().len())?;
                     filters.push(filter);
@@ -145,6 +163,9 @@ impl<'a> Filter<'a> {
                 match operator {
                     _ if filters.is_empty() => fail!(BadValue, "{operator} must be a nonempty array"),
                     "$or" => Self::build_disjunction(filters),
+                    "$nor" if filters.iter().any(|filter| filter.find_text_query().is_some()) => {
+                        fail!(BadValue, "$text is not allowed in $nor")
+                    }
                     "$nor" => Self::build_disjunction(filters).negate(),
                     _ => filters.into_iter().fold(Self::default(), |mut conjunction, filter| {
                         conjunction.add_conjunct(filter);
@@ -152,7 +173,7 @@ impl<'a> Filter<'a> {
                     }),
                 }
             }
-            "$expr" if is_top_level => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
+            "$expr" if permissions.allows_expression => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
             "$expr" => fail!(BadValue, "$expr can only be applied to the top-level document"),
             "$jsonSchema" => Self::Schema(Arc::new(JsonSchema::parse(operand.require_document(operator)?, scope)?)),
             "$alwaysTrue" | "$alwaysFalse"
@@ -162,7 +183,9 @@ impl<'a> Filter<'a> {
             }
             "$comment" | "$alwaysTrue" => Self::default(),
             "$alwaysFalse" => Self::Or(Vec::new()),
-            "$text" | "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
+            "$text" if std::mem::take(&mut permissions.allows_text) => Self::Text(TextQuery::parse(operand)?),
+            "$text" => fail!(BadValue, "$text is allowed only once, and only on the top-level document of a query"),
+            "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
             _ => fail!(BadValue, "unknown top level operator: {operator}"),
         })
     }

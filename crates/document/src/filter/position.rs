@@ -43,7 +43,7 @@ impl Filter<'_> {
                 try_any(filters, |filter| filter.has_condition_on(array_path, scope))
             }
             Self::Not(filter) => filter.has_condition_on(array_path, scope),
-            Self::Expression(_) | Self::Schema(_) => Ok(false),
+            Self::Expression(_) | Self::Schema(_) | Self::Text(_) => Ok(false),
         }
     }
 

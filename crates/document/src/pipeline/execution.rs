@@ -5,7 +5,9 @@ use bytes::Bytes;
 
 use super::group::Groups;
 use super::lookup::JoinStrategy;
-use super::{Context, DocumentSink, Pipeline, Stage, Transform, finish_document};
+use super::{
+    Context, DocumentSink, Pipeline, ScoredDocument, Stage, Transform, emit_scored_documents, finish_document,
+};
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
 use crate::{ArrayBuilder, Document, Filter, Result, Scope, Sorter, Writer};
@@ -26,7 +28,7 @@ enum State<'s> {
     Empty,
     /// The number of input documents so far.
     Count(usize),
-    Sort(Sorter<'s, Bytes>),
+    Sort(Sorter<'s, ScoredDocument>),
     Group(Box<Groups<'s>>),
     Join(JoinStrategy<'s>),
     /// The documents with their partition keys.
@@ -215,7 +217,7 @@ impl<'s> Step<'s> {
                     _ => KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()),
                 };
                 let size_bytes = document.len();
-                sorter.push(key, crate::detach_document(document), size_bytes)?;
+                sorter.push(key, (crate::detach_document(document), scope.environment.text_score.get()), size_bytes)?;
             }
             (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
             (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,
@@ -243,10 +245,7 @@ impl<'s> Step<'s> {
                 writer.append(name, count);
                 emit(writer.into_bytes().into()).map(drop)
             }
-            (_, State::Sort(sorter)) => try_all(sorter.into_sorted()?, |document| {
-                scope.environment.charge_work(10).and_then(|()| emit(document))
-            })
-            .map(drop),
+            (_, State::Sort(sorter)) => emit_scored_documents(sorter.into_sorted()?, scope, emit),
             (Stage::Group(group), State::Group(groups)) => group.emit_groups(*groups, emit),
             (Stage::Window(window), State::Window(sorter)) => window.emit_partitions(sorter, scope, emit),
             (Stage::UnionWith(subquery), _) if !self.is_closed => subquery.run(context, emit),

@@ -100,8 +100,9 @@ impl<'a> Lookup<'a> {
         let scope = &scope.with_variables(&declared);
         let shared_count = if join_paths.is_none() { count_shared_stages(stages, &declared, scope)? } else { None };
         let subquery = Subquery::parse(from, stages.iter_values().take(shared_count.unwrap_or(usize::MAX)), scope)?;
-        let correlated_stages =
-            shared_count.map(|count| Pipeline::parse(stages.iter_values().skip(count), scope)).transpose()?;
+        let correlated_stages = shared_count
+            .map(|count| Pipeline::parse_continuation(stages.iter_values().skip(count), scope))
+            .transpose()?;
         Ok(Self { subquery, correlated_stages, join_paths, variables, output_path: parse_path(output_path, "as")? })
     }
 
@@ -145,7 +146,10 @@ impl<'a> Lookup<'a> {
             (None, None) => self.subquery.run(Context { reader, scope: inner_scope }, sink),
         };
         let mut results = ArrayBuilder::new(scope.environment);
-        scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)))?;
+        let text_score = scope.environment.text_score.take();
+        let outcome = scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)));
+        scope.environment.text_score.set(text_score);
+        outcome?;
         let results = results.into_value();
         scope.environment.prepare_copy(document.as_bytes().len() + 2 * results.get_heap_bytes())?;
         finish_document(set_nested_field(document, self.output_path, results.as_value()), scope)
@@ -251,14 +255,14 @@ fn count_shared_stages(stages: Document<'_>, variables: &[Variable<'_>], scope: 
     Ok(Some(stages.iter_elements().count()))
 }
 
-/// Returns false only if `specification` refers to none of `variables` and uses no random numbers.
+/// Returns false only if `specification` refers to none of `variables` and uses neither random numbers nor text scores.
 fn may_vary(specification: Value<'_>, variables: &[Variable<'_>], scope: &Scope<'_>) -> Result<bool> {
     scope.environment.charge_work(20 + 3 * variables.len())?;
     if let Value::String([b'$', b'$', reference @ ..]) = specification {
         return Ok(variables.iter().any(|variable| reference.starts_with(variable.0)));
     }
     try_any(specification.as_container().unwrap_or_default().iter(), |(name, value)| {
-        Ok(matches!(name, b"$rand" | b"$sample") || may_vary(value, variables, scope)?)
+        Ok(matches!(name, b"$rand" | b"$sample" | b"$text") || may_vary(value, variables, scope)?)
     })
 }
 

@@ -29,7 +29,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Like `optimize`, for a pipeline whose input is no collection. Returns the fields that it reads.
-    pub(super) fn optimize_stages(&mut self, scope: &Scope<'_>) -> Result<RequiredFields<'a>> {
+    pub fn optimize_stages(&mut self, scope: &Scope<'_>) -> Result<RequiredFields<'a>> {
         self.reorder_stages(scope)?;
         self.drop_unused_fields(RequiredFields::ALL, scope)
     }

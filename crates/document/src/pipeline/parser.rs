@@ -12,7 +12,21 @@ use crate::{Document, Expression, Filter, KeyField, KeyPattern, Projection, Resu
 const MAX_STAGE_COUNT: usize = 200;
 
 impl<'a> Pipeline<'a> {
+    /// Parses stages whose input is a collection.
     pub fn parse(specifications: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_stages(specifications, true, scope)
+    }
+
+    /// Parses stages whose input is the output of another.
+    pub fn parse_continuation(specifications: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_stages(specifications, false, scope)
+    }
+
+    fn parse_stages(
+        specifications: impl Iterator<Item = Value<'a>>,
+        reads_collection: bool,
+        scope: &Scope<'_>,
+    ) -> Result<Self> {
         let (mut pipeline, mut stage_count) = (Self::default(), 0);
         for specification in specifications {
             let previous_length = pipeline.stages.len();
@@ -22,7 +36,10 @@ impl<'a> Pipeline<'a> {
             scope.environment.charge_syntax_node()?;
             let used_bytes = scope.environment.get_used_memory_bytes();
             pipeline.stages.push(Stage::parse(name, operand, scope)?);
-            if name == "$match" {
+            if let Some(Stage::Match(filter)) = pipeline.stages.last() {
+                if filter.find_text_query().is_some() && !(reads_collection && previous_length == 0) {
+                    fail!(17313, "$match with $text is only allowed as the first stage of a pipeline on a collection");
+                }
                 pipeline.filter_bytes += scope.environment.get_used_memory_bytes() - used_bytes;
             }
             let implied_sort = match name {
@@ -83,7 +100,7 @@ impl<'a> Stage<'a> {
         let replace_root =
             |root| Expression::parse(root, scope).map(|root| Self::Transform(Transform::ReplaceRoot(root)));
         Ok(match name {
-            "$match" => Self::Match(Filter::parse(get_document(15959)?, scope)?),
+            "$match" => Self::Match(Filter::parse_query(get_document(15959)?, scope)?),
             "$project" => project(Projection::parse_stage(get_nonempty_document(15969, 51272)?.iter(), scope)?),
             "$addFields" | "$set" => project(Projection::parse_added_fields(get_document(40272)?, scope)?),
             "$unset" => {
@@ -97,7 +114,7 @@ impl<'a> Stage<'a> {
             }
             "$replaceRoot" => replace_root(parse_named_arguments(name, operand, ["newRoot"], 1)?[0])?,
             "$replaceWith" => replace_root(operand)?,
-            "$sort" => Self::Sort(KeyPattern::parse_sort(get_nonempty_document(15973, 15976)?)?),
+            "$sort" => Self::Sort(KeyPattern::parse_query_sort(get_nonempty_document(15973, 15976)?)?),
             "$skip" => Self::Skip(get_count(operand, 5107200)?),
             "$limit" => match get_count(operand, 5107201)? {
                 0 => return Err(build_operand_error(15958, "a positive integer")),
@@ -134,7 +151,7 @@ impl<'a> Stage<'a> {
                     // The pipeline, and the state of its execution.
                     (0..3).try_for_each(|_| scope.environment.charge_syntax_node())?;
                     validate_field_path(name)?;
-                    Ok((name, Pipeline::parse(stages.require_array(name)?.iter_values(), scope)?))
+                    Ok((name, Pipeline::parse_continuation(stages.require_array(name)?.iter_values(), scope)?))
                 });
                 Self::Facet(facets.collect::<Result<_>>()?)
             }

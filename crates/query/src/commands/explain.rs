@@ -125,6 +125,12 @@ fn describe_plan(collection: Option<&Collection<'_>>, plan: &Plan, selection: &S
     };
     let describe_fetch = |input: OwnedValue| build_document! { "stage" => "FETCH", "inputStage" => input.as_value() };
     let mut stage = match (&indexes[..], &plan.ranges[..]) {
+        _ if let Some(text) = &plan.text
+            && let Some(index) = collection.indexes.iter().find(|index| index.id == text.index_id) =>
+        {
+            let fetch = describe_fetch(describe_index_scan(index));
+            build_document! { "stage" => "TEXT_MATCH", "indexName" => index.name, "inputStage" => fetch.as_value() }
+        }
         _ if plan.is_collection_scan => build_document! { "stage" => "COLLSCAN", "direction" => direction },
         ([index], [range]) if index.is_primary && range.end.is_none() => return build_document! { "stage" => "IDHACK" },
         ([index], _) => describe_fetch(describe_index_scan(index)),

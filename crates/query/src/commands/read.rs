@@ -196,7 +196,8 @@ impl<'a> ReadRequest<'a> {
                 self.query.collection_name,
                 options.require_document("$collStats")?,
             )?;
-            let pipeline = Pipeline::parse(stages.iter_values().skip(1), scope)?;
+            let mut pipeline = Pipeline::parse_continuation(stages.iter_values().skip(1), scope)?;
+            pipeline.optimize_stages(scope)?;
             return pipeline.run(&mut |sink| sink(input.clone()).map(drop), *statement, scope, sink).map(|()| None);
         }
         let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;

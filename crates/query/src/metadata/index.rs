@@ -6,18 +6,24 @@ use bytes::Bytes;
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::path::{iter_components, parse_array_index, validate_field_path};
 use hearthdb_document::{
-    Collation, Document, Environment, ExpiryScope, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope, Value,
-    Writer, compare_values, to_text,
+    Collation, Document, Environment, ExpiryScope, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope,
+    TOKENIZER_VERSION, TextIndex, Value, Writer, build_default_index_name, compare_values, is_text_index,
+    normalize_text_index, to_text,
 };
 
 use super::IndexRecord;
 use crate::keyspace::encode_prefix;
+use crate::text_index::generate_text_keys;
 
 /// `{_id: 1}`.
 const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
 const PRIMARY_NAME: &str = "_id_";
 /// Two indexes of one collection must differ in one of these fields.
 const SIGNATURE_FIELDS: [&str; 5] = ["key", "unique", "sparse", "partialFilterExpression", "collation"];
+/// Two text indexes with the same key differ in these.
+const TEXT_OPTIONS: [&str; 3] = ["weights", "default_language", "language_override"];
+/// The stored specification of a text index has this field, which no listing shows.
+const TOKENIZER_VERSION_FIELD: &str = "tokenizerVersion";
 /// Set in `multikey_fields` if `KeyPattern::NESTED_ARRAY_FLAG` has been maintained since the index's first array.
 /// An index with more than 30 fields needs both bits for those, and has neither flag.
 const NESTING_KNOWN_FLAG: u32 = 1 << 31;
@@ -27,7 +33,9 @@ pub(crate) struct Index<'a> {
     pub prefix: KeyBuffer,
     pub name: &'a str,
     pub key: Document<'a>,
+    /// Of a text index, only the fields before the text.
     pub pattern: KeyPattern<'a>,
+    pub text: Option<Box<TextIndex>>,
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_from_schema: bool,
@@ -53,6 +61,7 @@ impl<'a> Index<'a> {
             name: PRIMARY_NAME,
             key: Document::new(PRIMARY_KEY),
             pattern: KeyPattern::from_field(KeyField { path: b"_id", is_descending: false }),
+            text: None,
             is_primary: true,
             is_unique: true,
             is_from_schema: false,
@@ -74,7 +83,13 @@ impl<'a> Index<'a> {
     ) -> Result<Self> {
         let specification = Document::new(&record.specification);
         let key = specification.get("key").require_document("key")?;
-        let pattern = KeyPattern { fields: parse_key_fields(key)?, is_sparse: specification.get("sparse").is_truthy() };
+        let mut pattern =
+            KeyPattern { fields: parse_key_fields(key)?, is_sparse: specification.get("sparse").is_truthy() };
+        let text = is_text_index(specification).then(|| TextIndex::parse(specification).map(Box::new)).transpose()?;
+        if text.is_some() {
+            environment.retain_memory(4 * specification.as_bytes().len())?;
+            pattern.fields.truncate(key.iter_values().take_while(|kind| kind.is_number()).count());
+        }
         let collation = specification.get("collation").as_document().map_or(Ok(None), Collation::parse_stored)?;
         let scope = Scope::new(environment, collation.as_deref(), &[]);
         let partial_filter =
@@ -96,6 +111,7 @@ impl<'a> Index<'a> {
             name: record.get_name(),
             key,
             pattern,
+            text,
             is_primary: false,
             is_unique: specification.get("unique").is_truthy(),
             is_from_schema: record.is_from_schema,
@@ -128,6 +144,26 @@ impl<'a> Index<'a> {
         recorded_fields | added_fields | if is_nesting_known { NESTING_KNOWN_FLAG } else { 0 }
     }
 
+    /// Calls `visit` with each key of `document`, without the `_id`. See `KeyPattern::generate_keys`.
+    #[inline]
+    pub fn generate_keys(
+        &self,
+        document: Document<'_>,
+        scope: &Scope<'_>,
+        visit: &mut dyn FnMut(KeyBuffer) -> Result<()>,
+    ) -> Result<u32> {
+        match &self.text {
+            Some(text) => generate_text_keys((self, text), document, scope, visit).map(|()| 0),
+            None => self.pattern.generate_keys(document, &self.prefix, scope, visit),
+        }
+    }
+
+    /// Returns false only if `is_unchanged` accepts every path on which the terms of a text index depend.
+    #[inline]
+    pub fn may_change_terms(&self, is_unchanged: impl FnMut(&[u8]) -> bool) -> bool {
+        self.text.as_ref().is_some_and(|text| !text.iter_paths().is_some_and(|mut paths| paths.all(is_unchanged)))
+    }
+
     /// Returns whether the index is sparse or partial.
     #[inline]
     pub fn omits_documents(&self) -> bool {
@@ -141,7 +177,11 @@ impl<'a> Index<'a> {
     /// Returns the specification as `listIndexes` reports it.
     pub fn build_specification(&self) -> OwnedValue {
         if !self.is_primary {
-            return Value::Document(self.specification).to_owned_value();
+            let mut listing = Writer::default();
+            let fields =
+                self.specification.iter_elements().filter(|field| field.name != TOKENIZER_VERSION_FIELD.as_bytes());
+            fields.for_each(|field| listing.append_element(field));
+            return listing.into_value();
         }
         let collation = self.get_collation_specification();
         build_document! { "v" => 2, "key" => self.key, "name" => self.name, "collation" => collation }
@@ -180,7 +220,7 @@ impl IndexRecord {
 
     /// Returns whether both indexes have the same entries for any documents.
     pub fn has_same_signature(&self, other: &Self) -> bool {
-        self.has_equal_fields(other, &SIGNATURE_FIELDS)
+        self.has_equal_fields(other, &SIGNATURE_FIELDS) && self.has_equal_fields(other, &TEXT_OPTIONS)
     }
 
     /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
@@ -216,7 +256,8 @@ fn parse_key_fields(key: Document<'_>) -> Result<Vec<KeyField<'_>>> {
             _ if name.ends_with("$**") => fail!(CannotCreateIndex, "the wildcard index on '{name}' is not supported"),
             _ if let Err(error) = validate_field_path(path) => fail!(CannotCreateIndex, "{}", error.message),
             Some(direction) if direction.abs() > 0.0 => Ok(KeyField { path, is_descending: direction < 0.0 }),
-            _ => fail!(CannotCreateIndex, "index type {direction} on '{name}' is not supported; use 1 or -1"),
+            _ if (name, direction) == ("_fts", "text".into()) => Ok(KeyField { path, is_descending: false }),
+            _ => fail!(CannotCreateIndex, "index type {direction} on '{name}' is not supported; use 1, -1 or \"text\""),
         }
     });
     fields.collect()
@@ -241,7 +282,10 @@ pub(crate) fn normalize_index_specification(
     collection_options: Document<'_>,
     ignores_unknown_options: bool,
 ) -> Result<Option<Bytes>> {
-    let key = specification.get("key").require_document("key")?;
+    let declared_key = specification.get("key").require_document("key")?;
+    let text_fields = is_text_index(specification).then(|| normalize_text_index(specification)).transpose()?;
+    let key =
+        text_fields.as_ref().and_then(|fields| fields.as_document().get("key").as_document()).unwrap_or(declared_key);
     parse_key_fields(key)?;
     for (name, value) in specification.iter_named() {
         match name {
@@ -250,14 +294,23 @@ pub(crate) fn normalize_index_specification(
             "hidden" | "prepareUnique" | "clustered" => {
                 fail!(CannotCreateIndex, "index option '{name}' is not supported")
             }
+            "unique" if text_fields.is_some() && value.is_truthy() => {
+                fail!(CannotCreateIndex, "a unique text index is not supported")
+            }
+            "textIndexVersion" | TOKENIZER_VERSION_FIELD if text_fields.is_some() => {}
+            _ if text_fields.is_some() && TEXT_OPTIONS.contains(&name) => {}
             _ if SIGNATURE_FIELDS.contains(&name) || ignores_unknown_options => {}
             _ => fail!(InvalidIndexSpecificationOption, "index option '{name}' is unknown or not supported"),
         }
     }
-    let collation = specification.get("collation").replace_missing(collection_options.get("collation"));
+    let inherited_collation = if text_fields.is_some() { Value::Missing } else { collection_options.get("collation") };
+    let collation = specification.get("collation").replace_missing(inherited_collation);
     let collation =
         if collation.is_missing() { None } else { Collation::parse_stored(collation.require_document("collation")?)? };
     let collation = collation.as_ref().map_or(Value::Missing, |collation| collation.get_specification());
+    if text_fields.is_some() && !collation.is_missing() {
+        fail!(CannotCreateIndex, "a text index does not support the collation {collation}");
+    }
     let options = ["unique", "background", "sparse", "partialFilterExpression", "expireAfterSeconds"]
         .map(|name| (name, specification.get(name)));
     let mut options = options.into_iter().filter(|option| !option.1.is_missing());
@@ -270,9 +323,7 @@ pub(crate) fn normalize_index_specification(
             None => Ok(None),
         };
     }
-    let default_name =
-        key.iter_named().map(|(path, direction)| format!("{path}_{}", direction.to_f64().unwrap_or_default()));
-    let default_name = default_name.collect::<Vec<_>>().join("_");
+    let default_name = build_default_index_name(declared_key);
     let name = specification.get("name").replace_missing(default_name.as_str().into()).require_str("name")?;
     if matches!(name, "" | "*" | PRIMARY_NAME) || name.contains('\0') {
         fail!(CannotCreateIndex, "{name:?} is not a valid name for the index on {key:?}");
@@ -303,5 +354,9 @@ pub(crate) fn normalize_index_specification(
         }
     }
     normalized.append("collation", collation);
+    if let Some(fields) = &text_fields {
+        fields.as_document().iter_elements().skip(1).for_each(|field| normalized.append_element(field));
+        normalized.append(TOKENIZER_VERSION_FIELD, TOKENIZER_VERSION);
+    }
     Ok(Some(normalized.into_bytes().into()))
 }

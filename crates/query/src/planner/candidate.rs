@@ -98,6 +98,9 @@ impl Planner<'_, '_> {
         conditions: Conditions<'c>,
         mut visit: impl FnMut(Candidate<'c>) -> Result<()>,
     ) -> Result<()> {
+        if index.text.is_some() {
+            return Ok(());
+        }
         let field_ns: usize = conditions.constraints.iter().map(|constraint| constraint.estimate_work_ns()).sum();
         let mut groups = SmallVec::<[Option<usize>; MAX_CONDITIONS_PER_ARRAY]>::new();
         if index.multikey_fields != 0 {
@@ -205,6 +208,7 @@ impl Candidate<'_> {
     pub fn build_plan(&self, conditions: Conditions<'_>, scope: &Scope<'_>) -> Result<Plan> {
         let mut plan = Plan {
             ranges: KeyRanges::new(),
+            text: None,
             is_reverse: self.is_reverse,
             order: self.order,
             is_exact: self.satisfied_count == conditions.conjunct_count,

@@ -106,6 +106,7 @@ define_tests! {
     compare_validators => "validators",
     compare_collations => "collations",
     compare_definitions => "definitions",
+    compare_text_searches => "text_searches",
     compare_planned_queries => "planned_queries",
     compare_rewritten_pipelines => "rewritten_pipelines",
 }
@@ -128,5 +129,6 @@ define_listed_tests! {
     compare_listed_stages => "stages",
     compare_listed_patterns => "patterns",
     compare_listed_values => "values",
+    compare_listed_text => "text",
     compare_listed_edge_cases => "edge_cases",
 }

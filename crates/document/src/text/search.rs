@@ -1,0 +1,172 @@
+//! The `$text` operator: its terms, which an index finds, and the conditions that need the document.
+
+use std::collections::BTreeSet;
+
+use super::TextIndex;
+use super::language::Language;
+use super::tokenizer::{Sensitivity, Tokenizer};
+use crate::{Document, Environment, Result, Value};
+
+/// Bounds the memory of a search, and the passes over a document for its phrases.
+const MAX_SEARCH_BYTES: usize = 64 << 10;
+
+/// The operand of `$text`.
+#[derive(Clone, Copy)]
+pub struct TextQuery<'a> {
+    search: &'a str,
+    language: Option<Language>,
+    sensitivity: Sensitivity,
+}
+
+impl<'a> TextQuery<'a> {
+    pub(crate) fn parse(operand: Value<'a>) -> Result<Self> {
+        let Value::Document(options) = operand else { fail!(BadValue, "$text needs an object, but got {operand}") };
+        if options.get("$search").is_missing() {
+            fail!(NoSuchKey, "$text needs the field '$search'");
+        }
+        let mut query = Self { search: "", language: None, sensitivity: Sensitivity::default() };
+        for (name, value) in options.iter_named() {
+            match (name, value) {
+                ("$search", _) => query.search = value.require_str(name)?,
+                ("$language", _) => match Language::find_by_name(value.require_str(name)?) {
+                    None => fail!(BadValue, "the $language {value} of $text is unknown or not supported"),
+                    language => query.language = language,
+                },
+                ("$caseSensitive", Value::Boolean(flag)) => query.sensitivity.to_case = flag,
+                ("$diacriticSensitive", Value::Boolean(flag)) => query.sensitivity.to_diacritics = flag,
+                ("$caseSensitive" | "$diacriticSensitive", _) => {
+                    fail!(TypeMismatch, "{name} must be a boolean, but is {value}")
+                }
+                _ => fail!(BadValue, "$text has the unknown field '{name}'"),
+            }
+        }
+        if query.search.len() > MAX_SEARCH_BYTES {
+            fail!(BadValue, "the $search of $text has {} bytes; the limit is {MAX_SEARCH_BYTES}", query.search.len());
+        }
+        Ok(query)
+    }
+
+    /// Returns the words and the phrases, each with whether it is negated.
+    ///
+    /// A hyphen after whitespace negates everything up to the next whitespace outside a phrase. The words of a phrase
+    /// that is not negated are also searched for by themselves.
+    fn split_search(&self) -> [Vec<(&'a str, bool)>; 2] {
+        let (mut words, mut phrases) = (Vec::new(), Vec::new());
+        let (mut is_negated, mut follows_space, mut phrase_start, mut offset) = (false, true, None, 0);
+        let is_separator = |character: char| matches!(character, '-' | '"' | ' ' | '\t'..='\r');
+        for part in self.search.split_inclusive(is_separator) {
+            let word = part.strip_suffix(is_separator).unwrap_or(part);
+            if !word.is_empty() {
+                is_negated &= phrase_start.is_some() || !follows_space;
+                words.extend((phrase_start.is_none() || !is_negated).then_some((word, is_negated)));
+                follows_space = false;
+            }
+            offset += part.len();
+            let separator = &part[word.len()..];
+            match (separator, phrase_start) {
+                ("-", None) => is_negated |= follows_space,
+                ("\"", None) => (phrase_start, is_negated) = (Some(offset), is_negated && !follows_space),
+                ("\"", Some(start)) => {
+                    phrases.push((&self.search[start..offset - 1], is_negated));
+                    phrase_start = None;
+                }
+                _ => {}
+            }
+            follows_space = !matches!(separator, "-" | "\"");
+        }
+        [words, phrases]
+    }
+}
+
+/// A `TextQuery` for one index. It borrows nothing, so a cursor can keep it.
+#[derive(Debug)]
+pub struct TextSearch {
+    /// A document matches only if the index has one of these terms for it. Their scores add up to the document's.
+    pub terms: BTreeSet<Box<str>>,
+    /// It does not match if the index has one of these.
+    pub excluded_terms: BTreeSet<Box<str>>,
+    /// The terms with their case or diacritics, each with whether it is negated. Empty unless the query is sensitive.
+    exact_terms: BTreeSet<(Box<str>, bool)>,
+    /// Folded, each with whether it is negated.
+    phrases: Vec<(Box<str>, bool)>,
+    sensitivity: Sensitivity,
+    language: Language,
+}
+
+impl TextSearch {
+    pub fn new(query: &TextQuery<'_>, index: &TextIndex, environment: &Environment<'_>) -> Result<Self> {
+        environment.retain_memory(128 * query.search.len())?;
+        environment.charge_work(200 + 20 * query.search.len())?;
+        let (language, sensitivity) = (query.language.unwrap_or(index.default_language), query.sensitivity);
+        let (mut terms, mut excluded_terms, mut exact_terms) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut index_tokenizer, mut tokenizer) = (Tokenizer::default(), Tokenizer::new(sensitivity));
+        let ([words, phrases], is_sensitive) = (query.split_search(), sensitivity != Sensitivity::default());
+        for (word, is_negated) in words {
+            if !(is_sensitive && is_negated) {
+                let terms = if is_negated { &mut excluded_terms } else { &mut terms };
+                index_tokenizer.visit_terms(word, language, environment, &mut |term| {
+                    terms.insert(term.into());
+                    Ok(())
+                })?;
+            }
+            if is_sensitive {
+                tokenizer.visit_terms(word, language, environment, &mut |term| {
+                    exact_terms.insert((term.into(), is_negated));
+                    Ok(())
+                })?;
+            }
+        }
+        let fold_phrase =
+            |(phrase, is_negated)| Ok((tokenizer.fold_text(phrase, language, environment)?.into(), is_negated));
+        let phrases = phrases.into_iter().map(fold_phrase).collect::<Result<_>>()?;
+        Ok(Self { terms, excluded_terms, exact_terms, phrases, sensitivity, language })
+    }
+
+    /// Returns whether the index decides the result, so that `matches_document` is always true.
+    pub fn is_exact(&self) -> bool {
+        self.exact_terms.is_empty() && self.phrases.is_empty()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let terms = self.terms.iter().chain(&self.excluded_terms);
+        terms
+            .chain(self.exact_terms.iter().chain(&self.phrases).map(|entry| &entry.0))
+            .map(|term| 48 + term.len())
+            .sum()
+    }
+
+    /// Tests a document that the `terms` and the `excluded_terms` select.
+    pub fn matches_document(
+        &self,
+        document: Document<'_>,
+        index: &TextIndex,
+        environment: &Environment<'_>,
+    ) -> Result<bool> {
+        if self.is_exact() {
+            return Ok(true);
+        }
+        let mut tokenizer = Tokenizer::new(self.sensitivity);
+        let mut has_phrases = vec![false; self.phrases.len()];
+        let (mut has_term, mut has_excluded_term) = (self.exact_terms.is_empty(), false);
+        index.visit_strings(document, environment, &mut |text, language, _| {
+            if !self.phrases.is_empty() {
+                let folded = tokenizer.fold_text(text, self.language, environment)?;
+                for ((phrase, _), has_phrase) in self.phrases.iter().zip(&mut has_phrases) {
+                    environment.charge_work(40 + (folded.len() + phrase.len()) / 4)?;
+                    *has_phrase = *has_phrase || memchr::memmem::find(folded.as_bytes(), phrase.as_bytes()).is_some();
+                }
+            }
+            if self.exact_terms.is_empty() {
+                return Ok(());
+            }
+            tokenizer.visit_terms(text, language, environment, &mut |term| {
+                has_term |= self.exact_terms.contains(&(term.into(), false));
+                has_excluded_term |= self.exact_terms.contains(&(term.into(), true));
+                Ok(())
+            })
+        })?;
+        let has_expected_phrases =
+            self.phrases.iter().zip(has_phrases).all(|(phrase, is_present)| is_present != phrase.1);
+        Ok(has_term && !has_excluded_term && has_expected_phrases)
+    }
+}

@@ -1,0 +1,174 @@
+//! Splits text into words at the delimiters that MongoDB uses, and reduces each word to its term.
+
+use icu_casemap::CaseMapper;
+use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
+use icu_properties::CodePointSetData;
+use icu_properties::props::{Dash, Diacritic, PatternSyntax, QuotationMark, TerminalPunctuation, WhiteSpace};
+
+use super::language::Language;
+use crate::{Environment, Result};
+
+/// A longer word is not stemmed, because some stemmers take quadratic time.
+const MAX_STEMMED_BYTES: usize = 256;
+/// The characters of the obsolete Unicode property `Hyphen` that have none of the other delimiting properties.
+const OTHER_HYPHENS: [char; 3] = ['\u{AD}', '\u{30FB}', '\u{FF65}'];
+
+/// The distinctions that a comparison keeps. An index keeps none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Sensitivity {
+    pub to_case: bool,
+    pub to_diacritics: bool,
+}
+
+#[inline]
+fn is_delimiter(character: char, language: Language) -> bool {
+    match character {
+        '\'' => !language.is_english(),
+        '_' => false,
+        '\0'..='\x7F' => matches!(character, '\t'..='\r' | ' ') || character.is_ascii_punctuation(),
+        _ => {
+            CodePointSetData::new::<PatternSyntax>().contains(character)
+                || CodePointSetData::new::<WhiteSpace>().contains(character)
+                || CodePointSetData::new::<TerminalPunctuation>().contains(character)
+                || CodePointSetData::new::<QuotationMark>().contains(character)
+                || CodePointSetData::new::<Dash>().contains(character)
+                || OTHER_HYPHENS.contains(&character)
+        }
+    }
+}
+
+fn append_lowercase(output: &mut String, text: &str, language: Language) {
+    if text.is_ascii() && !language.is_turkish() {
+        let start = output.len();
+        output.push_str(text);
+        return output[start..].make_ascii_lowercase();
+    }
+    output.extend(text.chars().map(|character| match character {
+        'I' if language.is_turkish() => 'ı',
+        'İ' if language.is_turkish() => 'i',
+        '\0'..='\x7F' => character.to_ascii_lowercase(),
+        _ => CaseMapper::new().simple_fold(character),
+    }));
+}
+
+/// It normalizes one character at a time, so its time is linear also in a long run of combining marks.
+fn append_without_diacritics(output: &mut String, text: &str) {
+    if text.is_ascii() {
+        return output.push_str(text);
+    }
+    for character in text.chars() {
+        if character.is_ascii() {
+            output.push(character);
+            continue;
+        }
+        let parts = DecomposingNormalizer::new_nfd().normalize_iter(std::iter::once(character));
+        let letters = parts.filter(|&part| !CodePointSetData::new::<Diacritic>().contains(part));
+        output.extend(ComposingNormalizer::new_nfc().normalize_iter(letters));
+    }
+}
+
+fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
+    // A folded character can be longer, and there are two buffers.
+    environment.check_memory(4 * text.len())?;
+    environment.charge_work(20 + if text.is_ascii() { text.len() / 4 } else { 40 * text.len() })
+}
+
+/// Reuses its buffers from one word or string to the next.
+#[derive(Default)]
+pub(super) struct Tokenizer {
+    sensitivity: Sensitivity,
+    lowercase: String,
+    folded: String,
+}
+
+impl Tokenizer {
+    pub fn new(sensitivity: Sensitivity) -> Self {
+        Self { sensitivity, ..Self::default() }
+    }
+
+    /// Returns `text` without the distinctions that the comparison ignores.
+    pub fn fold_text<'t>(
+        &'t mut self,
+        text: &'t str,
+        language: Language,
+        environment: &Environment<'_>,
+    ) -> Result<&'t str> {
+        charge_folding(text, environment)?;
+        let mut text = text;
+        if !self.sensitivity.to_case {
+            self.lowercase.clear();
+            append_lowercase(&mut self.lowercase, text, language);
+            text = &self.lowercase;
+        }
+        if !self.sensitivity.to_diacritics && !text.is_ascii() {
+            self.folded.clear();
+            append_without_diacritics(&mut self.folded, text);
+            text = &self.folded;
+        }
+        Ok(text)
+    }
+
+    /// Visits the term of each word that is no stop word.
+    pub fn visit_terms(
+        &mut self,
+        text: &str,
+        language: Language,
+        environment: &Environment<'_>,
+        visit: &mut dyn FnMut(&str) -> Result<()>,
+    ) -> Result<()> {
+        for word in text.split(|character| is_delimiter(character, language)) {
+            environment.charge_work(30 + 2 * word.len())?;
+            if word.is_empty() {
+                continue;
+            }
+            charge_folding(word, environment)?;
+            self.lowercase.clear();
+            append_lowercase(&mut self.lowercase, word, language);
+            if language.is_stop_word(&self.lowercase) {
+                continue;
+            }
+            environment.charge_work(500)?;
+            let word = if self.sensitivity.to_case { word } else { &self.lowercase };
+            let stem = if word.len() <= MAX_STEMMED_BYTES { language.stem_word(word) } else { word.into() };
+            if self.sensitivity.to_diacritics || stem.is_ascii() {
+                visit(&stem)?;
+            } else {
+                self.folded.clear();
+                append_without_diacritics(&mut self.folded, &stem);
+                visit(&self.folded)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If it fails after an upgrade of a crate, stored text indexes no longer match their documents.
+    #[test]
+    fn produce_the_terms_of_the_stored_tokenizer_version() {
+        let (cache, mut digest) = (Default::default(), 0u64);
+        let environment = Environment::new(0, 0, usize::MAX, &cache, &|_| Ok(()));
+        let mut add_terms = |text: &str, name: &str| {
+            let add_term = &mut |term: &str| {
+                digest = term
+                    .bytes()
+                    .chain([0])
+                    .fold(digest, |digest, byte| (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3));
+                Ok(())
+            };
+            Tokenizer::default()
+                .visit_terms(text, Language::find_by_name(name).unwrap(), &environment, add_term)
+                .unwrap()
+        };
+        add_terms(&String::from_iter('\0'..=char::MAX), "none");
+        let codes = ["da", "nl", "en", "fi", "fr", "de", "hu", "it", "no", "pt", "ro", "ru", "es", "sv", "tr"];
+        let words = codes.iter().flat_map(stop_words::get);
+        let text: String =
+            words.flat_map(|word| ["", "ing", "es", "ation"].map(|suffix| format!("{word}{suffix} "))).collect();
+        codes.iter().for_each(|&code| add_terms(&text, if code == "no" { "nb" } else { code }));
+        assert_eq!((super::super::TOKENIZER_VERSION, digest), (1, 0));
+    }
+}
