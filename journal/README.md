@@ -37,6 +37,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
 - [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
+- [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
 - [Bugs](front/bugs.md)
@@ -60,6 +61,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
 - [The shared log](replication/shared-log.md): one sync for all groups of a worker.
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
+- [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
@@ -108,6 +110,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 ## Operations
 
+- [Rolling upgrades](operations/cluster-version.md): one cluster version that spreads over the connections, not through the catalog.
 - [Bugs](operations/bugs.md)
 
 ## Performance

@@ -22,6 +22,8 @@ define_planted_bugs! {
     NoFsync,
     /// A front accepts a leader's response without a quorum's confirmation of its term.
     NoTermProbe,
+    /// A change stream reads the commits that are still being replicated.
+    StreamOfPendingCommits,
     /// A scan records the keys that it read instead of its range.
     NoRangeCheck,
     /// The source of a move accepts writes after it has sent the last changes.
@@ -30,6 +32,8 @@ define_planted_bugs! {
     NoOutcomeRecord,
     /// A restarted replica votes before it has caught up.
     RecoveringReplicaVotes,
+    /// A leader suspends and resumes a voter in one membership change each, without excluding it in between.
+    SingleStepSuspension,
     /// A catalog that has lost commits allocates their database and user ids again.
     ReusedCatalogIds,
     /// The consumers of the catalog's feeds do not compare its history id with their own.

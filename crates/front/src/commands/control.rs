@@ -6,6 +6,7 @@ mod bulk;
 mod databases;
 mod late_commands;
 mod listing;
+mod nodes;
 mod regions;
 mod staging;
 mod users;
@@ -77,10 +78,13 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "createUser" => (Write, users::create_user),
         "createUsers" => (Write, users::create_users),
         "updateUser" => (Write, users::update_user),
+        "grantRolesToUser" | "revokeRolesFromUser" => (Write, users::change_roles),
         "dropUser" => (Write, users::drop_user),
         "describeRegion" => (Read, regions::describe_region),
         "describeCatalog" => (Read, regions::describe_catalog),
         "describeCluster" => (Read, regions::describe_cluster),
+        "describeNodes" => (Read, nodes::describe_nodes),
+        "finalizeUpgrade" => (Write, nodes::finalize_upgrade),
         "listContendedDatabases" => (Read, regions::list_contended_databases),
         "addRegion" => (Write, regions::add_region),
         "configureRegion" => (Write, regions::configure_region),

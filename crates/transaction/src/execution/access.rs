@@ -61,6 +61,8 @@ pub(crate) struct Access<'a> {
     read_value_bytes: FxHashMap<u64, usize>,
     /// False for maintenance, whose scans delete dropped rows. No later snapshot can read those.
     tracks_scanned_values: bool,
+    /// The running program replaces no row, so it needs no `read_value_bytes`.
+    is_read_only: bool,
     /// That of the running program.
     cursor_id: i64,
     stop: Option<Stop>,
@@ -86,6 +88,7 @@ impl<'a> Access<'a> {
             savepoint: Default::default(),
             read_value_bytes: FxHashMap::default(),
             tracks_scanned_values: false,
+            is_read_only: false,
             cursor_id: 0,
             stop: None,
         }
@@ -112,6 +115,7 @@ impl<'a> Access<'a> {
                 max_document_depth: limits.max_document_depth,
                 max_step_bytes: QueryLimits::default().max_step_bytes.min(limits.max_transaction_write_bytes / 2),
                 min_measured_bytes: limits.max_database_bytes / 4,
+                max_history_bytes: limits.get_max_history_bytes(),
                 ..QueryLimits::default()
             },
         };
@@ -119,12 +123,14 @@ impl<'a> Access<'a> {
         let (command, initial_index_entry_bytes) = (&program.command, self.read_write_set.index_entry_bytes);
         self.cursor_id = program.cursor_id;
         self.tracks_scanned_values = !matches!(program.kind, ProgramKind::Maintain(_));
+        self.is_read_only = program.is_read_only();
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
                 self.request_erasure(output.requests_erasure.then_some(LogPosition::MAX)).map(|()| output)
             }
             ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
+            ProgramKind::ReadChanges(request) => hearthdb_query::read_changes(self, cache, &context, command, request),
             ProgramKind::ApplySchema => hearthdb_query::apply_schema(self, cache, &context, command),
             ProgramKind::Maintain(step) => {
                 let output = hearthdb_query::run_maintenance(self, cache, &context, step.maintenance)?;
@@ -264,7 +270,7 @@ impl<'a> Access<'a> {
 
     #[inline]
     fn record_value_size(&mut self, key: &[u8], value: &Bytes) {
-        if value.len() >= MIN_TRACKED_VALUE_BYTES {
+        if value.len() >= MIN_TRACKED_VALUE_BYTES && !self.is_read_only {
             // A write follows its read within one batch of a scan, so this loses the sizes of at most 1 in 16 rows.
             if self.read_value_bytes.len() == MAX_TRACKED_VALUE_COUNT {
                 self.read_value_bytes.clear();
@@ -316,6 +322,12 @@ impl KeyValueAccess for Access<'_> {
         value.iter().for_each(|value| self.record_value_size(key, value));
         self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
         Ok(value)
+    }
+
+    fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        self.charge_work_ns(LOOKUP_NS)?;
+        let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
+        result.map_err(|error| self.record_read_error(&error))
     }
 
     fn get_known_definitions(&mut self) -> Option<&mut KnownDefinitions> {

@@ -8,7 +8,9 @@ pub(crate) use cursor_snapshots::CursorSerial;
 
 use bytes::Bytes;
 use cursor_snapshots::CursorSnapshots;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::drop_in_background;
+use hearthdb_document::copy_or_share;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_query::{METADATA_KEY, is_data_key};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
@@ -21,6 +23,7 @@ const WRITE_OVERHEAD_BYTES: usize = 12;
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Option<Bytes>)>();
 /// Freeing this many entries takes about 50 microseconds.
 pub(crate) const MAX_INLINE_DROP_COUNT: usize = 1024;
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 8;
 
 /// Returns the bounds of `start..end` for `BTreeMap::range`, which panics if `start > end`.
 pub(crate) fn to_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
@@ -107,7 +110,7 @@ impl WriteSet {
 
     /// Must precede a write to `key`, whose current value has `value_bytes`.
     pub fn record_replaced_value(&mut self, key: &Bytes, value_bytes: usize) {
-        if !self.entries.contains_key(key) && self.replaced_bytes.insert(key.clone(), value_bytes).is_none() {
+        if !self.entries.contains_key(key) && self.replaced_bytes.insert(copy_or_share(key), value_bytes).is_none() {
             self.replaced_total_bytes += value_bytes;
         }
     }
@@ -131,6 +134,20 @@ impl WriteSet {
 
     pub fn iter_range(&self, bounds: (Bound<&[u8]>, Bound<&[u8]>)) -> btree_map::Range<'_, Bytes, Option<Bytes>> {
         self.entries.range::<[u8], _>(bounds)
+    }
+
+    pub fn prefetch_entries(&self) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory(key);
+            prefetch_memory(value);
+        }
+    }
+
+    pub fn prefetch_rows(&self, includes_values: bool) {
+        for (key, value) in self.entries.iter().take(MAX_PREFETCHED_ENTRY_COUNT) {
+            prefetch_memory::<[u8]>(key);
+            value.iter().filter(|_| includes_values).for_each(|value| prefetch_memory::<[u8]>(value));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -225,7 +242,7 @@ impl UndoLog {
         if self.entries.is_none() {
             return drop(writes.insert(key, value));
         }
-        let replaced = writes.insert(key.clone(), value);
+        let replaced = writes.insert(copy_or_share(&key), value);
         self.add_entry(key, replaced);
     }
 
@@ -238,7 +255,8 @@ impl UndoLog {
 
     fn add_entry(&mut self, key: Bytes, replaced: Option<Option<Bytes>>) {
         let Some(entries) = &mut self.entries else { return };
-        self.memory_bytes += size_of::<UndoEntry>() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
+        self.memory_bytes +=
+            size_of::<UndoEntry>() + key.len() + replaced.iter().flatten().map(Bytes::len).sum::<usize>();
         entries.push((key, replaced));
     }
 
