@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::execution::append_result;
 use super::parser::parse_path;
-use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, finish_document};
+use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, Stage, finish_document};
 use crate::expression::parse_named_arguments;
 use crate::filter::{try_all, try_any};
 use crate::key_encoding::KeyBuffer;
@@ -100,6 +100,11 @@ impl<'a> Lookup<'a> {
         let scope = &scope.with_variables(&declared);
         let shared_count = if join_paths.is_none() { count_shared_stages(stages, &declared, scope)? } else { None };
         let subquery = Subquery::parse(from, stages.iter_values().take(shared_count.unwrap_or(usize::MAX)), scope)?;
+        if let (Some(_), Some(Stage::Match(filter))) = (join_paths, subquery.pipeline.stages.first())
+            && filter.find_text_query().is_some()
+        {
+            fail!(17313, "$text is not allowed in a $lookup with localField, whose join is the first stage");
+        }
         let correlated_stages = shared_count
             .map(|count| Pipeline::parse_continuation(stages.iter_values().skip(count), scope))
             .transpose()?;
