@@ -115,7 +115,8 @@ impl SnapshotReader<'_> {
         let mut reply_bytes = 0;
         for collection in &header.collections {
             let batch_size = if self.large_permit.is_some() { i32::MAX } else { MAX_SMALL_DOCUMENT_COUNT };
-            let mut next_command = Some(rawdoc! {"find": collection.name.as_str(), "batchSize": batch_size});
+            let mut next_command = (!is_view(&collection.options))
+                .then(|| rawdoc! {"find": collection.name.as_str(), "batchSize": batch_size});
             while let Some(command) = next_command {
                 let reply = self.session.run_statement(&header.name, &command).await?;
                 next_command = build_get_more(&reply)?;
@@ -134,6 +135,11 @@ impl SnapshotReader<'_> {
     }
 }
 
+/// A view has neither documents nor indexes of its own.
+fn is_view(options: &RawDocument) -> bool {
+    options.get_str("viewOn").is_ok()
+}
+
 async fn read_collection_definitions(
     session: &mut Session,
     database: &str,
@@ -145,7 +151,7 @@ async fn read_collection_definitions(
         let (name, options) = (collection.get_str("name")?.to_owned(), collection.get_document("options")?.to_owned());
         let command =
             rawdoc! {"listIndexes": name.as_str(), "excludeSchema": excludes_schema, "markSchema": excludes_schema};
-        let mut indexes = read_cursor(session, database, command).await?;
+        let mut indexes = if is_view(&options) { Vec::new() } else { read_cursor(session, database, command).await? };
         indexes.retain(|index| index.get_str("name").ok() != Some("_id_"));
         collections.push(CollectionDefinition { name, options, indexes, expiry_hold_end: None });
     }

@@ -7,6 +7,7 @@ use crate::ValueSet;
 use crate::arithmetic::{Moments, Summation};
 use crate::expression::{merge_fields, parse_named_arguments};
 use crate::key_encoding::KeyBuffer;
+use crate::percentile::{Percentiles, check_method};
 use crate::required_fields::PathVisitor;
 use crate::{
     ArrayWriter, CowValue, Document, Expression, KeyPattern, MemoryReservation, OwnedValue, Result, Scope, Value,
@@ -26,6 +27,9 @@ pub(crate) enum Function {
     MergeObjects,
     Deviation {
         is_sample: bool,
+    },
+    Percentile {
+        is_median: bool,
     },
     /// Keeps `n` values from one end of an order.
     Select {
@@ -56,6 +60,7 @@ impl Function {
             "$addToSet" => Self::AddToSet,
             "$mergeObjects" => Self::MergeObjects,
             "$stdDevPop" | "$stdDevSamp" => Self::Deviation { is_sample: name == "$stdDevSamp" },
+            "$percentile" | "$median" => Self::Percentile { is_median: name == "$median" },
             "$firstN" | "$lastN" => select(Order::Arrival, name == "$lastN"),
             "$minN" | "$maxN" => select(Order::Value, name == "$maxN"),
             "$top" | "$topN" | "$bottom" | "$bottomN" => select(Order::SortKey, name.starts_with("$bottom")),
@@ -68,7 +73,7 @@ impl Function {
 pub(crate) struct Accumulator<'a> {
     pub function: Function,
     input: Expression<'a>,
-    /// `n`.
+    /// `n`, or the `p` of `$percentile`.
     limit: Expression<'a>,
     sort: KeyPattern<'a>,
 }
@@ -85,6 +90,14 @@ impl<'a> Accumulator<'a> {
             "$top" | "$bottom" => [input, sort] = parse_named_arguments(name, operand, ["output", "sortBy"], 2)?,
             "$topN" | "$bottomN" => {
                 [input, sort, limit] = parse_named_arguments(name, operand, ["output", "sortBy", "n"], 3)?
+            }
+            "$median" | "$percentile" => {
+                let method;
+                [input, method, limit] = parse_named_arguments(name, operand, ["input", "method", "p"], 2)?;
+                check_method(name, method)?;
+                if limit.is_missing() != (name == "$median") {
+                    fail!(FailedToParse, "$percentile needs the argument 'p', and $median cannot have it");
+                }
             }
             _ if name.ends_with('N') => [input, limit] = parse_named_arguments(name, operand, ["input", "n"], 2)?,
             _ if operand.as_array().is_some() => fail!(40237, "The {name} accumulator is a unary operator"),
@@ -132,6 +145,7 @@ enum Partial<'s> {
     Single(Option<OwnedValue>),
     Array(ArrayWriter, ValueSet<'s>),
     Moments(Moments),
+    Percentiles(Percentiles),
     /// The values by key and arrival number.
     Selection {
         values: BTreeMap<(KeyBuffer, u64), OwnedValue>,
@@ -151,6 +165,10 @@ impl<'s> AccumulatorState<'s> {
                 Partial::Array(ArrayWriter::default(), ValueSet::new(scope))
             }
             Function::Deviation { .. } => Partial::Moments(Moments::default()),
+            Function::Percentile { is_median } => {
+                memory.grow(4 * limit.get_payload_bytes())?;
+                Partial::Percentiles(Percentiles::new((!is_median).then_some(limit), scope.environment)?)
+            }
             Function::Select { .. } => match limit.to_exact_integer() {
                 Some(limit @ 1..) => {
                     Partial::Selection { values: BTreeMap::new(), limit: limit as usize, arrival_count: 0 }
@@ -191,6 +209,10 @@ impl<'s> AccumulatorState<'s> {
                     self.memory.grow(24 + value.get_payload_bytes())?;
                     array.push(value);
                 }
+            }
+            (Partial::Percentiles(percentiles), _) => {
+                self.memory.grow(size_of::<f64>())?;
+                percentiles.add_value(value);
             }
             (Partial::Moments(moments), _) => {
                 if let Some(mean) = value.to_f64() {
@@ -255,6 +277,7 @@ impl<'s> AccumulatorState<'s> {
                 let divisor = count - f64::from(function == Function::Deviation { is_sample: true });
                 if divisor > 0.0 { (squared_deviations / divisor).sqrt().into() } else { CowValue::NULL }
             }
+            (Partial::Percentiles(percentiles), _) => percentiles.compute_result(environment)?,
             (Partial::Selection { values, .. }, function) => match function {
                 Function::Select { returns_array: false, .. } => environment
                     .convert_to_owned(values.values().next().map_or(Value::Null, CowValue::as_value).into())?,

@@ -64,6 +64,8 @@ pub struct Environment<'a> {
     pub now_ms: i64,
     /// That of the document that is being filtered or pushed through a pipeline. A stage that holds documents restores it.
     pub text_score: Cell<TextScore>,
+    /// See `Pipeline::run_nested`.
+    pub(crate) nested_stage_count: Cell<usize>,
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
     meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
@@ -96,6 +98,7 @@ impl<'a> Environment<'a> {
         Self {
             now_ms,
             text_score: Cell::default(),
+            nested_stage_count: Cell::new(0),
             regex_cache,
             meter,
             unreported_work_ns: Cell::new(0),
@@ -390,7 +393,7 @@ impl<'a> Scope<'a> {
         Self { environment, collation, variables, array_offsets: None, parent: None }
     }
 
-    pub(crate) fn with_variables(&'a self, variables: &'a [Variable<'a>]) -> Self {
+    pub fn with_variables(&'a self, variables: &'a [Variable<'a>]) -> Self {
         Self { variables, array_offsets: None, parent: Some(self), ..*self }
     }
 

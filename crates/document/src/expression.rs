@@ -11,6 +11,7 @@ mod date_arithmetic;
 mod date_format;
 mod date_parser;
 mod dates;
+mod decimal_functions;
 mod numbers;
 mod objects;
 mod operator;
@@ -27,8 +28,7 @@ pub(crate) use array_offsets::ArrayOffsets;
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};
-pub use parser::VariableDefinitions;
-pub(crate) use parser::parse_named_arguments;
+pub use parser::{VariableDefinitions, parse_named_arguments};
 
 #[derive(Clone)]
 pub struct Expression<'a>(Node<'a>);
@@ -73,6 +73,11 @@ impl<'a> Expression<'a> {
     #[inline]
     pub fn evaluate<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
         self.0.evaluate_transient(root, scope)
+    }
+
+    /// Builds an object with a field for each path.
+    pub(crate) fn from_paths(paths: Vec<&'a [u8]>) -> Self {
+        Self(Node::Object(paths.into_iter().map(|path| (path, Node::Field(path))).collect()))
     }
 
     pub(crate) fn from_path(path: &'a [u8]) -> Self {

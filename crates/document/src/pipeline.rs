@@ -3,7 +3,10 @@
 //! Documents are pushed from a source through the stages into a sink, one at a time. Only stages that need all
 //! their input, such as `$group` and `$sort`, hold documents, and they reserve memory for them.
 
+mod densify;
 mod execution;
+mod fill;
+mod graph_lookup;
 mod group;
 mod lookup;
 mod optimizer;
@@ -20,6 +23,9 @@ use crate::{
     Writer,
 };
 
+/// Bounds the stack frames of views that read views in their own stages. Each counts as 3 stages more than it has.
+const MAX_NESTED_STAGE_COUNT: usize = 100;
+
 /// Receives documents, and returns whether it accepts more.
 pub type DocumentSink<'s> = dyn FnMut(Bytes) -> Result<bool> + 's;
 
@@ -27,7 +33,6 @@ pub type DocumentSink<'s> = dyn FnMut(Bytes) -> Result<bool> + 's;
 type DocumentSource<'s> = dyn FnMut(&mut DocumentSink<'_>) -> Result<()> + 's;
 
 /// The part of a query that an index can serve: filter, then sort, then skip, then limit.
-#[derive(Clone)]
 pub struct Selection<'a> {
     pub filter: Filter<'a>,
     pub sort: KeyPattern<'a>,
@@ -107,8 +112,6 @@ pub trait CollectionReader {
 #[derive(Default)]
 pub struct Pipeline<'a> {
     stages: Vec<Stage<'a>>,
-    /// The memory of the filters of the `$match` stages, which bounds that of a copy of their conditions.
-    filter_bytes: usize,
 }
 
 enum Stage<'a> {
@@ -122,6 +125,8 @@ enum Stage<'a> {
     Unwind(Unwind<'a>),
     Group(group::Group<'a>),
     Lookup(Box<lookup::Lookup<'a>>),
+    GraphLookup(Box<graph_lookup::GraphLookup<'a>>),
+    Densify(Box<densify::Densify<'a>>),
     UnionWith(Box<lookup::Subquery<'a>>),
     Facet(Vec<(&'a [u8], Pipeline<'a>)>),
     Window(Box<window::WindowFields<'a>>),
@@ -131,6 +136,7 @@ enum Stage<'a> {
 enum Transform<'a> {
     Project(Projection<'a>),
     ReplaceRoot(Expression<'a>),
+    Fill(fill::Defaults<'a>),
     /// Inserted by the optimizer.
     Prune(RequiredFields<'a>),
 }
@@ -150,9 +156,12 @@ struct Context<'a> {
 impl<'a> Pipeline<'a> {
     /// Returns whether no stage keeps state between documents, so that the input can be processed in several runs.
     pub fn is_stateless(&self) -> bool {
-        self.stages
-            .iter()
-            .all(|stage| matches!(stage, Stage::Match(_) | Stage::Transform(_) | Stage::Unwind(_) | Stage::Lookup(_)))
+        self.stages.iter().all(|stage| {
+            matches!(
+                stage,
+                Stage::Match(_) | Stage::Transform(_) | Stage::Unwind(_) | Stage::Lookup(_) | Stage::GraphLookup(_)
+            )
+        })
     }
 
     /// Returns whether the output depends only on the number of input documents.
@@ -188,6 +197,48 @@ impl<'a> Pipeline<'a> {
         execution.finish(sink)
     }
 
+    /// Like `run`, for the stages of a view, which the parser of the enclosing pipeline has not counted.
+    pub fn run_nested(
+        &self,
+        source: &mut DocumentSource<'_>,
+        reader: &dyn CollectionReader,
+        scope: &Scope<'_>,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
+        let outer_count = scope.environment.nested_stage_count.get();
+        let stage_count = outer_count + 3 + self.count_stages();
+        if stage_count > MAX_NESTED_STAGE_COUNT {
+            fail!(
+                165,
+                "the views that read each other have more than {MAX_NESTED_STAGE_COUNT} stages, or form a cycle"
+            );
+        }
+        scope.environment.nested_stage_count.set(stage_count);
+        let result = self.run(source, reader, scope, sink);
+        scope.environment.nested_stage_count.set(outer_count);
+        result
+    }
+
+    /// Appends the stages that apply a query to the results of a view.
+    pub fn append_selection(&mut self, selection: &Selection<'a>, scope: &Scope<'_>) -> Result<()> {
+        if selection.filter.find_text_query().is_some() {
+            fail!(17313, "$text is not supported on a view");
+        }
+        self.stages.push(Stage::Match(selection.filter.clone_retained(scope)?));
+        self.stages.extend((!selection.sort.fields.is_empty()).then(|| Stage::Sort(selection.sort.clone())));
+        self.stages.extend((selection.skip > 0).then_some(Stage::Skip(selection.skip)));
+        self.stages.extend(match selection.limit {
+            0 => Some(Stage::Match(Filter::Or(Vec::new()))),
+            usize::MAX => None,
+            limit => Some(Stage::Limit(limit)),
+        });
+        Ok(())
+    }
+
+    pub fn append_projection(&mut self, projection: Projection<'a>) {
+        self.stages.push(Stage::Transform(Transform::Project(projection)));
+    }
+
     /// Runs an update's pipeline.
     pub(crate) fn transform_document(&self, document: Bytes, scope: &Scope<'_>) -> Result<Bytes> {
         self.stages.iter().try_fold(document, |document, stage| match stage {
@@ -210,6 +261,7 @@ impl Transform<'_> {
         memory.grow(document.as_bytes().len())?;
         let mut writer = Writer::with_capacity(document.as_bytes().len().min(512) + 64);
         match self {
+            Self::Fill(defaults) => return fill::apply_defaults(defaults, input, scope),
             Self::Prune(fields) => return Ok(fields.prune_document(document, scope)?.unwrap_or_else(|| input.clone())),
             Self::Project(projection) => projection.write_fields(&mut writer, document, &Filter::default(), scope)?,
             Self::ReplaceRoot(expression) => match expression.evaluate(document, scope)?.as_value() {

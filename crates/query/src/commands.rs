@@ -5,12 +5,14 @@ mod count;
 mod explain;
 mod indexes;
 mod modify;
+mod output;
 mod read;
 mod restore;
 mod statistics;
 mod write;
 
 use hearthdb_document::{Document, Element, Result, Value, to_text};
+pub(crate) use output::find_output_stage;
 pub(crate) use read::get_more;
 
 use crate::query::Query;
@@ -32,6 +34,7 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
         b"find" => (Read, true, read::open_cursor),
         b"aggregate" => (Read, true, |statement, command| match command.get("explain").is_truthy() {
             true => explain::explain_selection(statement, command, false),
+            false if let Some(stage) = find_output_stage(command) => output::write_results(statement, command, stage),
             false => read::open_cursor(statement, command),
         }),
         b"getMore" => {

@@ -5,6 +5,7 @@ use hearthdb_document::{Document, Result, is_text_index};
 use crate::keyspace::StepBudget;
 use crate::metadata::{CollectionRecord, IndexRecord, select_collation};
 use crate::statement::Statement;
+use crate::view::build_view_error;
 use crate::writer::{Bypasses, CollectionWriter};
 
 /// Includes the primary index.
@@ -57,6 +58,7 @@ impl Statement<'_> {
                 }
             }
         }
+        self.check_view_definition(&record)?;
         self.environment.charge_work(100 * metadata.get_records().len())?;
         let built_ids: Vec<_> = record.indexes.iter().map(|index| index.id).collect();
         let ids = std::iter::once(&mut record.id).chain(record.indexes.iter_mut().map(|index| &mut index.id));
@@ -110,9 +112,10 @@ impl Statement<'_> {
             self.define_collection(CollectionRecord::new(collection_name))?;
             metadata = self.get_metadata();
         }
-        function(&CollectionWriter {
-            bypasses,
-            ..CollectionWriter::new(self, metadata.require_collection(collection_name)?)
-        })
+        let collection = metadata.require_collection(collection_name)?;
+        if collection.is_view {
+            return Err(build_view_error(collection_name));
+        }
+        function(&CollectionWriter { bypasses, ..CollectionWriter::new(self, collection) })
     }
 }

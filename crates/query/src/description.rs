@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use hearthdb_document::{Document, Value};
 
-use crate::commands::get_command_name;
+use crate::commands::{find_output_stage, get_command_name};
 use crate::metadata::Collection;
 use crate::planner::{Order, Plan};
 
@@ -39,7 +39,7 @@ pub struct CommandProperties {
     pub ignores_size_limit: bool,
 }
 
-/// Reads only the command's name.
+/// Reads only the command's name, and the stages of an `aggregate`.
 #[inline]
 pub fn get_command_properties(command: &[u8]) -> CommandProperties {
     let name = get_command_name(Document::new(command));
@@ -47,7 +47,8 @@ pub fn get_command_properties(command: &[u8]) -> CommandProperties {
         continues_cursor: name == b"getMore",
         is_idempotent: matches!(name, b"create" | b"createIndexes" | b"restoreCollection"),
         ignores_size_limit: name == b"restoreCollection",
-        stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify"),
+        stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify")
+            || (name == b"aggregate" && find_output_stage(Document::new(command)).is_some()),
         runs_in_steps: matches!(name, b"createIndexes" | b"compact" | b"restoreCollection"),
     }
 }

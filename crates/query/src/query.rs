@@ -7,10 +7,11 @@ use hearthdb_document::{
 
 use crate::description::PlanSummary;
 use crate::keyspace::Keyspace;
-use crate::metadata::{Collection, Index};
+use crate::metadata::{Collection, CollectionRecord, Index};
 use crate::planner::{Hint, Plan, Planner, find_text_index};
 use crate::scan::Scan;
 use crate::statement::Statement;
+use crate::view::{build_view_error, resolve_view};
 
 /// The unparsed options that select documents.
 #[derive(Clone, Copy, Default)]
@@ -56,7 +57,12 @@ impl<'a> Query<'a> {
         if !self.hint.is_missing() {
             statement.environment.charge_work(collection.map_or(0, |collection| 100 * collection.indexes.len()))?;
         }
-        let hint = self.resolve_hint(collection)?;
+        let hint = match collection {
+            Some(view) if view.is_view => {
+                self.resolve_hint(metadata.find_collection(resolve_view(&metadata, view.record)?.0))?
+            }
+            _ => self.resolve_hint(collection)?,
+        };
         statement.environment.run_scoped(|| {
             let mut scope = statement.create_scope(&collation);
             let variables;
@@ -157,6 +163,9 @@ impl<'s, 'a> Source<'s, 'a> {
             selection.filter.find_text_query().map(|_| find_text_index(None)).transpose()?;
             return Ok(Plan::default());
         };
+        if collection.is_view {
+            return Err(build_view_error(&collection.record.name));
+        }
         let planner = Planner { collection, selection, hint: self.hint, scope: &self.scope, keyspace };
         self.scope.environment.run_scoped(|| planner.plan_selection())
     }
@@ -197,7 +206,15 @@ impl<'s, 'a> Source<'s, 'a> {
     }
 
     pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        self.plan_scan(selection)?.run(self, selection, usize::MAX, sink)
+        match self.find_view() {
+            Some(view) => self.read_view(view, selection, sink),
+            None => self.plan_scan(selection)?.run(self, selection, usize::MAX, sink),
+        }
+    }
+
+    #[inline]
+    pub fn find_view(&self) -> Option<&'s CollectionRecord> {
+        self.collection.filter(|collection| collection.is_view).map(|collection| collection.record)
     }
 }
 
@@ -216,6 +233,14 @@ impl CollectionReader for Statement<'_> {
     fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
         let metadata = self.get_metadata();
         let source = Source::without_hint(self, metadata.find_collection(collection_name), scope);
-        Ok(source.choose_plan(selection, None)?.is_collection_scan)
+        let needs_full_scan = |source: &Source<'_, '_>, selection: &Selection<'_>| {
+            Ok(source.choose_plan(selection, None)?.is_collection_scan)
+        };
+        match source.find_view() {
+            Some(view) => {
+                source.with_view_pipeline(view, selection, |source, selection, _| needs_full_scan(source, selection))
+            }
+            None => needs_full_scan(&source, selection),
+        }
     }
 }

@@ -56,7 +56,7 @@ fn refuse_unsupported_features_by_name() {
     let mut database = create_items(1, 0);
     database.check_error("{find: 'items', tailable: true}", 40415, "tailable");
     database.check_error("{find: 'items', filter: {$where: 'true'}}", 238, "$where");
-    database.check_error("{aggregate: 'items', pipeline: [{$out: 'other'}]}", 40324, "$out");
+    database.check_error("{aggregate: 'items', pipeline: [{$redact: '$$KEEP'}]}", 40324, "$redact");
     database.check_error(&build_evaluation("{$function: {}}"), 168, "$function");
     database.check_error("{create: 'log', capped: true, size: 1000}", 40415, "capped");
     database.check_error("{createIndexes: 'items', indexes: [{key: {at: '2dsphere'}}]}", 67, "2dsphere");

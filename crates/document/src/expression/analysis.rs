@@ -24,6 +24,15 @@ impl<'a> Expression<'a> {
         self.0.visit_paths(visit, scope)
     }
 
+    pub(crate) fn count_nodes(&self) -> usize {
+        let mut node_count = 0;
+        let Ok(_) = self.0.test_nodes::<Infallible>(&mut |_| {
+            node_count += 1;
+            Ok(true)
+        });
+        node_count
+    }
+
     pub(crate) fn is_constant(&self) -> bool {
         matches!(self.0, Node::Constant(_))
     }

@@ -1,10 +1,14 @@
 //! Arithmetic, comparison and boolean operators.
 
+use std::cmp::Ordering;
+
 use dec::{Decimal128, Rounding};
 
+use super::decimal_functions::apply_decimal_function;
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, VARIADIC, propagate_null};
 use crate::accumulator::{AccumulatorState, Function};
 use crate::arithmetic::Arithmetic;
+use crate::percentile::check_method;
 use crate::{CowValue, OwnedValue, Result, Value, decimal};
 
 const TYPE_MISMATCH: i32 = 14;
@@ -41,13 +45,20 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$atan", UNARY, |call| apply_total_function(call, f64::atan)),
     Operator::new("$atan2", BINARY, |call| {
         propagate_null!(call, [0, 1]);
-        Ok(get_double(call, 0, 51044)?.atan2(get_double(call, 1, 51045)?).into())
+        let angle = get_double(call, 0, 51044)?.atan2(get_double(call, 1, 51045)?);
+        if has_decimal(call) { apply_decimal_function(call) } else { Ok(angle.into()) }
     }),
     Operator::new("$degreesToRadians", UNARY, |call| apply_total_function(call, f64::to_radians)),
     Operator::new("$radiansToDegrees", UNARY, |call| apply_total_function(call, f64::to_degrees)),
     Operator::new("$rand", Signature::Named(&[], 0), |call| {
         Ok(((call.scope.environment.generate_random() >> 11) as f64 / (1u64 << 53) as f64).into())
     }),
+    Operator::new("$bitAnd", Signature::UntilNull, |call| combine_bits(call, -1, |left, right| left & right)),
+    Operator::new("$bitOr", Signature::UntilNull, |call| combine_bits(call, 0, |left, right| left | right)),
+    Operator::new("$bitXor", Signature::UntilNull, |call| combine_bits(call, 0, |left, right| left ^ right)),
+    Operator::new("$bitNot", UNARY, |call| combine_bits(call, -1, |left, right| left ^ right)),
+    Operator::new("$median", Signature::Named(&["input", "method"], 2), compute_percentiles),
+    Operator::new("$percentile", Signature::Named(&["input", "method", "p"], 3), compute_percentiles),
     Operator::new("$sum", VARIADIC, accumulate_operands),
     Operator::new("$avg", VARIADIC, accumulate_operands),
     Operator::new("$min", VARIADIC, accumulate_operands),
@@ -75,6 +86,19 @@ pub(super) fn accumulate_values<'v>(
     let mut state = AccumulatorState::new(function, limit, call.scope)?;
     values.try_for_each(|value| state.add_value(value, None))?;
     state.get_result()
+}
+
+fn compute_percentiles(call: &Call<'_>) -> Result<OwnedValue> {
+    check_method(call.name, call.get(1))?;
+    accumulate_values(call, call.get(0).iter_flattened(), call.get(2))
+}
+
+fn combine_bits(call: &Call<'_>, initial_bits: i64, combine: fn(i64, i64) -> i64) -> Result<OwnedValue> {
+    let get_bits = |index| {
+        call.get(index).as_integer().ok_or_else(|| call.build_operand_error(index, TYPE_MISMATCH, "an int or a long"))
+    };
+    let Some(operands) = call.collect_until_null(get_bits)? else { return Ok(CowValue::NULL) };
+    Ok(narrow_result(call, operands.into_iter().fold(initial_bits, combine).into()).into())
 }
 
 fn add_values(call: &Call<'_>) -> Result<OwnedValue> {
@@ -203,12 +227,19 @@ fn round_number(call: &Call<'_>, rounding: Rounding, type_code: i32) -> Result<O
     }))
 }
 
-/// Returns the operand of a function that is computed with doubles only.
+/// Returns the operand for checking the domain. A decimal stays on its side of 0 and of 1, and stays finite.
 fn get_double(call: &Call<'_>, index: usize, type_code: i32) -> Result<f64> {
-    match call.get_number(index, type_code)? {
-        Value::Decimal(_) => fail!(NotImplemented, "{} does not support decimals; convert with $toDouble", call.name),
-        number => Ok(number.to_f64().unwrap_or(f64::NAN)),
+    let value = call.get_number(index, type_code)?;
+    let number = value.to_f64().unwrap_or(f64::NAN);
+    if !matches!(value, Value::Decimal(_)) || !decimal::from_number(value).is_finite() {
+        return Ok(number);
     }
+    Ok(match call.scope.compare_values(value, number.into())? {
+        Ordering::Less if number <= 0.0 || number == 1.0 || number.is_infinite() => number.next_down(),
+        Ordering::Greater if number >= 0.0 || number == -1.0 || number.is_infinite() => number.next_up(),
+        _ => number,
+    }
+    .clamp(f64::MIN, f64::MAX))
 }
 
 fn apply_total_function(call: &Call<'_>, function: fn(f64) -> f64) -> Result<OwnedValue> {
@@ -224,7 +255,7 @@ fn apply_function(
     propagate_null!(call, [0]);
     let number = get_double(call, 0, NOT_A_NUMBER)?;
     call.check_operand(number.is_nan() || is_in_domain(number), 0, domain_code, "in the function's domain")?;
-    Ok(function(number).into())
+    if has_decimal(call) { apply_decimal_function(call) } else { Ok(function(number).into()) }
 }
 
 fn compute_logarithm(call: &Call<'_>) -> Result<OwnedValue> {
@@ -232,13 +263,16 @@ fn compute_logarithm(call: &Call<'_>) -> Result<OwnedValue> {
     let (number, base) = (get_double(call, 0, 28756)?, get_double(call, 1, 28757)?);
     call.check_operand(number > 0.0 || number.is_nan(), 0, 28758, "positive")?;
     call.check_operand((base > 0.0 && base != 1.0) || base.is_nan(), 1, 28759, "positive and not 1")?;
-    Ok((number.ln() / base.ln()).into())
+    if has_decimal(call) { apply_decimal_function(call) } else { Ok((number.ln() / base.ln()).into()) }
 }
 
 fn compute_power(call: &Call<'_>) -> Result<OwnedValue> {
     propagate_null!(call, [0, 1]);
     let (base, exponent) = (get_double(call, 0, 28762)?, get_double(call, 1, 28763)?);
     call.check_operand(!(base == 0.0 && exponent < 0.0), 1, 28764, "non-negative for a base of 0")?;
+    if has_decimal(call) {
+        return apply_decimal_function(call);
+    }
     let exact_power = match (call.get(0).as_integer(), call.get(1).as_integer()) {
         (Some(base @ (1 | -1)), Some(exponent)) => Some(if exponent % 2 == 0 { 1 } else { base }),
         (Some(0), Some(1..)) => Some(0),

@@ -46,7 +46,7 @@ impl<'a> VariableDefinitions<'a> {
     }
 
     /// Returns the variables without values, for parsing the expressions that refer to them.
-    pub(crate) fn declare_variables(&self) -> Vec<Variable<'a>> {
+    pub fn declare_variables(&self) -> Vec<Variable<'a>> {
         self.0.iter().map(|(name, _)| (*name, CowValue::MISSING)).collect()
     }
 
@@ -73,7 +73,7 @@ fn check_variable_name(name: &[u8]) -> Result<&[u8]> {
 }
 
 /// Returns the arguments in the order of `names`, of which the first `required_count` must be present.
-pub(crate) fn parse_named_arguments<'a, const COUNT: usize>(
+pub fn parse_named_arguments<'a, const COUNT: usize>(
     operator: &str,
     operand: Value<'a>,
     names: [&str; COUNT],
@@ -250,7 +250,7 @@ impl<'a> Node<'a> {
         let parse_named = |names: &[&str], required_count| {
             let arguments = check_named_arguments(name, operand, names, required_count)?;
             let operands = names.iter().map(|&name| match name {
-                "sortBy" => Ok(Self::Constant(arguments.get(name))),
+                "sortBy" | "method" => Ok(Self::Constant(arguments.get(name))),
                 "onError" | "onNull" if !arguments.get(name).is_missing() => {
                     Ok(Self::Fallback(Box::new(Self::parse(arguments.get(name), scope)?)))
                 }

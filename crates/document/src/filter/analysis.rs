@@ -28,6 +28,29 @@ impl<'a> Filter<'a> {
         matches!(self.test_leaves(&mut |leaf| Ok(is_accepted(leaf))), Ok(true))
     }
 
+    /// Estimates the memory of a copy.
+    pub(crate) fn measure_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::And(filters) | Self::Or(filters) => filters.iter().map(Self::measure_bytes).sum(),
+                Self::Not(filter)
+                | Self::Field(_, Predicate::ElementFields(filter) | Predicate::ElementValue(filter)) => {
+                    filter.measure_bytes()
+                }
+                Self::Field(_, Predicate::In(values)) => size_of_val(&values[..]),
+                Self::Field(_, Predicate::Bits { positions, .. }) => size_of_val(&positions[..]),
+                Self::Expression(expression) => size_of::<Self>() * expression.count_nodes(),
+                _ => 0,
+            }
+    }
+
+    /// Returns a copy, which counts toward the memory limit until the enclosing `Environment::run_scoped` returns.
+    pub(crate) fn clone_retained(&self, scope: &Scope<'_>) -> Result<Self> {
+        let size_bytes = self.measure_bytes();
+        scope.environment.retain_memory(size_bytes)?;
+        scope.environment.charge_work(size_bytes).map(|()| self.clone())
+    }
+
     /// Returns whether matching fails for no document, within the statement's limits.
     pub(crate) fn is_infallible(&self) -> bool {
         self.has_only_leaves(|leaf| !matches!(leaf, Self::Expression(expression) if !expression.is_infallible()))

@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 
+use super::densify::DensifyInput;
 use super::group::Groups;
 use super::lookup::JoinStrategy;
 use super::{
@@ -33,6 +34,7 @@ enum State<'s> {
     Join(JoinStrategy<'s>),
     /// The documents with their partition keys.
     Window(Sorter<'s, (KeyBuffer, Bytes)>),
+    Densify(Box<DensifyInput<'s>>),
     Facets(Vec<Facet<'s>>),
 }
 
@@ -57,6 +59,7 @@ impl<'s> Execution<'s> {
                 Stage::Group(_) => State::Group(Box::new(Groups::new(context.scope))),
                 Stage::Lookup(_) => State::Join(JoinStrategy::Undecided),
                 Stage::Window(_) => State::Window(Sorter::new(environment, usize::MAX)),
+                Stage::Densify(_) => State::Densify(Box::new(DensifyInput::new(context.scope))),
                 Stage::Facet(facets) => {
                     let facets = facets.iter().map(|(_, pipeline)| {
                         let execution = Self::new(pipeline, context)?;
@@ -128,6 +131,11 @@ fn push_document<'s>(
                 }
                 Err(error) => discard_failed_input(step.stage, &document, later_steps, scope)?.ok_or(error)?,
             }
+        }
+        (Stage::GraphLookup(lookup), _) => {
+            let output = lookup.join_document(Document::new(&document), context)?;
+            drop(document);
+            emit(output)?
         }
         (Stage::Unwind(unwind), _) => unwind.apply(Document::new(&document), scope, &mut emit)?,
         (stage, State::Count(count)) => {
@@ -221,6 +229,7 @@ impl<'s> Step<'s> {
             }
             (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
             (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,
+            (Stage::Densify(densify), State::Densify(input)) => densify.add_document(input, document, scope)?,
             (_, State::Facets(facets)) => {
                 let mut memory = scope.environment.create_reservation();
                 memory.grow(document.len())?;
@@ -248,6 +257,7 @@ impl<'s> Step<'s> {
             (_, State::Sort(sorter)) => emit_scored_documents(sorter.into_sorted()?, scope, emit),
             (Stage::Group(group), State::Group(groups)) => group.emit_groups(*groups, emit),
             (Stage::Window(window), State::Window(sorter)) => window.emit_partitions(sorter, scope, emit),
+            (Stage::Densify(densify), State::Densify(input)) => densify.emit_documents(*input, scope, emit),
             (Stage::UnionWith(subquery), _) if !self.is_closed => subquery.run(context, emit),
             (Stage::Facet(pipelines), State::Facets(facets)) => {
                 let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());

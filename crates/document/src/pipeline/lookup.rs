@@ -36,10 +36,7 @@ impl<'a> Subquery<'a> {
         stages: impl Iterator<Item = Value<'a>>,
         scope: &Scope<'_>,
     ) -> Result<Self> {
-        let collection_name = collection_name.require_str("from")?;
-        if collection_name.is_empty() || collection_name.contains('\0') {
-            fail!(InvalidNamespace, "{collection_name:?} is not a valid collection name");
-        }
+        let collection_name = parse_collection_name(collection_name)?;
         Ok(Self {
             collection_name,
             selection: Selection::from_filter(Filter::default()),
@@ -55,6 +52,14 @@ impl<'a> Subquery<'a> {
             sink,
         )
     }
+}
+
+pub(super) fn parse_collection_name(name: Value<'_>) -> Result<&str> {
+    let name = name.require_str("from")?;
+    if name.is_empty() || name.contains('\0') {
+        fail!(InvalidNamespace, "{name:?} is not a valid collection name");
+    }
+    Ok(name)
 }
 
 /// Parses the optional `pipeline` of a `$lookup` or `$unionWith`.
@@ -212,11 +217,15 @@ impl<'a> Lookup<'a> {
             *strategy = JoinTable::build(collection_name, foreign_path, context)?
                 .map_or(JoinStrategy::Scan, JoinStrategy::Table);
         }
-        scope.environment.retain_memory(self.subquery.pipeline.filter_bytes)?;
-        scope.environment.charge_work(self.subquery.pipeline.filter_bytes / 2)?;
-        let mut selection = self.subquery.selection.clone();
-        let conditions = std::mem::replace(&mut selection.filter, join.filter);
-        selection.filter.add_conjunct(conditions);
+        let Selection { filter, sort, skip, limit, required_fields } = &self.subquery.selection;
+        let mut selection = Selection {
+            filter: join.filter,
+            sort: sort.clone(),
+            skip: *skip,
+            limit: *limit,
+            required_fields: required_fields.clone(),
+        };
+        selection.filter.add_conjunct(filter.clone_retained(scope)?);
         match strategy {
             // A key does not identify an array, because an array's keys are its elements.
             JoinStrategy::Table(table) if values.iter().all(|value| value.as_array().is_none()) => {

@@ -60,10 +60,7 @@ impl<'a> Pipeline<'a> {
                 if is_moved { &mut moved } else { &mut remaining }.add_conjunct(condition);
             }
             if let (Stage::UnionWith(subquery), false) = (&mut stage, moved.is_empty()) {
-                scope.environment.retain_memory(self.filter_bytes)?;
-                scope.environment.charge_work(self.filter_bytes / 2)?;
-                subquery.pipeline.filter_bytes += self.filter_bytes;
-                subquery.pipeline.stages.push(Stage::Match(moved.clone()));
+                subquery.pipeline.stages.push(Stage::Match(moved.clone_retained(scope)?));
             }
             reversed_stages.extend((!remaining.is_empty()).then_some(Stage::Match(remaining)));
             reversed_stages.push(stage);
@@ -97,7 +94,7 @@ impl<'a> Pipeline<'a> {
         for mut index in 1..self.stages.len() {
             while let [.., previous, Stage::Sort(sort)] = &self.stages[..=index] {
                 let is_worthwhile = match previous {
-                    Stage::Lookup(_) => true,
+                    Stage::Lookup(_) | Stage::GraphLookup(_) => true,
                     Stage::Transform(_) => self.compute_demand(index + 1) <= MAX_MOVED_SORT_LIMIT,
                     _ => false,
                 };
@@ -132,7 +129,7 @@ impl<'a> Pipeline<'a> {
                 }
                 Stage::Limit(count) => selection.limit = selection.limit.min(count),
                 // These keep the number and the order of documents, so a later skip or limit can precede them.
-                Stage::Transform(_) | Stage::Lookup(_) => self.stages.push(stage),
+                Stage::Transform(_) | Stage::Lookup(_) | Stage::GraphLookup(_) => self.stages.push(stage),
                 _ => {
                     self.stages.push(stage);
                     break;
@@ -158,7 +155,7 @@ impl<'a> Pipeline<'a> {
 
 impl<'a> Stage<'a> {
     fn keeps_all_documents(&self) -> bool {
-        matches!(self, Self::Transform(_) | Self::Lookup(_) | Self::Sort(_) | Self::UnionWith(_))
+        matches!(self, Self::Transform(_) | Self::Lookup(_) | Self::GraphLookup(_) | Self::Sort(_) | Self::UnionWith(_))
     }
 
     /// Returns the number of documents that the stage accepts at most, if the later stages accept `demand`.
@@ -166,7 +163,7 @@ impl<'a> Stage<'a> {
         match *self {
             Self::Limit(count) => count.min(demand),
             Self::Skip(count) => count.saturating_add(demand),
-            Self::Transform(_) | Self::Lookup(_) => demand,
+            Self::Transform(_) | Self::Lookup(_) | Self::GraphLookup(_) => demand,
             _ => usize::MAX,
         }
     }
@@ -181,6 +178,7 @@ impl<'a> Stage<'a> {
                 !are_overlapping(unwind.path, path) && unwind.index_path.is_none_or(|other| split_path(other).0 != name)
             }
             Self::Lookup(lookup) => split_path(lookup.output_path).0 != name,
+            Self::GraphLookup(lookup) => split_path(lookup.output_path).0 != name,
             _ => matches!(self, Self::Sort(_) | Self::Match(_) | Self::Transform(Transform::Prune(_))),
         })
     }
@@ -200,7 +198,7 @@ impl<'a> Stage<'a> {
             {
                 Ok(true)
             }
-            Self::Transform(_) | Self::Unwind(_) | Self::Lookup(_) => {
+            Self::Transform(_) | Self::Unwind(_) | Self::Lookup(_) | Self::GraphLookup(_) => {
                 condition.visit_paths(&mut |path| self.keeps_path(path, scope), scope)
             }
             _ => Ok(false),
@@ -224,6 +222,11 @@ impl<'a> Stage<'a> {
                 fields.add_paths(|visit| projection.visit_paths(visit, scope))
             }
             Self::Transform(Transform::ReplaceRoot(root)) => fields.add_paths(|visit| root.visit_paths(visit, scope)),
+            Self::Transform(Transform::Fill(defaults)) => fields.add_paths(|visit| {
+                try_all(&*defaults, |(path, default)| Ok(visit(path)? && default.visit_paths(visit, scope)?))
+            }),
+            Self::GraphLookup(lookup) => fields.add_paths(|visit| lookup.visit_paths(visit, scope)),
+            Self::Densify(_) => fields.add_paths(|_| Ok(false)),
             Self::Sort(sort) => fields.add_paths(|visit| sort.visit_paths(visit)),
             Self::Unwind(unwind) => fields.add_paths(|visit| visit(unwind.path)),
             Self::Group(group) => fields.add_paths(|visit| group.visit_paths(visit, scope)),

@@ -1,5 +1,8 @@
 //! Parses aggregation stages.
 
+use super::densify::Densify;
+use super::fill::parse_fill;
+use super::graph_lookup::GraphLookup;
 use super::group::Group;
 use super::lookup::{Lookup, Subquery, parse_stage_list};
 use super::window::WindowFields;
@@ -34,13 +37,15 @@ impl<'a> Pipeline<'a> {
                 fail!(40323, "a pipeline stage must have exactly one field, but is {specification}");
             };
             scope.environment.charge_syntax_node()?;
-            let used_bytes = scope.environment.get_used_memory_bytes();
-            pipeline.stages.push(Stage::parse(name, operand, scope)?);
-            if let Some(Stage::Match(filter)) = pipeline.stages.last() {
-                if filter.find_text_query().is_some() && !(reads_collection && previous_length == 0) {
-                    fail!(17313, "$match with $text is only allowed as the first stage of a pipeline on a collection");
-                }
-                pipeline.filter_bytes += scope.environment.get_used_memory_bytes() - used_bytes;
+            match name {
+                "$fill" => pipeline.stages.extend(parse_fill(operand, scope)?),
+                _ => pipeline.stages.push(Stage::parse(name, operand, scope)?),
+            }
+            if let [Stage::Match(filter)] = &pipeline.stages[previous_length..]
+                && filter.find_text_query().is_some()
+                && !(reads_collection && stage_count == 0)
+            {
+                fail!(17313, "$match with $text is only allowed as the first stage of a pipeline on a collection");
             }
             let implied_sort = match name {
                 "$sortByCount" => Some(KeyField { path: b"count", is_descending: true }),
@@ -62,7 +67,7 @@ impl<'a> Pipeline<'a> {
             .stages
             .iter()
             .zip(specifications.iter_values())
-            .find(|pair| !matches!(pair.0, Stage::Transform(_)))
+            .find(|pair| !matches!(pair.0, Stage::Transform(Transform::Project(_) | Transform::ReplaceRoot(_))))
         {
             Some((_, specification)) => fail!(InvalidOptions, "the stage {specification} is not allowed in an update"),
             None => Ok(pipeline),
@@ -135,6 +140,9 @@ impl<'a> Stage<'a> {
             "$sortByCount" => Self::Group(Group::parse_count_by(operand, scope)?),
             "$bucket" => Self::Group(Group::parse_bucket(operand, scope)?),
             "$lookup" => Self::Lookup(Box::new(Lookup::parse(operand, scope)?)),
+            "$graphLookup" => Self::GraphLookup(Box::new(GraphLookup::parse(operand, scope)?)),
+            "$densify" => Self::Densify(Box::new(Densify::parse(operand, scope)?)),
+            "$out" | "$merge" => fail!(40601, "{name} can only be the final stage of an aggregate command"),
             "$unionWith" => {
                 let [collection_name, stages] = match operand {
                     Value::String(_) => [operand, Value::Missing],
@@ -164,6 +172,15 @@ impl<'a> Stage<'a> {
 pub(super) fn parse_path<'a>(path: Value<'a>, argument_name: &str) -> Result<&'a [u8]> {
     let path = path.require_str(argument_name)?.as_bytes();
     validate_field_path(path).map(|()| path)
+}
+
+/// Parses an optional array of paths.
+pub(super) fn parse_path_list<'a>(paths: Value<'a>, argument_name: &str, scope: &Scope<'_>) -> Result<Vec<&'a [u8]>> {
+    let paths = paths.replace_missing(Value::Array(Document::EMPTY)).require_array(argument_name)?;
+    paths
+        .iter_values()
+        .map(|path| scope.environment.charge_syntax_node().and_then(|()| parse_path(path, argument_name)))
+        .collect()
 }
 
 impl<'a> Unwind<'a> {

@@ -31,11 +31,13 @@ pub struct PipelineStream<'a> {
 }
 
 impl Pipeline<'_> {
-    /// Returns whether no stage holds documents, which `PipelineStream` requires.
-    pub fn is_streamable(&self) -> bool {
+    /// Returns whether no stage holds documents, and no `$unionWith` reads a view, which `PipelineStream` requires.
+    pub fn is_streamable(&self, is_view: &dyn Fn(&str) -> bool) -> bool {
         self.stages.iter().all(|stage| match stage {
-            Stage::UnionWith(subquery) => subquery.pipeline.is_streamable(),
-            Stage::Skip(_) | Stage::Limit(_) => true,
+            Stage::UnionWith(subquery) => {
+                !is_view(subquery.collection_name) && subquery.pipeline.is_streamable(is_view)
+            }
+            Stage::Skip(_) | Stage::Limit(_) | Stage::GraphLookup(_) => true,
             _ => matches!(stage, Stage::Match(_) | Stage::Transform(_) | Stage::Unwind(_) | Stage::Lookup(_)),
         })
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::fill::{carry_last_values, interpolate_values};
 use super::{DocumentSink, finish_document};
 use crate::accumulator::{Accumulator, AccumulatorState, Function};
 use crate::arithmetic::Arithmetic;
@@ -25,15 +26,25 @@ pub(super) struct WindowFields<'a> {
     fields: Vec<(&'a [u8], WindowFunction<'a>)>,
 }
 
-enum WindowFunction<'a> {
+pub(super) enum WindowFunction<'a> {
     DocumentNumber,
-    Rank { is_dense: bool },
-    Shift { output: Expression<'a>, offset: isize, default: Expression<'a> },
+    Rank {
+        is_dense: bool,
+    },
+    Shift {
+        output: Expression<'a>,
+        offset: isize,
+        default: Expression<'a>,
+    },
+    /// `$locf`
+    LastValue(Expression<'a>),
+    /// `$linearFill`
+    Interpolation(Expression<'a>),
     Accumulate(Box<Accumulator<'a>>, Window<'a>),
 }
 
 /// The offsets of a window's bounds from the current document. `None` is unbounded.
-enum Window<'a> {
+pub(super) enum Window<'a> {
     Documents([Option<i64>; 2]),
     /// Offsets in the value of the sort field: numbers, or amounts of a time unit.
     Range {
@@ -45,6 +56,14 @@ enum Window<'a> {
 }
 
 impl<'a> WindowFields<'a> {
+    pub fn new(
+        partition_key: Expression<'a>,
+        sort: KeyPattern<'a>,
+        fields: Vec<(&'a [u8], WindowFunction<'a>)>,
+    ) -> Self {
+        Self { partition_key, sort, fields }
+    }
+
     pub fn parse(operand: Value<'a>, scope: &Scope<'_>) -> Result<Self> {
         let [output, partition_key, sort] =
             parse_named_arguments("$setWindowFields", operand, ["output", "partitionBy", "sortBy"], 1)?;
@@ -68,7 +87,9 @@ impl<'a> WindowFields<'a> {
             && crate::filter::try_all(&self.fields, |(path, function)| {
                 Ok(visit(path)?
                     && match function {
-                        WindowFunction::Shift { output, .. } => output.visit_paths(visit, scope)?,
+                        WindowFunction::Shift { output, .. }
+                        | WindowFunction::LastValue(output)
+                        | WindowFunction::Interpolation(output) => output.visit_paths(visit, scope)?,
                         WindowFunction::Accumulate(accumulator, _) => accumulator.visit_paths(visit, scope)?,
                         WindowFunction::DocumentNumber | WindowFunction::Rank { .. } => true,
                     })
@@ -89,7 +110,8 @@ impl<'a> WindowFields<'a> {
         }
         let lookahead = self.fields.iter().try_fold(0, |lookahead: i64, (_, function)| {
             Some(lookahead.max(match function {
-                WindowFunction::DocumentNumber | WindowFunction::Rank { .. } => 0,
+                WindowFunction::DocumentNumber | WindowFunction::Rank { .. } | WindowFunction::LastValue(_) => 0,
+                WindowFunction::Interpolation(_) => return None,
                 WindowFunction::Shift { offset, .. } => *offset as i64,
                 WindowFunction::Accumulate(_, Window::Documents([_, upper])) => (*upper)?,
                 WindowFunction::Accumulate(_, Window::Range { is_current, .. }) => is_current[1].then_some(0)?,
@@ -171,6 +193,13 @@ impl<'a> WindowFields<'a> {
 }
 
 impl<'a> WindowFunction<'a> {
+    pub fn create_interpolation(input: Expression<'a>, sort: &KeyPattern<'_>) -> Result<Self> {
+        if sort.fields.len() != 1 {
+            fail!(605001, "a linear fill needs a sortBy with exactly one field");
+        }
+        Ok(Self::Interpolation(input))
+    }
+
     fn parse(specification: Document<'a>, sort: &KeyPattern<'_>, scope: &Scope<'_>) -> Result<Self> {
         let window = specification.get("window");
         let [(name, operand)] =
@@ -182,7 +211,7 @@ impl<'a> WindowFunction<'a> {
             _ if Function::from_operator(name).is_some() => {
                 Ok(Self::Accumulate(Box::new(Accumulator::parse(name, operand, scope)?), Window::parse(window, sort)?))
             }
-            "$documentNumber" | "$rank" | "$denseRank" | "$shift" if !window.is_missing() => {
+            "$documentNumber" | "$rank" | "$denseRank" | "$shift" | "$locf" | "$linearFill" if !window.is_missing() => {
                 fail!(FailedToParse, "{name} takes no window")
             }
             "$documentNumber" | "$rank" | "$denseRank" => {
@@ -196,6 +225,8 @@ impl<'a> WindowFunction<'a> {
                     Self::Rank { is_dense: name == "$denseRank" }
                 })
             }
+            "$locf" => Expression::parse(operand, scope).map(Self::LastValue),
+            "$linearFill" => Self::create_interpolation(Expression::parse(operand, scope)?, sort),
             "$shift" => {
                 let [output, offset, default] = parse_named_arguments(name, operand, ["output", "by", "default"], 2)?;
                 let Some(offset) = offset.to_exact_integer().filter(|_| !sort.fields.is_empty()) else {
@@ -238,6 +269,8 @@ impl<'a> WindowFunction<'a> {
                 let default = default.evaluate(Document::EMPTY, scope)?;
                 emit_value(value.as_value().replace_missing(default.as_value()).to_owned_value())
             }),
+            Self::LastValue(input) => carry_last_values(input, documents, scope, emit_value),
+            Self::Interpolation(input) => interpolate_values(input, sort.fields[0].path, documents, scope, emit_value),
             Self::Accumulate(accumulator, window) => accumulate_windows(
                 accumulator,
                 documents,

@@ -233,7 +233,7 @@ impl FrontWorker {
         operation.continued_cursor_id = continued_cursor_id;
         operation.requires_database = name == "getLatestTimestamp";
         operation.is_dump_write = is_dump_write;
-        operation.adds_data = class != CommandClass::Read && adds_data(name);
+        operation.adds_data = class != CommandClass::Read && (adds_data(name) || name == "aggregate");
         match route {
             Some(route) => self.advance_operation(context, operation.with_stage(Stage::Send(route))),
             None if is_empty => self.answer_as_empty_database(context, operation),

@@ -13,6 +13,7 @@ use crate::metadata::{
     normalize_index_specification, select_collation,
 };
 use crate::statement::{Statement, UUID_SUBTYPE};
+use crate::view::build_view_error;
 
 fn are_equal_options(left: &[u8], right: &[u8]) -> bool {
     compare_values(Document::new(left).into(), Document::new(right).into(), None).is_eq()
@@ -28,6 +29,7 @@ fn merge_stream_changes(options: &[u8], command: Document<'_>) -> Result<Bytes> 
 /// Returns whether the collection has nothing but what the schema declares, and the collation in `options`.
 fn is_only_declared(statement: &Statement<'_>, record: &CollectionRecord, options: &[u8]) -> Result<bool> {
     Ok(record.schema_options.is_some()
+        && Document::new(options).get("viewOn").is_missing()
         && are_equal_options(&record.options, &select_collation(options)?)
         && !statement.keyspace.has_rows(record.id)?)
 }
@@ -39,7 +41,7 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
     check_validation_options(command, statement.environment)?;
     for (option, value) in iter_options(command) {
         match option {
-            b"validator" | b"validationLevel" | b"validationAction" | b"collation" => {}
+            b"validator" | b"validationLevel" | b"validationAction" | b"collation" | b"viewOn" | b"pipeline" => {}
             _ if STREAM_OPTIONS.contains(&to_text(option)) => {}
             b"capped" if !value.is_truthy() => {}
             b"idIndex"
@@ -75,7 +77,10 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
 }
 
 pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
-    check_option_names(command, &[&VALIDATION_OPTIONS[..], &STREAM_OPTIONS, &["index"]].concat())?;
+    check_option_names(
+        command,
+        &[&VALIDATION_OPTIONS[..], &STREAM_OPTIONS, &["index", "viewOn", "pipeline"]].concat(),
+    )?;
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
     check_validation_options(command, statement.environment)?;
@@ -148,7 +153,7 @@ pub(super) fn drop_collection(statement: &Statement<'_>, command: Document<'_>) 
     if let Some(collection) = statement.get_metadata().find_collection(parse_collection_name(command)?) {
         statement.capture_drop(&collection.record.name)?;
         statement.drop_collection(collection.record)?;
-        reply.append("nIndexesWas", collection.indexes.len());
+        reply.append("nIndexesWas", if collection.is_view { Value::Missing } else { collection.indexes.len().into() });
         reply.append("ns", statement.format_namespace(&collection.record.name).as_str());
     }
     Ok(StatementOutput::from_reply(reply))
@@ -177,6 +182,9 @@ pub(super) fn rename_collection(statement: &Statement<'_>, command: Document<'_>
             "collection {:?} is declared by the database's schema, so it cannot be renamed or replaced",
             declared.record.name
         );
+    }
+    if let Some(view) = target.into_iter().chain([source]).find(|collection| collection.is_view) {
+        return Err(build_view_error(&view.record.name));
     }
     // Each step of a build finds its collection by name, and would create the source again.
     let mut builds = metadata.get_progress().index_builds.iter();
@@ -228,16 +236,20 @@ pub(super) fn list_collections(statement: &Statement<'_>, command: Document<'_>)
         let information = build_document! { "readOnly" => false, "uuid" => Value::Binary(UUID_SUBTYPE, &uuid) };
         let (options, id_index) = (collection.build_options()?, collection.get_primary_index().build_specification());
         let options: &[u8] = if excludes_schema { &collection.record.options } else { &options };
+        let (kind, information, id_index) = match collection.is_view {
+            true => ("view", build_document! { "readOnly" => true }, Value::Missing.into()),
+            false => ("collection", information, id_index),
+        };
         let description = build_document! {
             "name" => name,
-            "type" => "collection",
+            "type" => kind,
             "options" => Document::new(options),
             "info" => information.as_value(),
             "idIndex" => id_index.as_value(),
         };
         if filter.matches_document(description.as_document(), &scope)? {
             results.push(if is_name_only {
-                build_document! { "name" => name, "type" => "collection" }
+                build_document! { "name" => name, "type" => kind }
             } else {
                 description
             });

@@ -35,6 +35,14 @@ pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) 
     let query = parse_query(command)?;
     let count = query.with_source(statement, |source| {
         let selection = query.parse_selection(&source.scope)?;
+        if let Some(view) = source.find_view() {
+            let mut count = 0;
+            let count_document = &mut |_| {
+                count += 1;
+                Ok(true)
+            };
+            return source.read_view(view, &selection, count_document).map(|()| count);
+        }
         if let Some(collection) = source.collection
             && query.filter.is_empty()
             && (query.skip, query.limit, query.hint) == (0, 0, Value::Missing)

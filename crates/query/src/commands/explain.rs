@@ -1,6 +1,6 @@
 //! `explain`: describes how a command selects its documents, in MongoDB's stage names. It never writes.
 
-use hearthdb_document::{Document, OwnedValue, Pipeline, Result, Selection, Value, Writer, to_text};
+use hearthdb_document::{Document, OwnedValue, Result, Selection, Value, Writer, to_text};
 
 use super::modify::Modification;
 use super::read::ReadRequest;
@@ -9,7 +9,8 @@ use super::{check_option_names, count, get_command_name};
 use crate::StatementOutput;
 use crate::metadata::{Collection, Index};
 use crate::planner::{Order, Plan};
-use crate::query::Query;
+use crate::query::{Query, Source};
+use crate::scan::Scan;
 use crate::statement::Statement;
 
 /// The generic fields that drivers leave inside the explained command.
@@ -42,17 +43,8 @@ pub(super) fn explain_selection(
         .filter(|field| !GENERIC_FIELDS.contains(&to_text(field.name)))
         .for_each(|field| stripped.append_element(field));
     let stripped = stripped.into_value();
-    let (query, stages) = parse_query(stripped.as_document())?;
-    query.with_source(statement, |source| {
-        let mut pipeline = stages.map(|stages| Pipeline::parse(stages.iter_values(), &source.scope)).transpose()?;
-        let selection = match &mut pipeline {
-            Some(pipeline) => pipeline.optimize(&source.scope)?,
-            None => query.parse_selection(&source.scope)?,
-        };
-        let mut scan = match &mut pipeline {
-            Some(pipeline) => source.start_pipeline_scan(&selection, pipeline)?,
-            None => source.start_scan(&selection)?,
-        };
+    let (query, request) = parse_query(stripped.as_document())?;
+    let describe_scan = |mut scan: Scan, source: &Source<'_, '_>, selection: Selection<'_>| {
         let index_count = source.collection.map_or(0, |collection| collection.indexes.len());
         // Each range can name another index than the previous one.
         let range_count = if scan.plan.has_duplicates { scan.plan.ranges.len() } else { 1 };
@@ -81,13 +73,25 @@ pub(super) fn explain_selection(
         }
         reply.append("command", command);
         Ok(StatementOutput::from_reply(reply))
+    };
+    query.with_source(statement, |source| {
+        match request.filter(|request| request.stages.is_some() || source.find_view().is_some()) {
+            Some(request) => request.with_pipeline(source, |mut pipeline, source| {
+                let selection = pipeline.optimize(&source.scope)?;
+                describe_scan(source.start_pipeline_scan(&selection, &mut pipeline)?, source, selection)
+            }),
+            None => {
+                let selection = query.parse_selection(&source.scope)?;
+                describe_scan(source.start_scan(&selection)?, source, selection)
+            }
+        }
     })
 }
 
-/// Returns the command's query, and its stages if it is an `aggregate`.
-fn parse_query(command: Document<'_>) -> Result<(Query<'_>, Option<Document<'_>>)> {
+/// Returns the command's query, and the whole request if it is a `find` or an `aggregate`.
+fn parse_query(command: Document<'_>) -> Result<(Query<'_>, Option<ReadRequest<'_>>)> {
     let query = match get_command_name(command) {
-        b"find" | b"aggregate" => return ReadRequest::parse(command).map(|request| (request.query, request.stages)),
+        b"find" | b"aggregate" => return ReadRequest::parse(command).map(|request| (request.query, Some(request))),
         b"count" | b"distinct" => count::parse_query(command)?,
         b"findAndModify" | b"findandmodify" => Modification::parse_find_and_modify(command)?.0.query,
         name @ (b"update" | b"delete") => {

@@ -8,6 +8,7 @@ use crate::StatementOutput;
 use crate::definition::check_index_count;
 use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
 use crate::statement::Statement;
+use crate::view::build_view_error;
 
 /// Writes nothing if it has created all the indexes before.
 pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
@@ -113,6 +114,9 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
     check_option_names(command, &["cursor", "excludeSchema", "markSchema"])?;
     let (name, metadata) = (parse_collection_name(command)?, statement.get_metadata());
     let (collection, excludes_schema) = (metadata.require_collection(name)?, parse_flag(command, "excludeSchema")?);
+    if collection.is_view {
+        return Err(build_view_error(name));
+    }
     let is_only_from_schema =
         |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
     let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));

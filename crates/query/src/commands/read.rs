@@ -8,12 +8,13 @@ use hearthdb_document::{
     detach_document,
 };
 
-use super::{check_option_names, get_command_name, get_option, iter_options, statistics};
+use super::{check_option_names, find_output_stage, get_command_name, get_option, iter_options, statistics};
 use crate::cursor::{Batch, DEFAULT_FIRST_BATCH_SIZE};
 use crate::planner::Hint;
 use crate::query::{Query, Source};
 use crate::scan::Scan;
 use crate::statement::Statement;
+use crate::view::resolve_view;
 use crate::{Cursor, StatementOutput};
 
 pub(super) struct ReadRequest<'a> {
@@ -21,6 +22,8 @@ pub(super) struct ReadRequest<'a> {
     projection: Document<'a>,
     /// `None` for `find`.
     pub stages: Option<Document<'a>>,
+    /// The last of `stages` is `$out` or `$merge`.
+    has_output_stage: bool,
     batch_size: usize,
     is_single_batch: bool,
 }
@@ -85,6 +88,7 @@ impl<'a> ReadRequest<'a> {
             query: Query::from_command(command)?,
             projection: Document::EMPTY,
             stages: None,
+            has_output_stage: false,
             batch_size: DEFAULT_FIRST_BATCH_SIZE,
             is_single_batch: false,
         };
@@ -119,11 +123,11 @@ impl<'a> ReadRequest<'a> {
 
     fn parse_aggregate_options(&mut self, command: Document<'a>) -> Result<()> {
         self.stages = Some(command.get("pipeline").require_array("pipeline")?);
+        self.has_output_stage = find_output_stage(command).is_some();
         for (name, value) in iter_options(command) {
             match name {
                 b"cursor" => self.batch_size = parse_cursor_options(value.require_document(name)?, self.batch_size)?,
                 b"pipeline" => {}
-                // No supported stage writes, so there is nothing to validate.
                 b"explain" | b"allowDiskUse" | b"bypassDocumentValidation" => _ = value.require_flag(name)?,
                 _ => self.query.set_common_option(command, name, value)?,
             }
@@ -139,10 +143,34 @@ impl<'a> ReadRequest<'a> {
         scan: Option<Box<Scan>>,
         batch: &mut Batch<'_, '_>,
     ) -> Result<Option<Box<Scan>>> {
-        self.query.with_source(statement, |source| match self.stages {
-            None => self.run_find(source, scan, batch),
-            Some(stages) => self.run_aggregate(stages, source, scan, batch),
+        self.query.with_source(statement, |source| match (self.stages, source.find_view()) {
+            (None, None) => self.run_find(source, scan, batch),
+            _ => self.run_aggregate(source, scan, batch),
         })
+    }
+
+    /// Calls `function` with the pipeline of an `aggregate` or of a `find` on a view, and the collection that it reads.
+    pub fn with_pipeline<T>(
+        &self,
+        source: &Source<'_, '_>,
+        function: impl FnOnce(Pipeline<'_>, &Source<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
+        let (metadata, stages) = (source.statement.get_metadata(), self.stages.unwrap_or_default());
+        let stages = stages.iter_values().take(stages.iter_elements().count() - usize::from(self.has_output_stage));
+        let scope = &source.scope;
+        let Some(view) = source.find_view() else {
+            return function(Pipeline::parse(stages, scope)?, source);
+        };
+        source.check_view_collation()?;
+        let (name, view_stages) = resolve_view(&metadata, view)?;
+        let mut pipeline = Pipeline::parse(view_stages.chain(stages), scope)?;
+        if self.stages.is_none() {
+            pipeline.append_selection(&self.query.parse_selection(scope)?, scope)?;
+            Projection::parse_find(self.projection, scope)?
+                .into_iter()
+                .for_each(|projection| pipeline.append_projection(projection));
+        }
+        function(pipeline, &Source { collection: metadata.find_collection(name), ..*source })
     }
 
     fn run_find(
@@ -178,7 +206,6 @@ impl<'a> ReadRequest<'a> {
 
     fn run_aggregate(
         &self,
-        stages: Document<'_>,
         source: &Source<'_, '_>,
         scan: Option<Box<Scan>>,
         batch: &mut Batch<'_, '_>,
@@ -190,6 +217,7 @@ impl<'a> ReadRequest<'a> {
                 .push(Document::new(&result), |_| detach_document(result.clone()))
                 .inspect(|_| is_full.set(batch.is_full()))
         };
+        let stages = self.stages.unwrap_or_default();
         if let Some(("$collStats", options)) = stages.get("0").as_document().and_then(Document::get_only_field) {
             let input = statistics::build_stage_output(
                 statement,
@@ -200,25 +228,41 @@ impl<'a> ReadRequest<'a> {
             pipeline.optimize_stages(scope)?;
             return pipeline.run(&mut |sink| sink(input.clone()).map(drop), *statement, scope, sink).map(|()| None);
         }
-        let mut pipeline = Pipeline::parse(stages.iter_values(), scope)?;
-        let selection = pipeline.optimize(scope)?;
-        let mut scan = match scan {
-            Some(_) => source.resume_scan(scan, &selection)?,
-            None => source.start_pipeline_scan(&selection, &mut pipeline)?,
-        };
-        if !pipeline.is_stateless() && pipeline.is_streamable() {
-            return run_stream(PipelineStream::new(pipeline), source, selection, scan, expected_count, &is_full, sink);
-        }
-        let is_resumable = scan.is_resumable() && pipeline.is_stateless();
-        // The scan pauses only between input documents, so all results of one input are in the batch or pending.
-        let read_input = &mut |sink: &mut DocumentSink<'_>| {
-            scan.run(source, &selection, expected_count, &mut |document| {
-                Ok(sink(document)? && !(is_resumable && is_full.get()))
-            })
-        };
-        pipeline.run(read_input, *statement, scope, sink)?;
-        Ok((is_resumable && !scan.is_exhausted()).then(|| Box::new(scan)))
+        self.with_pipeline(source, |pipeline, source| {
+            run_pipeline(pipeline, source, scan, expected_count, &is_full, sink)
+        })
     }
+}
+
+/// Pushes results into `sink`, if possible only until `is_full` is set. Returns the scan that yields the remaining ones.
+fn run_pipeline(
+    mut pipeline: Pipeline<'_>,
+    source: &Source<'_, '_>,
+    scan: Option<Box<Scan>>,
+    expected_count: usize,
+    is_full: &Cell<bool>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<Option<Box<Scan>>> {
+    let Source { statement, scope, .. } = source;
+    let is_view =
+        &|name: &str| statement.borrow_metadata().find_collection(name).is_some_and(|collection| collection.is_view);
+    let selection = pipeline.optimize(scope)?;
+    let mut scan = match scan {
+        Some(_) => source.resume_scan(scan, &selection)?,
+        None => source.start_pipeline_scan(&selection, &mut pipeline)?,
+    };
+    if !pipeline.is_stateless() && pipeline.is_streamable(is_view) {
+        return run_stream(PipelineStream::new(pipeline), source, selection, scan, expected_count, is_full, sink);
+    }
+    let is_resumable = scan.is_resumable() && pipeline.is_stateless();
+    // The scan pauses only between input documents, so all results of one input are in the batch or pending.
+    let read_input = &mut |sink: &mut DocumentSink<'_>| {
+        scan.run(source, &selection, expected_count, &mut |document| {
+            Ok(sink(document)? && !(is_resumable && is_full.get()))
+        })
+    };
+    pipeline.run(read_input, *statement, scope, sink)?;
+    Ok((is_resumable && !scan.is_exhausted()).then(|| Box::new(scan)))
 }
 
 /// Pushes the results of `stream` into `sink` until `is_full` is set. Returns the scan that yields the remaining ones.

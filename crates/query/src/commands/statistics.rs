@@ -20,7 +20,8 @@ struct Totals {
 
 impl Totals {
     fn measure_collections(statement: &Statement<'_>, collections: &[Collection<'_>]) -> Result<Self> {
-        let indexes = collections.iter().flat_map(|collection| &collection.indexes);
+        let indexes =
+            collections.iter().filter(|collection| !collection.is_view).flat_map(|collection| &collection.indexes);
         let statistics = statement.measure_rows(indexes.clone().map(|index| index.id))?;
         let mut totals = Self::default();
         for index in indexes {
@@ -53,11 +54,12 @@ pub(super) fn report_database_statistics(statement: &Statement<'_>, command: Doc
     check_option_names(command, &["scale", "freeStorage"])?;
     let (scale, metadata) = (parse_scale(command)?, statement.get_metadata());
     let totals = Totals::measure_collections(statement, metadata.get_collections())?;
+    let view_count = metadata.get_collections().iter().filter(|collection| collection.is_view).count();
     let scale_size = |size_bytes: usize| size_bytes as f64 / scale as f64;
     Ok(StatementOutput::from_fields(&build_document! {
         "db" => statement.context.database_name,
-        "collections" => metadata.get_collections().len() as i64,
-        "views" => 0i64,
+        "collections" => (metadata.get_collections().len() - view_count) as i64,
+        "views" => view_count as i64,
         "objects" => totals.document_count as i64,
         "avgObjSize" => totals.document_bytes as f64 / totals.document_count.max(1) as f64,
         "dataSize" => scale_size(totals.document_bytes),
@@ -71,6 +73,9 @@ pub(super) fn report_database_statistics(statement: &Statement<'_>, command: Doc
 
 fn measure_collection(statement: &Statement<'_>, name: &str, scale: usize) -> Result<OwnedValue> {
     let metadata = statement.get_metadata();
+    if metadata.find_collection(name).is_some_and(|collection| collection.is_view) {
+        return Err(crate::view::build_view_error(name));
+    }
     let totals =
         Totals::measure_collections(statement, metadata.find_collection(name).map_or(&[], std::slice::from_ref))?;
     let mut index_sizes = Writer::default();

@@ -15,6 +15,7 @@ pub(crate) const VALIDATION_OPTIONS: [&str; 3] = ["validator", "validationLevel"
 pub(crate) struct Collection<'a> {
     pub record: &'a CollectionRecord,
     pub collation: Option<Arc<Collation>>,
+    pub is_view: bool,
     /// The primary index, whose rows are the documents, and then those of `record.indexes`.
     pub indexes: Vec<Index<'a>>,
     /// The indexes that are being built.
@@ -31,6 +32,10 @@ pub(crate) fn merge_options(options: Document<'_>, changes: Document<'_>) -> Res
     for name in VALIDATION_OPTIONS.into_iter().filter(|name| get_option(name) != Document::EMPTY.into()) {
         merged.append(name, get_option(name));
     }
+    merged.append("viewOn", get_option("viewOn"));
+    let default_pipeline =
+        if get_option("viewOn").is_missing() { Value::Missing } else { Value::Array(Document::EMPTY) };
+    merged.append("pipeline", get_option("pipeline").replace_missing(default_pipeline));
     if !get_option("collation").is_missing()
         && let Some(collation) = Collation::parse_stored(get_option("collation").require_document("collation")?)?
     {
@@ -101,6 +106,7 @@ impl<'a> Collection<'a> {
         Ok(Self {
             record,
             collation,
+            is_view: record.get_view_source().is_some(),
             indexes,
             unfinished_indexes,
             validator: if level == "off" || action == "warn" { Filter::default() } else { validator },

@@ -129,6 +129,9 @@ define_listed_tests! {
     compare_listed_stages => "stages",
     compare_listed_patterns => "patterns",
     compare_listed_values => "values",
+    compare_listed_views => "views",
+    compare_listed_outputs => "outputs",
+    compare_listed_analytics => "analytics",
     compare_listed_text => "text",
     compare_listed_edge_cases => "edge_cases",
 }

@@ -15,6 +15,10 @@ pub fn normalize_reply(mut reply: Document, comment: &str) -> Document {
     if let Ok(code) = reply.get_i32("code") {
         return doc! { "code": if PATH_COLLISION_CODES.contains(&code) { PATH_COLLISION_CODES[0] } else { code } };
     }
+    // On a view, MongoDB has an int here.
+    if let Ok(number) = reply.get_i32("ok") {
+        reply.insert("ok", f64::from(number));
+    }
     // Only the order of the fields inside results is significant.
     sort_fields(&mut reply);
     for error in reply.get_array_mut("writeErrors").into_iter().flatten().filter_map(Bson::as_document_mut) {

@@ -1,0 +1,145 @@
+//! Powers, logarithms and trigonometry on decimals. They are computed with 60 digits, and then rounded to 34.
+
+use dec::{Context, Decimal};
+
+use super::operator::Call;
+use crate::{OwnedValue, Result, Value, decimal};
+
+const PRECISION: usize = 60;
+type Number = Decimal<{ PRECISION / 3 }>;
+type NumberContext = Context<Number>;
+
+const PI: &str = "3.14159265358979323846264338327950288419716939937510582097494";
+/// Reducing a larger angle would leave fewer than 34 correct digits.
+const MAX_ANGLE: f64 = 1e20;
+/// Enough for each series to converge to `PRECISION` digits.
+const TERM_COUNT: i32 = 44;
+const FUNCTION_WORK_NS: usize = 250_000;
+
+struct Calculator(NumberContext);
+
+impl Calculator {
+    fn new(precision: usize) -> Self {
+        let mut context = NumberContext::default();
+        let limits = [
+            context.set_precision(precision).is_ok(),
+            context.set_max_exponent(9999).is_ok(),
+            context.set_min_exponent(-9999).is_ok(),
+        ];
+        assert_eq!(limits, [true; 3], "precision={precision} is valid for `Number`");
+        Self(context)
+    }
+
+    fn parse_number(&mut self, text: &str) -> Number {
+        self.0.parse(text).unwrap_or(Number::nan())
+    }
+
+    fn apply(&mut self, operation: fn(&mut NumberContext, &mut Number), mut number: Number) -> Number {
+        operation(&mut self.0, &mut number);
+        number
+    }
+
+    fn combine(
+        &mut self,
+        operation: fn(&mut NumberContext, &mut Number, &Number),
+        mut left: Number,
+        right: impl Into<Number>,
+    ) -> Number {
+        operation(&mut self.0, &mut left, &right.into());
+        left
+    }
+
+    /// Sums the Taylor series of the sine, or of the cosine.
+    fn compute_sine(&mut self, angle: Number, is_cosine: bool) -> Number {
+        let pi = self.parse_number(PI);
+        let full_turn = self.combine(NumberContext::mul, pi, 2);
+        let angle = self.combine(NumberContext::rem_near, angle, full_turn);
+        let square = self.combine(NumberContext::mul, angle, angle);
+        let mut term = if is_cosine { 1.into() } else { angle };
+        let mut sum = term;
+        for index in 1..TERM_COUNT {
+            let power = 2 * index + i32::from(!is_cosine);
+            term = self.combine(NumberContext::mul, term, square);
+            term = self.combine(NumberContext::div, term, -power * (power - 1));
+            sum = self.combine(NumberContext::add, sum, term);
+        }
+        sum
+    }
+
+    /// Returns the angle of the point (`x`, `y`).
+    fn compute_angle(&mut self, y: Number, mut x: Number) -> Number {
+        const HALVING_COUNT: u32 = 3;
+        let is_left = x.is_negative();
+        x = self.apply(NumberContext::abs, x);
+        // Adding its length to a vector's `x` halves its angle, which makes the series converge quickly.
+        for _ in 0..HALVING_COUNT {
+            let (x_square, y_square) = (self.combine(NumberContext::mul, x, x), self.combine(NumberContext::mul, y, y));
+            let square = self.combine(NumberContext::add, x_square, y_square);
+            let length = self.apply(NumberContext::sqrt, square);
+            x = self.combine(NumberContext::add, x, length);
+        }
+        let mut power = if y.is_zero() { y } else { self.combine(NumberContext::div, y, x) };
+        let square = self.combine(NumberContext::mul, power, power);
+        let mut sum = power;
+        for index in 1..TERM_COUNT {
+            power = self.combine(NumberContext::mul, power, square);
+            let term = self.combine(NumberContext::div, power, (2 * index + 1) * if index % 2 == 0 { 1 } else { -1 });
+            sum = self.combine(NumberContext::add, sum, term);
+        }
+        let angle = self.combine(NumberContext::mul, sum, 1 << HALVING_COUNT);
+        let half_turn = self.parse_number(&format!("{}{PI}", if y.is_negative() { "-" } else { "" }));
+        if is_left { self.combine(NumberContext::sub, half_turn, angle) } else { angle }
+    }
+
+    fn compute_function(&mut self, name: &str, first: Number, second: Number) -> Number {
+        let pi = self.parse_number(PI);
+        match name {
+            "$sqrt" => self.apply(NumberContext::sqrt, first),
+            "$exp" => self.apply(NumberContext::exp, first),
+            "$ln" => self.apply(NumberContext::ln, first),
+            "$log10" => self.apply(NumberContext::log10, first),
+            "$pow" if second.is_zero() => 1.into(),
+            "$pow" => self.combine(NumberContext::pow, first, second),
+            "$sin" | "$cos" => self.compute_sine(first, name == "$cos"),
+            "$atan" => self.compute_angle(first, 1.into()),
+            "$atan2" => self.compute_angle(first, second),
+            "$asin" | "$acos" => {
+                let square = self.combine(NumberContext::mul, first, first);
+                let other_square = self.combine(NumberContext::sub, 1.into(), square);
+                let other = self.apply(NumberContext::sqrt, other_square);
+                if name == "$asin" { self.compute_angle(first, other) } else { self.compute_angle(other, first) }
+            }
+            _ => {
+                let (dividend, divisor) = match name {
+                    "$log" => (self.apply(NumberContext::ln, first), self.apply(NumberContext::ln, second)),
+                    "$tan" => (self.compute_sine(first, false), self.compute_sine(first, true)),
+                    "$degreesToRadians" => (self.combine(NumberContext::mul, first, pi), 180.into()),
+                    _ => (self.combine(NumberContext::mul, first, 180), pi),
+                };
+                self.combine(NumberContext::div, dividend, divisor)
+            }
+        }
+    }
+}
+
+/// Applies the operator to its numeric operands, which are within its domain.
+pub(super) fn apply_decimal_function(call: &Call<'_>) -> Result<OwnedValue> {
+    call.scope.environment.charge_work(FUNCTION_WORK_NS)?;
+    let mut calculator = Calculator::new(PRECISION);
+    let [first, second] = [0, 1].map(|index| {
+        calculator.parse_number(&decimal::from_number(call.get(index).replace_missing(0.into())).to_string())
+    });
+    let is_unreducible = matches!(call.name, "$sin" | "$cos" | "$tan")
+        && call.get(0).to_f64().is_some_and(|angle| angle.abs() > MAX_ANGLE);
+    let is_extreme = |number: Number| number.is_infinite() || (!number.is_zero() && number.exponent().abs() > 4000);
+    if is_unreducible || (matches!(call.name, "$atan" | "$atan2") && (is_extreme(first) || is_extreme(second))) {
+        fail!(NotImplemented, "{} does not support a decimal of this magnitude; convert it with $toDouble", call.name);
+    }
+    let result = calculator.compute_function(call.name, first, second);
+    let mut rounded = decimal::parse_decimal(&result.to_string()).unwrap_or(dec::Decimal128::NAN);
+    if rounded.is_zero() || call.name == "$log" {
+        rounded = decimal::create_context().reduce(rounded);
+    }
+    let value: Value<'static> = decimal::to_value(rounded);
+    Ok(value.into())
+}
