@@ -108,6 +108,17 @@ impl Scan {
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
             memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
+        // The candidates of an exact text plan come from index entries, so counting them needs no document.
+        if self.plan.text.is_some() && self.plan.is_exact && self.is_resumable() && !self.needs_documents {
+            let count = std::mem::take(&mut self.plan.ranges).len().saturating_sub(self.remaining_skip);
+            for _ in 0..count.min(self.remaining_limit) {
+                source.scope.environment.charge_work(10)?;
+                if !sink(Bytes::from_static(Document::EMPTY.as_bytes()))? {
+                    break;
+                }
+            }
+            return Ok(());
+        }
         if !self.is_resumable() {
             return self.run_with_sort(source, selection, memory, sink);
         }

@@ -78,7 +78,9 @@ fn replace_previous_schema_version_and_keep_own_indexes() {
 fn refuse_invalid_schemas() {
     for (collections, expected_text) in [
         ("{entries: {index: []}}", "'index'"),
-        ("{entries: {indexes: [{key: {body: 'text'}}]}}", "\"text\""),
+        ("{entries: {indexes: [{key: {body: 'hashed'}}]}}", "\"hashed\""),
+        ("{entries: {indexes: [{key: {body: 'text'}}, {key: {title: 'text'}}]}}", "one text index"),
+        ("{entries: {viewOn: 'notes'}}", "'viewOn'"),
         ("{entries: {indexes: [{key: {a: 1}, name: 'same'}, {key: {b: 1}, name: 'same'}]}}", "\"same\""),
         ("{entries: {validator: {$jsonSchema: {format: 'email'}}}}", "'format'"),
         ("{'a$b': {}}", "a$b"),

@@ -169,6 +169,6 @@ mod tests {
         let text: String =
             words.flat_map(|word| ["", "ing", "es", "ation"].map(|suffix| format!("{word}{suffix} "))).collect();
         codes.iter().for_each(|&code| add_terms(&text, if code == "no" { "nb" } else { code }));
-        assert_eq!((super::super::TOKENIZER_VERSION, digest), (1, 0));
+        assert_eq!((super::super::TOKENIZER_VERSION, digest), (1, 13_104_229_610_740_292_075));
     }
 }

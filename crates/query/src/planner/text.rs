@@ -1,5 +1,6 @@
 //! Plans a filter with `$text`: reads the entries of its terms, and makes each candidate document one range.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
@@ -71,26 +72,21 @@ impl Planner<'_, '_> {
         let needed_count =
             if plan.reads_only_results() { selection.skip.saturating_add(selection.limit) } else { usize::MAX };
         // The entries of one term are in the order of their scores.
-        let max_count = if is_ranked && search.terms.len() == 1 && search.excluded_terms.is_empty() {
-            needed_count
-        } else {
-            usize::MAX
+        let max_count =
+            if search.terms.len() == 1 && search.excluded_terms.is_empty() { needed_count } else { usize::MAX };
+        let (mut candidates, examined_key_count) = self.read_candidates(keyspace, &prefix, &search, max_count)?;
+        // Without a ranking, the order of the keys makes the documents' reads sequential.
+        let compare = |left: &Candidate, right: &Candidate| {
+            if is_ranked { right.1.total_cmp(&left.1) } else { Ordering::Equal }.then_with(|| left.0.cmp(&right.0))
         };
-        let mut candidates = self.read_entries(keyspace, &prefix, search.terms.iter(), max_count)?;
-        let excluded_terms = search.excluded_terms.iter().filter(|_| !candidates.is_empty());
-        let excluded = self.read_entries(keyspace, &prefix, excluded_terms, usize::MAX)?;
-        let examined_key_count = candidates.len() + excluded.len();
-        scope.environment.charge_work(50 * examined_key_count)?;
-        candidates.dedup_by(|next, previous| {
-            let is_same_document = next.0 == previous.0;
-            previous.1 += if is_same_document { next.1 } else { 0.0 };
-            is_same_document
-        });
-        candidates.retain(|(key, _)| excluded.binary_search_by(|other| other.0.cmp(key)).is_err());
-        if is_ranked {
-            scope.environment.sort_items(&mut candidates, |_| 10, |left, right| right.1.total_cmp(&left.1))?;
+        if needed_count < candidates.len() {
+            scope
+                .environment
+                .charge_work(candidates.iter().map(|candidate| 2 * measure_key_comparison(&candidate.0)).sum())?;
+            candidates.select_nth_unstable_by(needed_count, compare);
+            candidates.truncate(needed_count);
         }
-        candidates.truncate(needed_count);
+        scope.environment.sort_items(&mut candidates, |candidate| measure_key_comparison(&candidate.0), compare)?;
         let (first_range_index, scores) =
             (plan.ranges.len(), candidates.iter().rev().map(|candidate| candidate.1).collect());
         scope.environment.retain_memory((size_of::<KeyRange>() + size_of::<f64>()) * candidates.len())?;
@@ -169,31 +165,47 @@ impl Planner<'_, '_> {
         Ok(prefix)
     }
 
-    /// Returns up to `max_count` entries of each term, in the order of their documents' keys and then of the terms.
-    fn read_entries<'t>(
+    /// Returns the documents that the terms select, from at most `max_count` entries, and the number of entries.
+    #[expect(
+        clippy::disallowed_types,
+        reason = "clients choose the keys, so the hash is seeded; the map is never iterated"
+    )]
+    fn read_candidates(
         &self,
         keyspace: &Keyspace<'_>,
         prefix: &[u8],
-        terms: impl Iterator<Item = &'t Box<str>>,
+        search: &TextSearch,
         max_count: usize,
-    ) -> Result<Vec<Candidate>> {
-        let (environment, mut entries) = (self.scope.environment, Vec::new());
-        for term in terms {
+    ) -> Result<(Vec<Candidate>, usize)> {
+        let (environment, mut entry_count) = (self.scope.environment, 0);
+        let (mut candidates, mut indexes) =
+            (Vec::<Candidate>::new(), std::collections::HashMap::<KeyBuffer, usize>::new());
+        let terms =
+            search.terms.iter().map(|term| (term, false)).chain(search.excluded_terms.iter().map(|term| (term, true)));
+        let has_one_term = search.terms.len() + search.excluded_terms.len() == 1;
+        for (term, is_excluded) in terms {
+            if is_excluded && candidates.is_empty() {
+                break;
+            }
             let mut range = KeyRange::from_prefix(encode_term(prefix, term, self.scope)?);
             let term_bytes = range.start.len();
             keyspace.visit_rows(&mut range, false, max_count, |key, document_key| {
+                environment.charge_work(60 + document_key.len())?;
+                entry_count += 1;
+                // A score is positive, so this marks an excluded document.
+                let score = if is_excluded { f64::NEG_INFINITY } else { decode_score(key, term_bytes) };
                 let document_key = KeyBuffer::from_slice(&document_key);
-                environment.charge_work(20)?;
-                environment.retain_memory(size_of::<Candidate>() + measure_heap_bytes(&document_key))?;
-                entries.push((document_key, decode_score(key, term_bytes)));
-                Ok(entries.len() < max_count)
+                if let Some(&index) = indexes.get(&document_key) {
+                    candidates[index].1 += score;
+                } else if !is_excluded {
+                    environment.retain_memory(3 * size_of::<Candidate>() + 2 * measure_heap_bytes(&document_key))?;
+                    indexes.extend((!has_one_term).then(|| (document_key.clone(), candidates.len())));
+                    candidates.push((document_key, score));
+                }
+                Ok(entry_count < max_count)
             })?;
         }
-        environment.sort_items(
-            &mut entries,
-            |entry| measure_key_comparison(&entry.0),
-            |left, right| left.0.cmp(&right.0),
-        )?;
-        Ok(entries)
+        candidates.retain(|candidate| candidate.1 > 0.0);
+        Ok((candidates, entry_count))
     }
 }
