@@ -64,6 +64,8 @@ pub struct Environment<'a> {
     pub now_ms: i64,
     /// That of the document that is being filtered or pushed through a pipeline. A stage that holds documents restores it.
     pub text_score: Cell<TextScore>,
+    /// That of the document that the scan of a `Filter::Near` is pushing into a pipeline.
+    pub geo_distance: Cell<f64>,
     /// See `Pipeline::run_nested`.
     pub(crate) nested_stage_count: Cell<usize>,
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
@@ -98,6 +100,7 @@ impl<'a> Environment<'a> {
         Self {
             now_ms,
             text_score: Cell::default(),
+            geo_distance: Cell::default(),
             nested_stage_count: Cell::new(0),
             regex_cache,
             meter,

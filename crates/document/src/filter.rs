@@ -11,7 +11,10 @@ mod position;
 use std::sync::Arc;
 
 use crate::path::split_path;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, TextQuery, TextScore, Value};
+use crate::{
+    Comparison, Document, Expression, GeoCondition, JsonSchema, NearQuery, Regex, Result, Scope, TextQuery, TextScore,
+    Value,
+};
 pub use parser::TypeSet;
 pub(crate) use parser::is_path_operator;
 
@@ -26,6 +29,8 @@ pub enum Filter<'a> {
     Schema(Arc<JsonSchema<'a>>),
     /// The scan evaluates it with its index, and leaves the result in `Environment::text_score`.
     Text(TextQuery<'a>),
+    /// It is a conjunct of the whole filter. The plan has only documents that satisfy it.
+    Near(Arc<NearQuery<'a>>),
 }
 
 #[derive(Clone)]
@@ -34,6 +39,7 @@ pub enum Predicate<'a> {
     /// The values are sorted and distinct.
     In(Vec<Value<'a>>),
     Regex(Arc<Regex>),
+    Geo(Arc<GeoCondition>),
     Exists,
     Type(TypeSet),
     Size(usize),
@@ -86,6 +92,18 @@ impl<'a> Filter<'a> {
         }
     }
 
+    #[inline]
+    pub fn find_near_query(&self) -> Option<&NearQuery<'a>> {
+        self.get_conjuncts()
+            .iter()
+            .find_map(|conjunct| if let Self::Near(query) = conjunct { Some(&**query) } else { None })
+    }
+
+    /// Returns whether only a scan of a collection can evaluate the filter.
+    pub(crate) fn needs_index(&self) -> bool {
+        self.find_text_query().is_some() || self.find_near_query().is_some()
+    }
+
     pub fn matches_document(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(3)?;
         match self {
@@ -95,6 +113,7 @@ impl<'a> Filter<'a> {
             Self::Not(filter) => Ok(!filter.matches_document(document, scope)?),
             Self::Expression(expression) => Ok(expression.evaluate(document, scope)?.as_value().is_truthy()),
             Self::Schema(schema) => Ok(schema.find_violation(document.into(), scope)?.is_none()),
+            Self::Near(_) => Ok(true),
             Self::Text(_) => Ok(matches!(scope.environment.text_score.get(), TextScore::Matched(_))),
         }
     }
@@ -119,7 +138,7 @@ impl<'a> Filter<'a> {
             Self::And(filters) => try_all(filters, |filter| filter.matches_value(value, scope)),
             Self::Or(filters) => try_any(filters, |filter| filter.matches_value(value, scope)),
             Self::Not(filter) => Ok(!filter.matches_value(value, scope)?),
-            Self::Expression(_) | Self::Schema(_) | Self::Text(_) => Ok(false),
+            Self::Expression(_) | Self::Schema(_) | Self::Text(_) | Self::Near(_) => Ok(false),
         }
     }
 }
@@ -245,6 +264,7 @@ impl Predicate<'_> {
                 regex.is_match(text, scope.environment)?
             }
             (Self::Regex(regex), Value::Regex(source)) => regex.get_source() == source,
+            (Self::Geo(condition), _) => condition.matches_value(value, scope.environment)?,
             (Self::Exists, _) => !value.is_missing(),
             (Self::Type(types), _) => types.contains(value),
             (Self::Size(size), Value::Array(array)) => {

@@ -6,6 +6,7 @@
 mod densify;
 mod execution;
 mod fill;
+mod geo_near;
 mod graph_lookup;
 mod group;
 mod lookup;
@@ -137,6 +138,8 @@ enum Transform<'a> {
     Project(Projection<'a>),
     ReplaceRoot(Expression<'a>),
     Fill(fill::Defaults<'a>),
+    /// The `distanceField` and the `distanceMultiplier` of `$geoNear`. It directly follows the scan.
+    StoreDistance(&'a [u8], f64),
     /// Inserted by the optimizer.
     Prune(RequiredFields<'a>),
 }
@@ -221,8 +224,8 @@ impl<'a> Pipeline<'a> {
 
     /// Appends the stages that apply a query to the results of a view.
     pub fn append_selection(&mut self, selection: &Selection<'a>, scope: &Scope<'_>) -> Result<()> {
-        if selection.filter.find_text_query().is_some() {
-            fail!(17313, "$text is not supported on a view");
+        if selection.filter.needs_index() {
+            fail!(17313, "$text, $near and $nearSphere are not supported on a view");
         }
         self.stages.push(Stage::Match(selection.filter.clone_retained(scope)?));
         self.stages.extend((!selection.sort.fields.is_empty()).then(|| Stage::Sort(selection.sort.clone())));
@@ -261,6 +264,11 @@ impl Transform<'_> {
         memory.grow(document.as_bytes().len())?;
         let mut writer = Writer::with_capacity(document.as_bytes().len().min(512) + 64);
         match self {
+            Self::StoreDistance(path, multiplier) => {
+                scope.environment.prepare_copy(input.len() + path.len())?;
+                let distance = scope.environment.geo_distance.get() * multiplier;
+                return finish_document(set_nested_field(document, path, distance.into()), scope);
+            }
             Self::Fill(defaults) => return fill::apply_defaults(defaults, input, scope),
             Self::Prune(fields) => return Ok(fields.prune_document(document, scope)?.unwrap_or_else(|| input.clone())),
             Self::Project(projection) => projection.write_fields(&mut writer, document, &Filter::default(), scope)?,

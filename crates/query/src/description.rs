@@ -155,7 +155,7 @@ fn write_shape(shape: &mut String, value: Value<'_>) {
     }
 }
 
-/// Formats as `COLLSCAN`, `IDHACK`, `EOF`, `TEXT` or `IXSCAN { a: 1 }`, followed by `, SORT` if the plan sorts in memory.
+/// Formats as `COLLSCAN`, `IDHACK`, `EOF`, `TEXT`, `GEO_NEAR` or `IXSCAN { a: 1 }`, followed by `, SORT` if the plan sorts in memory.
 pub(crate) struct PlanSummary<'a> {
     pub collection: Option<&'a Collection<'a>>,
     pub plan: &'a Plan,
@@ -172,6 +172,7 @@ impl fmt::Display for PlanSummary<'_> {
         indexes.dedup_by_key(|index| index.id);
         let mut summary = String::new();
         match (&indexes[..], &self.plan.ranges[..]) {
+            _ if self.plan.distances.is_some() => summary.push_str("GEO_NEAR"),
             _ if self.plan.text.is_some() => summary.push_str("TEXT"),
             _ if self.plan.is_collection_scan => summary.push_str("COLLSCAN"),
             ([index], [range]) if index.is_primary && range.end.is_none() => summary.push_str("IDHACK"),

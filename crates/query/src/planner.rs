@@ -10,6 +10,7 @@
 
 mod candidate;
 mod constraint;
+mod geo;
 mod ranges;
 mod text;
 mod trial;
@@ -62,6 +63,8 @@ pub(crate) struct Plan {
     /// Its only bound is of a kind that often selects most of a collection, such as `$ne`.
     pub is_broad: bool,
     pub text: Option<Arc<TextPlan>>,
+    /// For `Filter::Near`, that of the document in each range.
+    pub distances: Option<Arc<[f64]>>,
 }
 
 impl Plan {
@@ -116,6 +119,9 @@ impl<'a> Planner<'a, '_> {
         if let (Some(query), Some(keyspace)) = (selection.filter.find_text_query(), self.keyspace) {
             return self.plan_text_search(query, keyspace);
         }
+        if let (Some(query), Some(keyspace)) = (selection.filter.find_near_query(), self.keyspace) {
+            return self.plan_near_search(query, keyspace);
+        }
         let plan = self.compare_indexes(&selection.filter)?;
         match (self.keyspace, self.hint) {
             (Some(keyspace), Hint::None)
@@ -146,6 +152,7 @@ impl<'a> Planner<'a, '_> {
         }
         let mut plans = vec![(best.cost, plan)];
         self.add_alternatives(&best, conditions, &mut plans)?;
+        self.add_geo_plans(conjuncts, &mut plans)?;
         self.add_unions(conjuncts, conditions, &mut plans)?;
         self.choose_plan(plans)
     }

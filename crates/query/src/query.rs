@@ -88,8 +88,8 @@ impl<'a> Query<'a> {
             }
             (Value::Document(_) | Value::String(_), None) => Ok(Hint::None),
             (Value::Document(_) | Value::String(_), Some(collection)) => match collection.find_indexes(hint)[..] {
-                [index] if index.text.is_some() => {
-                    fail!(BadValue, "a hint does not support the text index {:?}", index.name)
+                [index] if !index.has_value_keys() => {
+                    fail!(BadValue, "a hint does not support the text or geospatial index {:?}", index.name)
                 }
                 [index] => Ok(Hint::Index(index)),
                 [] => fail!(BadValue, "hint provided does not correspond to an existing index: {hint}"),
@@ -196,7 +196,7 @@ impl<'s, 'a> Source<'s, 'a> {
     /// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
     pub fn find_distinct_index(&self, path: &[u8]) -> Option<&'s Index<'s>> {
         self.collection?.indexes.iter().find(|index| {
-            index.text.is_none()
+            index.has_value_keys()
                 && index.pattern.fields[0].path == path
                 && !index.is_multikey_field(0)
                 && (!index.is_unique || index.pattern.fields.len() > 1)

@@ -66,7 +66,13 @@ impl Scan {
     pub fn get_memory_bytes(&self) -> usize {
         let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
         let text_bytes = self.plan.text.as_ref().map_or(0, |text| text.get_memory_bytes());
-        size_of::<Self>() + text_bytes + position_bytes + self.visited_bytes + self.plan.get_range_bytes()
+        let distance_bytes = self.plan.distances.as_deref().map_or(0, size_of_val);
+        size_of::<Self>()
+            + distance_bytes
+            + text_bytes
+            + position_bytes
+            + self.visited_bytes
+            + self.plan.get_range_bytes()
     }
 
     /// Lets a new scan omit documents that have the same value at `path` as one that it has yielded, where null equals a
@@ -212,6 +218,9 @@ impl Scan {
                     }
                 } else {
                     document = Bytes::from_static(Document::EMPTY.as_bytes());
+                }
+                if let Some(distances) = &self.plan.distances {
+                    scope.environment.geo_distance.set(distances[range_index]);
                 }
                 if let Some(text) = &self.plan.text {
                     scope.environment.text_score.set(text.match_document(

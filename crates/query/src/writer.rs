@@ -340,9 +340,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
 
 fn has_same_indexed_fields(index: &Index<'_>, previous: Document<'_>, document: Document<'_>) -> bool {
     let is_unchanged = |path: &[u8]| previous.get(split_path(path).0) == document.get(split_path(path).0);
-    index.partial_filter.is_none()
-        && index.pattern.fields.iter().all(|field| is_unchanged(field.path))
-        && !index.may_change_terms(is_unchanged)
+    index.partial_filter.is_none() && index.has_unchanged_paths(is_unchanged)
 }
 
 /// Refuses an `_id` that a filter would mistake for an operator.

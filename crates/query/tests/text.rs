@@ -70,8 +70,7 @@ fn match_a_rebuilt_index_and_catch_phantoms_after_random_writes() {
             database.keyspace.read_ranges = Some(Vec::new());
             let (reply, read_ranges) = (database.send_command(&read), database.keyspace.read_ranges.take().unwrap());
             database.send_command(&write);
-            let has_conflict =
-                database.keyspace.undo_log.iter().any(|(key, _)| read_ranges.iter().any(|range| range.contains(key)));
+            let has_conflict = database.keyspace.has_written_to(&read_ranges);
             let has_changed = database.send_command(&read) != reply;
             assert!(has_conflict || !has_changed, "seed {seed}: {write} is a phantom for {read}");
             changed_count += usize::from(has_changed);

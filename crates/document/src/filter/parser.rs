@@ -6,7 +6,10 @@ use super::{Filter, Predicate};
 use crate::path::is_reference_field;
 use crate::regex::split_regex;
 use crate::value::TYPE_NAMES;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, TextQuery, Value, to_text};
+use crate::{
+    Comparison, Document, Expression, GeoCondition, JsonSchema, NearQuery, Regex, Result, Scope, TextQuery, Value,
+    to_text,
+};
 
 /// A set of BSON element types.
 #[derive(Clone, Copy)]
@@ -89,25 +92,25 @@ fn is_operator_document(document: Document<'_>) -> bool {
 
 struct Permissions {
     allows_expression: bool,
-    /// It becomes false with the first `$text`.
-    allows_text: bool,
+    /// It becomes false with the first `$text`, `$near` or `$nearSphere`.
+    allows_search: bool,
 }
 
 impl<'a> Filter<'a> {
     /// Parses a filter that no text index serves, such as a validator.
     pub fn parse(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_text: false }, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_search: false }, scope)
     }
 
     /// Parses a filter that selects the documents of a collection.
     #[inline]
     pub fn parse_query(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_text: true }, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_search: true }, scope)
     }
 
     /// Parses a filter on an array element.
     pub(crate) fn parse_nested(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, &mut Permissions { allows_expression: false, allows_text: false }, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: false, allows_search: false }, scope)
     }
 
     fn parse_document(specification: Document<'a>, permissions: &mut Permissions, scope: &Scope<'_>) -> Result<Self> {
@@ -116,6 +119,12 @@ impl<'a> Filter<'a> {
             conjunction.add_conjunct(match name {
                 [b'$', ..] if !is_reference_field(name) => {
                     Self::parse_pathless(to_text(name), value, permissions, scope)?
+                }
+                _ if permissions.allows_search
+                    && let Some(query) = NearQuery::parse_operators(name, value)? =>
+                {
+                    permissions.allows_search = false;
+                    Self::Near(Arc::new(query))
                 }
                 _ => Self::parse_field(name, value, scope)?,
             });
@@ -162,6 +171,9 @@ impl<'a> Filter<'a> {
                 }
                 match operator {
                     _ if filters.is_empty() => fail!(BadValue, "{operator} must be a nonempty array"),
+                    "$or" | "$nor" if filters.iter().any(|filter| filter.find_near_query().is_some()) => {
+                        fail!(BadValue, "$near and $nearSphere are not supported in {operator}")
+                    }
                     "$or" => Self::build_disjunction(filters),
                     "$nor" if filters.iter().any(|filter| filter.find_text_query().is_some()) => {
                         fail!(BadValue, "$text is not allowed in $nor")
@@ -183,7 +195,7 @@ impl<'a> Filter<'a> {
             }
             "$comment" | "$alwaysTrue" => Self::default(),
             "$alwaysFalse" => Self::Or(Vec::new()),
-            "$text" if std::mem::take(&mut permissions.allows_text) => Self::Text(TextQuery::parse(operand)?),
+            "$text" if std::mem::take(&mut permissions.allows_search) => Self::Text(TextQuery::parse(operand)?),
             "$text" => fail!(BadValue, "$text is allowed only once, and only on the top-level document of a query"),
             "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
             _ => fail!(BadValue, "unknown top level operator: {operator}"),
@@ -264,8 +276,14 @@ impl<'a> Filter<'a> {
                 let (expected_bit, needs_all) = (operator.ends_with("Set"), operator.starts_with("$bitsAll"));
                 Predicate::Bits { positions, expected_bit, needs_all }
             }
-            ("$near" | "$nearSphere" | "$geoWithin" | "$geoIntersects" | "$within", _) => {
-                fail!(NotImplemented, "query operator {operator} is not supported")
+            ("$geoWithin" | "$geoIntersects" | "$within", _) => {
+                Predicate::Geo(Arc::new(GeoCondition::parse(operator, operand, scope.environment)?))
+            }
+            ("$near" | "$nearSphere", _) => {
+                fail!(
+                    BadValue,
+                    "{operator} is allowed only once, without $text, and only on the top-level document of a query"
+                )
             }
             _ => fail!(BadValue, "unknown operator: {operator}"),
         };

@@ -43,7 +43,7 @@ impl Filter<'_> {
                 try_any(filters, |filter| filter.has_condition_on(array_path, scope))
             }
             Self::Not(filter) => filter.has_condition_on(array_path, scope),
-            Self::Expression(_) | Self::Schema(_) | Self::Text(_) => Ok(false),
+            Self::Expression(_) | Self::Schema(_) | Self::Text(_) | Self::Near(_) => Ok(false),
         }
     }
 
@@ -96,6 +96,7 @@ impl Predicate<'_> {
             Self::In(_) => 11,
             Self::Bits { expected_bit, needs_all, .. } => 12 + 2 * u8::from(!needs_all) + u8::from(!expected_bit),
             Self::Type(_) => 16,
+            Self::Geo(_) => 17,
         }
     }
 }

@@ -106,9 +106,12 @@ impl<'a> Lookup<'a> {
         let shared_count = if join_paths.is_none() { count_shared_stages(stages, &declared, scope)? } else { None };
         let subquery = Subquery::parse(from, stages.iter_values().take(shared_count.unwrap_or(usize::MAX)), scope)?;
         if let (Some(_), Some(Stage::Match(filter))) = (join_paths, subquery.pipeline.stages.first())
-            && filter.find_text_query().is_some()
+            && filter.needs_index()
         {
-            fail!(17313, "$text is not allowed in a $lookup with localField, whose join is the first stage");
+            fail!(
+                17313,
+                "$text or $geoNear is not allowed in a $lookup with localField, whose join is the first stage"
+            );
         }
         let correlated_stages = shared_count
             .map(|count| Pipeline::parse_continuation(stages.iter_values().skip(count), scope))

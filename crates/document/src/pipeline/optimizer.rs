@@ -243,7 +243,7 @@ impl<'a> Stage<'a> {
                 let facet_fields = pipeline.optimize_stages(scope)?;
                 fields.add_paths(|visit| facet_fields.visit_paths(visit))
             }),
-            Self::Transform(Transform::Prune(_))
+            Self::Transform(Transform::Prune(_) | Transform::StoreDistance(..))
             | Self::Skip(_)
             | Self::Limit(_)
             | Self::Sample(_)

@@ -2,6 +2,7 @@
 
 use super::densify::Densify;
 use super::fill::parse_fill;
+use super::geo_near::parse_geo_near;
 use super::graph_lookup::GraphLookup;
 use super::group::Group;
 use super::lookup::{Lookup, Subquery, parse_stage_list};
@@ -38,14 +39,20 @@ impl<'a> Pipeline<'a> {
             };
             scope.environment.charge_syntax_node()?;
             match name {
+                "$geoNear" => pipeline.stages.extend(parse_geo_near(operand, scope)?),
                 "$fill" => pipeline.stages.extend(parse_fill(operand, scope)?),
                 _ => pipeline.stages.push(Stage::parse(name, operand, scope)?),
             }
-            if let [Stage::Match(filter)] = &pipeline.stages[previous_length..]
-                && filter.find_text_query().is_some()
-                && !(reads_collection && stage_count == 0)
-            {
-                fail!(17313, "$match with $text is only allowed as the first stage of a pipeline on a collection");
+            if let [Stage::Match(filter), ..] = &pipeline.stages[previous_length..] {
+                if name == "$match" && filter.find_near_query().is_some() {
+                    fail!(5626500, "$near and $nearSphere are not allowed in $match; use $geoNear or $geoWithin");
+                }
+                if filter.needs_index() && !(reads_collection && stage_count == 0) {
+                    fail!(
+                        17313,
+                        "$geoNear, or $match with $text, is only allowed as the first stage of a pipeline on a collection"
+                    );
+                }
             }
             let implied_sort = match name {
                 "$sortByCount" => Some(KeyField { path: b"count", is_descending: true }),

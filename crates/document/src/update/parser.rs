@@ -179,7 +179,7 @@ fn collect_identifiers<'a>(filter: &Filter<'a>, identifiers: &mut Vec<&'a [u8]>)
         }
         Filter::Not(filter) => collect_identifiers(filter, identifiers),
         Filter::Field(path, _) => identifiers.push(split_path(path).0),
-        Filter::Expression(_) | Filter::Schema(_) | Filter::Text(_) => {}
+        Filter::Expression(_) | Filter::Schema(_) | Filter::Text(_) | Filter::Near(_) => {}
     }
 }
 

@@ -12,6 +12,7 @@ use hearthdb_document::{
 };
 
 use super::IndexRecord;
+use crate::geo_index::{GEO_OPTIONS, GeoIndex, is_geo_kind};
 use crate::keyspace::encode_prefix;
 use crate::text_index::generate_text_keys;
 
@@ -33,9 +34,10 @@ pub(crate) struct Index<'a> {
     pub prefix: KeyBuffer,
     pub name: &'a str,
     pub key: Document<'a>,
-    /// Of a text index, only the fields before the text.
+    /// Of a text index, only the fields before the text. Of a geospatial one, none.
     pub pattern: KeyPattern<'a>,
     pub text: Option<Box<TextIndex>>,
+    pub geo: Option<Box<GeoIndex<'a>>>,
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_from_schema: bool,
@@ -62,6 +64,7 @@ impl<'a> Index<'a> {
             key: Document::new(PRIMARY_KEY),
             pattern: KeyPattern::from_field(KeyField { path: b"_id", is_descending: false }),
             text: None,
+            geo: None,
             is_primary: true,
             is_unique: true,
             is_from_schema: false,
@@ -86,6 +89,10 @@ impl<'a> Index<'a> {
         let mut pattern =
             KeyPattern { fields: parse_key_fields(key)?, is_sparse: specification.get("sparse").is_truthy() };
         let text = is_text_index(specification).then(|| TextIndex::parse(specification).map(Box::new)).transpose()?;
+        let geo = GeoIndex::parse(specification)?.map(Box::new);
+        if geo.is_some() {
+            pattern.fields.clear();
+        }
         if text.is_some() {
             environment.retain_memory(4 * specification.as_bytes().len())?;
             pattern.fields.truncate(key.iter_values().take_while(|kind| kind.is_number()).count());
@@ -112,6 +119,7 @@ impl<'a> Index<'a> {
             key,
             pattern,
             text,
+            geo,
             is_primary: false,
             is_unique: specification.get("unique").is_truthy(),
             is_from_schema: record.is_from_schema,
@@ -152,16 +160,25 @@ impl<'a> Index<'a> {
         scope: &Scope<'_>,
         visit: &mut dyn FnMut(KeyBuffer) -> Result<()>,
     ) -> Result<u32> {
-        match &self.text {
-            Some(text) => generate_text_keys((self, text), document, scope, visit).map(|()| 0),
-            None => self.pattern.generate_keys(document, &self.prefix, scope, visit),
+        match (&self.text, &self.geo) {
+            (Some(text), _) => generate_text_keys((self, text), document, scope, visit).map(|()| 0),
+            (_, Some(geo)) => geo.generate_keys(self, document, scope, visit),
+            _ => self.pattern.generate_keys(document, &self.prefix, scope, visit),
         }
     }
 
-    /// Returns false only if `is_unchanged` accepts every path on which the terms of a text index depend.
+    /// Returns whether `is_unchanged` accepts every path on which the keys depend.
     #[inline]
-    pub fn may_change_terms(&self, is_unchanged: impl FnMut(&[u8]) -> bool) -> bool {
-        self.text.as_ref().is_some_and(|text| !text.iter_paths().is_some_and(|mut paths| paths.all(is_unchanged)))
+    pub fn has_unchanged_paths(&self, is_unchanged: impl Fn(&[u8]) -> bool) -> bool {
+        self.pattern.fields.iter().all(|field| is_unchanged(field.path))
+            && self.geo.as_ref().is_none_or(|geo| is_unchanged(geo.path))
+            && self.text.as_ref().is_none_or(|text| text.iter_paths().is_some_and(|mut paths| paths.all(is_unchanged)))
+    }
+
+    /// Returns whether the keys are the values of the `pattern`, unlike those of a text or geospatial index.
+    #[inline]
+    pub fn has_value_keys(&self) -> bool {
+        self.text.is_none() && self.geo.is_none()
     }
 
     /// Returns whether the index is sparse or partial.
@@ -220,7 +237,9 @@ impl IndexRecord {
 
     /// Returns whether both indexes have the same entries for any documents.
     pub fn has_same_signature(&self, other: &Self) -> bool {
-        self.has_equal_fields(other, &SIGNATURE_FIELDS) && self.has_equal_fields(other, &TEXT_OPTIONS)
+        self.has_equal_fields(other, &SIGNATURE_FIELDS)
+            && self.has_equal_fields(other, &TEXT_OPTIONS)
+            && self.has_equal_fields(other, &["min", "max"])
     }
 
     /// Returns whether `other` has a TTL on the field and filter of this index, under any collation.
@@ -256,8 +275,13 @@ fn parse_key_fields(key: Document<'_>) -> Result<Vec<KeyField<'_>>> {
             _ if name.ends_with("$**") => fail!(CannotCreateIndex, "the wildcard index on '{name}' is not supported"),
             _ if let Err(error) = validate_field_path(path) => fail!(CannotCreateIndex, "{}", error.message),
             Some(direction) if direction.abs() > 0.0 => Ok(KeyField { path, is_descending: direction < 0.0 }),
-            _ if (name, direction) == ("_fts", "text".into()) => Ok(KeyField { path, is_descending: false }),
-            _ => fail!(CannotCreateIndex, "index type {direction} on '{name}' is not supported; use 1, -1 or \"text\""),
+            _ if (name, direction) == ("_fts", "text".into()) || is_geo_kind(direction) => {
+                Ok(KeyField { path, is_descending: false })
+            }
+            _ => fail!(
+                CannotCreateIndex,
+                "index type {direction} on '{name}' is not supported; use 1, -1, \"text\", \"2dsphere\" or \"2d\""
+            ),
         }
     });
     fields.collect()
@@ -287,6 +311,7 @@ pub(crate) fn normalize_index_specification(
     let key =
         text_fields.as_ref().and_then(|fields| fields.as_document().get("key").as_document()).unwrap_or(declared_key);
     parse_key_fields(key)?;
+    let geo = GeoIndex::parse(specification)?;
     for (name, value) in specification.iter_named() {
         match name {
             "name" | "expireAfterSeconds" | "v" | "ns" | "background" | "dropDups" => {}
@@ -299,6 +324,7 @@ pub(crate) fn normalize_index_specification(
             }
             "textIndexVersion" | TOKENIZER_VERSION_FIELD if text_fields.is_some() => {}
             _ if text_fields.is_some() && TEXT_OPTIONS.contains(&name) => {}
+            _ if geo.is_some() && GEO_OPTIONS.contains(&name) => {}
             _ if SIGNATURE_FIELDS.contains(&name) || ignores_unknown_options => {}
             _ => fail!(InvalidIndexSpecificationOption, "index option '{name}' is unknown or not supported"),
         }
@@ -354,6 +380,18 @@ pub(crate) fn normalize_index_specification(
         }
     }
     normalized.append("collation", collation);
+    if let Some(geo) = geo {
+        if !geo.is_spherical {
+            normalized.append("bits", specification.get("bits"));
+            for (name, limit) in
+                ["min", "max"].into_iter().zip(geo.limits).filter(|entry| !specification.get(entry.0).is_missing())
+            {
+                normalized.append(name, limit);
+            }
+        }
+        let default_version = if geo.is_spherical { 3.into() } else { Value::Missing };
+        normalized.append(GEO_OPTIONS[0], specification.get(GEO_OPTIONS[0]).replace_missing(default_version));
+    }
     if let Some(fields) = &text_fields {
         fields.as_document().iter_elements().skip(1).for_each(|field| normalized.append_element(field));
         normalized.append(TOKENIZER_VERSION_FIELD, TOKENIZER_VERSION);

@@ -98,7 +98,7 @@ impl Planner<'_, '_> {
         conditions: Conditions<'c>,
         mut visit: impl FnMut(Candidate<'c>) -> Result<()>,
     ) -> Result<()> {
-        if index.text.is_some() {
+        if !index.has_value_keys() {
             return Ok(());
         }
         let field_ns: usize = conditions.constraints.iter().map(|constraint| constraint.estimate_work_ns()).sum();
@@ -209,6 +209,7 @@ impl Candidate<'_> {
         let mut plan = Plan {
             ranges: KeyRanges::new(),
             text: None,
+            distances: None,
             is_reverse: self.is_reverse,
             order: self.order,
             is_exact: self.satisfied_count == conditions.conjunct_count,

@@ -106,6 +106,7 @@ define_tests! {
     compare_validators => "validators",
     compare_collations => "collations",
     compare_definitions => "definitions",
+    compare_geo_queries => "geo_queries",
     compare_text_searches => "text_searches",
     compare_planned_queries => "planned_queries",
     compare_rewritten_pipelines => "rewritten_pipelines",
@@ -132,6 +133,7 @@ define_listed_tests! {
     compare_listed_views => "views",
     compare_listed_outputs => "outputs",
     compare_listed_analytics => "analytics",
+    compare_listed_geo => "geo",
     compare_listed_text => "text",
     compare_listed_edge_cases => "edge_cases",
 }

@@ -111,6 +111,11 @@ impl MemoryKeyspace {
         self.undo_log.clear();
     }
 
+    /// Returns whether the latest statement conflicts with one that has read `ranges`.
+    pub fn has_written_to(&self, ranges: &[Range<Bytes>]) -> bool {
+        self.undo_log.iter().any(|(key, _)| ranges.iter().any(|range| range.contains(key)))
+    }
+
     pub fn roll_back_statement(&mut self) {
         self.savepoint = 0;
         self.roll_back_to_savepoint();

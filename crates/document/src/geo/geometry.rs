@@ -1,0 +1,291 @@
+//! GeoJSON on the unit sphere, with the edge predicates and bounds of the `s2` crate.
+
+use s2::edge_crossings::{Crossing, crossing_sign, edge_or_vertex_crossing};
+use s2::edgeutil::distance_from_segment;
+use s2::latlng::LatLng;
+use s2::point::Point;
+use s2::rect::Rect;
+use s2::rect_bounder::RectBounder;
+
+use super::{Position, parse_position};
+use crate::filter::{try_all, try_any};
+use crate::{Environment, ErrorCode, Result, Value};
+
+/// The lowest and the highest corner of a rectangle.
+pub type Region = [Position; 2];
+
+/// A point within this angle of an edge, about 60 nm on Earth, lies on it.
+const TOLERANCE_RADIANS: f64 = 1e-14;
+/// Widens bounds beyond any rounding. It also keeps them away from round coordinates, at which index cells end.
+const MARGIN_DEGREES: f64 = 1e-7;
+const EDGE_WORK_NS: usize = 150;
+
+#[derive(Default)]
+pub struct Geometry {
+    /// Lines, and points as chains of one vertex.
+    chains: Vec<Vec<Point>>,
+    polygons: Vec<Polygon>,
+}
+
+struct Polygon {
+    /// The shell and then the holes. Each ends with its first vertex.
+    rings: Vec<Vec<Point>>,
+    /// All vertices are in the hemisphere around this point.
+    center: Point,
+}
+
+/// Returns `None` unless `position` is a valid longitude and latitude.
+pub(super) fn convert_position([longitude, latitude]: Position) -> Option<Point> {
+    (longitude.abs() <= 180.0 && latitude.abs() <= 90.0).then(|| LatLng::from_degrees(latitude, longitude).into())
+}
+
+/// Returns the coordinates of a GeoJSON point.
+pub(super) fn parse_point(value: Value<'_>) -> Option<Position> {
+    let fields = value.as_document().filter(|fields| fields.get("type") == "Point".into())?;
+    parse_position(fields.get("coordinates")).filter(|&position| convert_position(position).is_some())
+}
+
+/// `Cap::rect_bound` of `s2` 0.2.0 omits parts of the cap.
+pub(super) fn bound_cap([longitude, latitude]: Position, radius: f64) -> Vec<Region> {
+    let radius = radius * (1.0 + 1e-9);
+    // If the cap reaches a pole, its width is not used.
+    let half_width = (radius.sin() / latitude.to_radians().cos()).clamp(-1.0, 1.0).asin().to_degrees();
+    split_region([
+        [longitude - half_width, latitude - radius.to_degrees()],
+        [longitude + half_width, latitude + radius.to_degrees()],
+    ])
+}
+
+fn convert_rect(rect: &Rect) -> Vec<Region> {
+    let east = rect.lng.hi.to_degrees() + if rect.lng.is_inverted() { 360.0 } else { 0.0 };
+    split_region([[rect.lng.lo.to_degrees(), rect.lat.lo.to_degrees()], [east, rect.lat.hi.to_degrees()]])
+}
+
+/// Adds the margin, and splits the region at the antimeridian, which has two longitudes. A pole has all.
+fn split_region([low, high]: Region) -> Vec<Region> {
+    let ([west, south], [east, north]) =
+        (low.map(|bound| bound - MARGIN_DEGREES), high.map(|bound| bound + MARGIN_DEGREES));
+    if south <= -90.0 || north >= 90.0 || east - west >= 360.0 {
+        return vec![[[-180.0, south], [180.0, north]]];
+    }
+    let shifted =
+        [-360.0, 0.0, 360.0].map(|shift| [[(west + shift).max(-180.0), south], [(east + shift).min(180.0), north]]);
+    shifted.into_iter().filter(|[low, high]| low[0] <= high[0]).collect()
+}
+
+/// A chain of one vertex has one edge of length 0.
+fn iter_edges(chain: &[Point]) -> impl Iterator<Item = (&Point, &Point)> {
+    chain.iter().zip(&chain[usize::from(chain.len() > 1)..])
+}
+
+fn measure_edge_distance(point: &Point, (start, end): (&Point, &Point)) -> f64 {
+    if start == end { point.distance(start) } else { distance_from_segment(point, start, end) }.rad()
+}
+
+fn is_on_edge(point: &Point, edge: (&Point, &Point)) -> bool {
+    edge.0.0.cross(&edge.1.0).dot(&point.0).abs() <= 2.0 * TOLERANCE_RADIANS
+        && measure_edge_distance(point, edge) <= TOLERANCE_RADIANS
+}
+
+impl Polygon {
+    /// The result for a point on an edge is arbitrary.
+    fn encloses_point(&self, point: &Point) -> bool {
+        let outside = Point(self.center.0.ortho());
+        let edges = self.rings.iter().flat_map(|ring| iter_edges(ring));
+        point.0.dot(&self.center.0) > 0.0
+            && edges.filter(|(start, end)| edge_or_vertex_crossing(point, &outside, start, end)).count() % 2 == 1
+    }
+}
+
+impl Geometry {
+    /// Parses GeoJSON or a coordinate pair.
+    pub fn parse(value: Value<'_>, environment: &Environment<'_>) -> Result<Self> {
+        environment.check_memory(4 * value.get_payload_bytes())?;
+        let mut geometry = Self::default();
+        match parse_position(value) {
+            Some(_) => geometry.chains.push(vec![parse_vertex(value, environment)?]),
+            None => geometry.add_object(value, true, environment)?,
+        }
+        Ok(geometry)
+    }
+
+    /// Returns `None` for a value that is no geometry, which no condition matches.
+    pub(super) fn parse_stored(value: Value<'_>, environment: &Environment<'_>) -> Result<Option<Self>> {
+        if parse_position(value).is_none() && value.as_document().is_none() {
+            return Ok(None);
+        }
+        match Self::parse(value, environment) {
+            Err(error) if error.code == ErrorCode::BadValue => environment.charge_work(2000).map(|()| None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the coordinates of a valid point in either form.
+    pub fn parse_single_point(value: Value<'_>) -> Option<Position> {
+        parse_position(value).filter(|&position| convert_position(position).is_some()).or_else(|| parse_point(value))
+    }
+
+    fn add_object(&mut self, value: Value<'_>, allows_collection: bool, environment: &Environment<'_>) -> Result<()> {
+        let fields = value.as_document().unwrap_or_default();
+        let (kind, coordinates, system) =
+            (fields.get("type").as_str().unwrap_or_default(), fields.get("coordinates"), fields.get("crs"));
+        let system_name = system.as_document().map(|system| crate::path::get_nested_field(system, b"properties.name"));
+        if !system.is_missing()
+            && !matches!(system_name, Some(Value::String(b"EPSG:4326" | b"urn:ogc:def:crs:OGC:1.3:CRS84")))
+        {
+            fail!(NotImplemented, "the GeoJSON crs {system} is not supported");
+        }
+        let mut add_part = |kind: &str, part: Value<'_>| {
+            match kind {
+                "Point" => self.chains.push(vec![parse_vertex(part, environment)?]),
+                "LineString" => self.chains.push(parse_chain(part, 2, environment)?),
+                "Polygon" => self.polygons.push(parse_polygon(part, environment)?),
+                _ => fail!(BadValue, "{value} is neither a coordinate pair nor GeoJSON of a known type"),
+            }
+            Ok(())
+        };
+        match kind.strip_prefix("Multi") {
+            Some(kind) => iter_parts(coordinates)?.try_for_each(|part| add_part(kind, part)),
+            None if kind == "GeometryCollection" && allows_collection => {
+                iter_parts(fields.get("geometries"))?.try_for_each(|part| self.add_object(part, false, environment))
+            }
+            None => add_part(kind, coordinates),
+        }
+    }
+
+    pub(super) fn has_only_polygons(&self) -> bool {
+        self.chains.is_empty()
+    }
+
+    pub(super) fn is_point(&self) -> bool {
+        self.polygons.is_empty() && matches!(&self.chains[..], [chain] if chain.len() == 1)
+    }
+
+    fn iter_chains(&self) -> impl Iterator<Item = &[Point]> {
+        self.chains.iter().chain(self.polygons.iter().flat_map(|polygon| &polygon.rings)).map(Vec::as_slice)
+    }
+
+    fn iter_edges(&self) -> impl Iterator<Item = (&Point, &Point)> {
+        self.iter_chains().flat_map(iter_edges)
+    }
+
+    /// Precedes one pass over the edges.
+    fn charge_edges(&self, environment: &Environment<'_>) -> Result<()> {
+        environment.charge_work(EDGE_WORK_NS * self.iter_chains().map(<[Point]>::len).sum::<usize>())
+    }
+
+    fn encloses_point(&self, point: &Point) -> bool {
+        self.polygons.iter().any(|polygon| polygon.encloses_point(point))
+    }
+
+    fn touches_point(&self, point: &Point, environment: &Environment<'_>) -> Result<bool> {
+        self.charge_edges(environment)?;
+        Ok(self.encloses_point(point) || self.iter_edges().any(|edge| is_on_edge(point, edge)))
+    }
+
+    /// Returns whether two edges cross at a point that is a vertex of neither.
+    fn crosses_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
+        try_any(other.iter_edges().filter(|(start, end)| start != end), |edge| {
+            self.charge_edges(environment)?;
+            Ok(self.iter_edges().any(|own| {
+                crossing_sign(edge.0, edge.1, own.0, own.1) == Crossing::Cross
+                    && ![(edge.0, own), (edge.1, own), (own.0, edge), (own.1, edge)]
+                        .iter()
+                        .any(|&(point, edge)| is_on_edge(point, edge))
+            }))
+        })
+    }
+
+    pub(super) fn intersects_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
+        let touches_vertex = |left: &Self, right: &Self| {
+            try_any(right.iter_chains().flatten(), |vertex| left.touches_point(vertex, environment))
+        };
+        Ok(touches_vertex(self, other)?
+            || (!other.is_point() && (touches_vertex(other, self)? || self.crosses_geometry(other, environment)?)))
+    }
+
+    pub(super) fn contains_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
+        // An edge between two points of the boundary can lie outside, and a polygon can surround a hole.
+        let contains_edge = |(start, end): (&Point, &Point)| {
+            Ok(self.touches_point(start, environment)?
+                && (start == end
+                    || (self.touches_point(end, environment)?
+                        && self.touches_point(&Point((start.0 + end.0).normalize()), environment)?)))
+        };
+        let is_surrounded = |vertex: &Point| {
+            other.charge_edges(environment)?;
+            Ok(other.encloses_point(vertex) && !other.iter_edges().any(|edge| is_on_edge(vertex, edge)))
+        };
+        Ok(try_all(other.iter_edges(), contains_edge)?
+            && !self.crosses_geometry(other, environment)?
+            && (other.polygons.is_empty() || !try_any(self.iter_chains().flatten(), is_surrounded)?))
+    }
+
+    /// Returns the angle in radians between `point` and the nearest point of the geometry.
+    pub(super) fn measure_distance(&self, point: Point, environment: &Environment<'_>) -> Result<f64> {
+        self.charge_edges(environment)?;
+        let distances = self.iter_edges().map(|edge| measure_edge_distance(&point, edge));
+        Ok(if self.encloses_point(&point) { 0.0 } else { distances.fold(f64::INFINITY, f64::min) })
+    }
+
+    /// Its time is less than that of `parse`.
+    pub fn compute_regions(&self) -> Vec<Region> {
+        let bound_chain = |chain: &[Point]| {
+            let mut bounder = RectBounder::new();
+            chain.iter().for_each(|vertex| bounder.add_point(vertex));
+            bounder.get_bound()
+        };
+        let mut rect = self.iter_chains().map(bound_chain).fold(Rect::empty(), |rect, other| rect.union(&other));
+        for pole in [-90.0, 90.0].into_iter().filter_map(|latitude| convert_position([0.0, latitude])) {
+            if self.encloses_point(&pole) {
+                rect = rect.union(&bound_chain(&[pole]));
+            }
+        }
+        convert_rect(&rect)
+    }
+}
+
+fn iter_parts(value: Value<'_>) -> Result<impl Iterator<Item = Value<'_>>> {
+    let parts = value.as_array().filter(|parts| !parts.is_empty());
+    Ok(parts.ok_or_else(|| build_error!(BadValue, "GeoJSON needs a nonempty array, but has {value}"))?.iter_values())
+}
+
+fn parse_vertex(value: Value<'_>, environment: &Environment<'_>) -> Result<Point> {
+    environment.charge_work(4 * EDGE_WORK_NS)?;
+    parse_position(value).and_then(convert_position).ok_or_else(|| {
+        build_error!(
+            BadValue,
+            "a position needs a longitude from -180 to 180 and a latitude from -90 to 90, but is {value}"
+        )
+    })
+}
+
+fn parse_chain(value: Value<'_>, min_count: usize, environment: &Environment<'_>) -> Result<Vec<Point>> {
+    let mut vertices =
+        iter_parts(value)?.map(|vertex| parse_vertex(vertex, environment)).collect::<Result<Vec<_>>>()?;
+    vertices.dedup();
+    if vertices.len() < min_count || iter_edges(&vertices).any(|(start, end)| (start.0 + end.0).norm() < 1e-12) {
+        fail!(
+            BadValue,
+            "{value} needs at least {min_count} positions, of which adjacent ones are neither equal nor opposite"
+        );
+    }
+    Ok(vertices)
+}
+
+fn parse_polygon(value: Value<'_>, environment: &Environment<'_>) -> Result<Polygon> {
+    let rings = iter_parts(value)?.map(|ring| parse_chain(ring, 4, environment)).collect::<Result<Vec<_>>>()?;
+    if rings.iter().any(|ring| ring.first() != ring.last()) {
+        fail!(BadValue, "each ring of a polygon must end with its first position, but the rings are {value}");
+    }
+    // Weighting the edges by their lengths keeps a detailed part of the shell from attracting the center.
+    let weighted = iter_edges(&rings[0]).map(|(start, end)| (start.0 + end.0).normalize() * start.distance(end).rad());
+    let center = Point(weighted.reduce(|sum, vector| sum + vector).unwrap_or(rings[0][0].0).normalize());
+    if rings.iter().flatten().any(|vertex| vertex.0.dot(&center.0) < 1e-3) {
+        fail!(
+            NotImplemented,
+            "a polygon that reaches 90 degrees from its center is not supported; split it into a MultiPolygon"
+        );
+    }
+    Ok(Polygon { rings, center })
+}
