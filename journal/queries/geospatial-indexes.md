@@ -21,6 +21,9 @@ The `s2` crate has no polygons. A polygon counts crossings toward a point 90° f
 north pole. With it, indexed `$centerSphere` and `$nearSphere` queries lost results, which the first run of the differential test showed. The bound
 of a cap is now computed here. The crate's crossing tests, distances and bounds of edges then matched MongoDB 7.0.34 in 17,100 generated commands.
 
+Planning all matches of a `$near` without a limit took 701 ms for the first batch on 100,000 points, where MongoDB takes 5 ms. Outside a
+transaction, the search now plans 128 matches, and eight times as many whenever the cursor has used them.
+
 ## Not done
 
 The other fields of a compound index are not stored. Leading fields would narrow a search, but make the index useless without them.

@@ -30,4 +30,19 @@ costs a tokenization per result.
 Milliseconds through PyMongo, on entries of 330 words from the manual. Each is the minimum of up to 15 runs, with three replicas, MongoDB 7.0.34
 and the client on three cores of a loaded machine. A query for one `_id` takes 0.5 ms there. Searches return the best 20.
 
-RESULTS
+| Search | 4 MB | MongoDB | 40 MB | MongoDB |
+| --- | --- | --- | --- | --- |
+| A rare word, unranked | 0.6 | 0.5 | 0.5 | 0.5 |
+| `database`, which is in most entries | 0.5 | 11 | 0.6 | 105 |
+| Two such words | 3.4 | 14 | 14 | 142 |
+| One such word without another | 3.1 | 103 | 15 | 1,087 |
+| A phrase | 1.7 | 11 | 5.5 | 137 |
+| A phrase with such a word that no entry has | 9.9 | 16 | 86 | 203 |
+| Such a word, the newest first | 8.6 | 7.4 | 58 | 66 |
+| Its count | 2.1 | 7.3 | 11 | 71 |
+| One insertion | 1.1 | 1.3 | 1.7 | 6.0 |
+| Building the index | 707 | 644 | 8,537 | 7,728 |
+
+Counting without fetching took the count from 6.9 to 2.1 ms at 4 MB. Replacing two sorts of all entries by a hash map and a selection left two
+words at 3.4 ms, so the sorts were a wrong guess. A count, which does little but read the entries, costs as much per entry. The goal of 2 ms is
+therefore missed by searches that read more than about 1,300 entries, or fetch several hundred documents.

@@ -129,8 +129,8 @@ impl<'a> GeoIndex<'a> {
     pub fn build_ranges(&self, index: &Index<'_>, regions: Vec<Region>, scope: &Scope<'_>) -> Result<Vec<KeyRange>> {
         let mut bounds = Vec::new();
         for region in regions {
-            scope.environment.charge_work(10_000)?;
-            let (level, cells) = self.cover_region(region, 3);
+            scope.environment.charge_work(50_000)?;
+            let (level, cells) = self.cover_region(region, 5);
             for cell in cells {
                 let lowest_bit = 1 << cell.trailing_zeros();
                 bounds.push((cell - lowest_bit + 1, cell + lowest_bit));

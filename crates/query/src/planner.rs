@@ -65,6 +65,8 @@ pub(crate) struct Plan {
     pub text: Option<Arc<TextPlan>>,
     /// For `Filter::Near`, that of the document in each range.
     pub distances: Option<Arc<[f64]>>,
+    /// It has only this many nearest matches, and a plan with a greater `Planner::max_near_count` may have more.
+    pub partial_near_count: Option<usize>,
 }
 
 impl Plan {
@@ -87,6 +89,7 @@ pub(crate) struct Planner<'a, 'k> {
     pub selection: &'a Selection<'a>,
     pub hint: Hint<'a>,
     pub scope: &'a Scope<'a>,
+    pub max_near_count: usize,
     /// `None` if the estimates alone decide.
     pub keyspace: Option<&'a Keyspace<'k>>,
 }

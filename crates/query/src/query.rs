@@ -36,6 +36,8 @@ pub(crate) struct Source<'s, 'a> {
     pub collection: Option<&'s Collection<'s>>,
     pub scope: Scope<'s>,
     pub hint: Hint<'s>,
+    /// Below `usize::MAX`, a search by distance is planned in parts. That requires data that do not change meanwhile.
+    pub max_near_count: usize,
     pub ignores_order: bool,
 }
 
@@ -71,7 +73,14 @@ impl<'a> Query<'a> {
                 variables = scope.environment.run_with_seed(statement.variable_seed.get(), evaluate)?;
                 scope = Scope::new(scope.environment, scope.collation, &variables);
             }
-            function(&Source { statement, collection, scope, hint, ignores_order: self.ignores_order })
+            function(&Source {
+                statement,
+                collection,
+                scope,
+                hint,
+                max_near_count: usize::MAX,
+                ignores_order: self.ignores_order,
+            })
         })
     }
 
@@ -126,7 +135,14 @@ impl<'s, 'a> Source<'s, 'a> {
         collection: Option<&'s Collection<'s>>,
         scope: &Scope<'s>,
     ) -> Self {
-        Self { statement, collection, scope: *scope, hint: Hint::None, ignores_order: false }
+        Self {
+            statement,
+            collection,
+            scope: *scope,
+            hint: Hint::None,
+            max_near_count: usize::MAX,
+            ignores_order: false,
+        }
     }
 
     #[inline]
@@ -166,7 +182,14 @@ impl<'s, 'a> Source<'s, 'a> {
         if collection.is_view {
             return Err(build_view_error(&collection.record.name));
         }
-        let planner = Planner { collection, selection, hint: self.hint, scope: &self.scope, keyspace };
+        let planner = Planner {
+            collection,
+            selection,
+            hint: self.hint,
+            scope: &self.scope,
+            max_near_count: self.max_near_count,
+            keyspace,
+        };
         self.scope.environment.run_scoped(|| planner.plan_selection())
     }
 

@@ -13,6 +13,8 @@ use crate::query::Source;
 
 /// The memory that one visited document's key takes, besides its bytes.
 const VISITED_KEY_OVERHEAD_BYTES: usize = 64;
+/// Each part of a search by distance plans this many times the matches of the previous one.
+const NEAR_COUNT_FACTOR: usize = 8;
 
 /// The progress of a selection. It borrows nothing, so a cursor can keep it and resume it later.
 #[derive(Clone, Debug)]
@@ -60,7 +62,7 @@ impl Scan {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.plan.ranges.is_empty() || self.remaining_limit == 0
+        (self.plan.ranges.is_empty() && self.plan.partial_near_count.is_none()) || self.remaining_limit == 0
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -174,6 +176,12 @@ impl Scan {
         memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
+        if let (Some(count), true) = (self.plan.partial_near_count, self.plan.ranges.is_empty()) {
+            // The longer plan starts with the same matches.
+            self.plan = Source { max_near_count: NEAR_COUNT_FACTOR * count, ..*source }.plan_scan(selection)?.plan;
+            self.plan.ranges.truncate(self.plan.ranges.len().saturating_sub(count));
+            memory.resize(self.plan.get_range_bytes())?;
+        }
         let distinct_index = if self.distinct_field_count > 0 { self.find_current_index(source) } else { None };
         let mut repetitions = distinct_index.map(|index| Repetitions::new(index, self.distinct_field_count));
         let expected_count = if repetitions.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };

@@ -6,13 +6,38 @@ use bson::doc;
 use support::grammar::Generator;
 use support::{Database, Server};
 
-#[test]
-fn read_few_rows_for_a_small_area() {
+fn create_places() -> Database {
     let mut database = Database::default();
     database.run_command("{createIndexes: 'places', indexes: [{key: {at: '2dsphere'}}]}");
     let places = (0..10_000)
         .map(|id| doc! { "_id": id, "at": [8.0 + f64::from(id % 100) / 100.0, 50.0 + f64::from(id / 100) / 100.0] });
     database.send_command(&doc! { "insert": "places", "documents": places.collect::<Vec<_>>() });
+    database
+}
+
+#[test]
+fn search_by_distance_in_parts() {
+    let mut database = create_places();
+    let near = "{type: 'Point', coordinates: [8.5, 50.5]}";
+    for command in [
+        format!("{{find: 'places', filter: {{at: {{$near: {{$geometry: {near}}}}}}}, skip: 3}}"),
+        format!(
+            "{{find: 'places', filter: {{at: {{$near: {{$geometry: {near}}}}}, _id: {{$mod: [2, 0]}}}}, limit: 1024}}"
+        ),
+        format!("{{aggregate: 'places', pipeline: [{{$geoNear: {{near: {near}, distanceField: 'meters'}}}}]}}"),
+    ] {
+        database.context.in_transaction = true;
+        let expected = database.run_command(&command);
+        database.context.in_transaction = false;
+        database.send_command(&support::parse_document(&command));
+        assert!(database.keyspace.read_count < 4000, "{command}: read_count={}", database.keyspace.read_count);
+        assert_eq!(database.run_command(&command), expected, "{command}");
+    }
+}
+
+#[test]
+fn read_few_rows_for_a_small_area() {
+    let mut database = create_places();
     for (options, expected_id) in [
         ("filter: {at: {$near: {$geometry: {type: 'Point', coordinates: [8.501, 50.501]}}}}, limit: 1", 5050),
         ("filter: {at: {$geoWithin: {$centerSphere: [[8.2, 50.1], 0.00005]}}}", 1020),

@@ -59,7 +59,7 @@ fn refuse_unsupported_features_by_name() {
     database.check_error("{aggregate: 'items', pipeline: [{$redact: '$$KEEP'}]}", 40324, "$redact");
     database.check_error(&build_evaluation("{$function: {}}"), 168, "$function");
     database.check_error("{create: 'log', capped: true, size: 1000}", 40415, "capped");
-    database.check_error("{createIndexes: 'items', indexes: [{key: {at: '2dsphere'}}]}", 67, "2dsphere");
+    database.check_error("{createIndexes: 'items', indexes: [{key: {at: 'hashed'}}]}", 67, "hashed");
 }
 
 #[test]

@@ -17,6 +17,9 @@ use crate::statement::Statement;
 use crate::view::resolve_view;
 use crate::{Cursor, StatementOutput};
 
+/// A search by distance first plans this many matches, which fill a default batch.
+const FIRST_NEAR_COUNT: usize = 128;
+
 pub(super) struct ReadRequest<'a> {
     pub query: Query<'a>,
     projection: Document<'a>,
@@ -143,9 +146,14 @@ impl<'a> ReadRequest<'a> {
         scan: Option<Box<Scan>>,
         batch: &mut Batch<'_, '_>,
     ) -> Result<Option<Box<Scan>>> {
-        self.query.with_source(statement, |source| match (self.stages, source.find_view()) {
-            (None, None) => self.run_find(source, scan, batch),
-            _ => self.run_aggregate(source, scan, batch),
+        self.query.with_source(statement, |source| {
+            // Outside a transaction, all batches read one snapshot.
+            let max_near_count = if statement.context.in_transaction { usize::MAX } else { FIRST_NEAR_COUNT };
+            let source = &Source { max_near_count, ..*source };
+            match (self.stages, source.find_view()) {
+                (None, None) => self.run_find(source, scan, batch),
+                _ => self.run_aggregate(source, scan, batch),
+            }
         })
     }
 

@@ -210,6 +210,7 @@ impl Candidate<'_> {
             ranges: KeyRanges::new(),
             text: None,
             distances: None,
+            partial_near_count: None,
             is_reverse: self.is_reverse,
             order: self.order,
             is_exact: self.satisfied_count == conditions.conjunct_count,

@@ -70,7 +70,7 @@ impl<'a> Planner<'a, '_> {
         Ok(())
     }
 
-    /// Doubles a radius until enough matches are within it, and makes each of them one range, the nearest first.
+    /// Widens a radius until enough matches are within it, and makes each of them one range, the nearest first.
     pub(super) fn plan_near_search(&self, query: &NearQuery<'_>, keyspace: &Keyspace<'_>) -> Result<Plan> {
         let Self { selection, scope, .. } = *self;
         if !matches!(self.hint, Hint::None) {
@@ -89,6 +89,8 @@ impl<'a> Planner<'a, '_> {
         let order = if selection.sort.fields.is_empty() { Order::Sorted } else { Order::Unsorted };
         let needed_count =
             if order == Order::Sorted { selection.skip.saturating_add(selection.limit) } else { usize::MAX };
+        let is_partial = order == Order::Sorted && self.max_near_count < needed_count;
+        let needed_count = if is_partial { self.max_near_count } else { needed_count };
         let reach = query.compute_reach(geo.limits);
         let last_radius = reach.min(query.max_distance);
         let mut radius = if needed_count == usize::MAX {
@@ -120,7 +122,7 @@ impl<'a> Planner<'a, '_> {
             if radius >= last_radius || matches.iter().filter(|entry| entry.0 <= radius).count() >= needed_count {
                 break;
             }
-            radius *= 2.0;
+            radius *= if visited_keys.is_empty() { 4.0 } else { 1.5 };
         }
         scope.environment.sort_items(
             &mut matches,
@@ -128,8 +130,9 @@ impl<'a> Planner<'a, '_> {
             |left, right| left.0.total_cmp(&right.0).then_with(|| left.1.cmp(&right.1)),
         )?;
         matches.truncate(needed_count);
+        let partial_near_count = (is_partial && matches.len() == needed_count).then_some(needed_count);
         let distances = Some(matches.iter().rev().map(|entry| entry.0).collect());
         let ranges = matches.into_iter().rev().map(|(_, start)| KeyRange { start, end: None }).collect();
-        Ok(Plan { ranges, order, is_exact: true, distances, ..Plan::default() })
+        Ok(Plan { ranges, order, is_exact: true, distances, partial_near_count, ..Plan::default() })
     }
 }
