@@ -3,9 +3,12 @@
 
 use bytes::Bytes;
 
+use super::densify::DensifyInput;
 use super::group::Groups;
 use super::lookup::JoinStrategy;
-use super::{Context, DocumentSink, Pipeline, Stage, Transform, finish_document};
+use super::{
+    Context, DocumentSink, Pipeline, ScoredDocument, Stage, Transform, emit_scored_documents, finish_document,
+};
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
 use crate::{ArrayBuilder, Document, Filter, Result, Scope, Sorter, Writer};
@@ -26,11 +29,12 @@ enum State<'s> {
     Empty,
     /// The number of input documents so far.
     Count(usize),
-    Sort(Sorter<'s, Bytes>),
+    Sort(Sorter<'s, ScoredDocument>),
     Group(Box<Groups<'s>>),
     Join(JoinStrategy<'s>),
     /// The documents with their partition keys.
     Window(Sorter<'s, (KeyBuffer, Bytes)>),
+    Densify(Box<DensifyInput<'s>>),
     Facets(Vec<Facet<'s>>),
 }
 
@@ -55,6 +59,7 @@ impl<'s> Execution<'s> {
                 Stage::Group(_) => State::Group(Box::new(Groups::new(context.scope))),
                 Stage::Lookup(_) => State::Join(JoinStrategy::Undecided),
                 Stage::Window(_) => State::Window(Sorter::new(environment, usize::MAX)),
+                Stage::Densify(_) => State::Densify(Box::new(DensifyInput::new(context.scope))),
                 Stage::Facet(facets) => {
                     let facets = facets.iter().map(|(_, pipeline)| {
                         let execution = Self::new(pipeline, context)?;
@@ -126,6 +131,11 @@ fn push_document<'s>(
                 }
                 Err(error) => discard_failed_input(step.stage, &document, later_steps, scope)?.ok_or(error)?,
             }
+        }
+        (Stage::GraphLookup(lookup), _) => {
+            let output = lookup.join_document(Document::new(&document), context)?;
+            drop(document);
+            emit(output)?
         }
         (Stage::Unwind(unwind), _) => unwind.apply(Document::new(&document), scope, &mut emit)?,
         (stage, State::Count(count)) => {
@@ -215,10 +225,11 @@ impl<'s> Step<'s> {
                     _ => KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()),
                 };
                 let size_bytes = document.len();
-                sorter.push(key, crate::detach_document(document), size_bytes)?;
+                sorter.push(key, (crate::detach_document(document), scope.environment.text_score.get()), size_bytes)?;
             }
             (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
             (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,
+            (Stage::Densify(densify), State::Densify(input)) => densify.add_document(input, document, scope)?,
             (_, State::Facets(facets)) => {
                 let mut memory = scope.environment.create_reservation();
                 memory.grow(document.len())?;
@@ -243,12 +254,10 @@ impl<'s> Step<'s> {
                 writer.append(name, count);
                 emit(writer.into_bytes().into()).map(drop)
             }
-            (_, State::Sort(sorter)) => try_all(sorter.into_sorted()?, |document| {
-                scope.environment.charge_work(10).and_then(|()| emit(document))
-            })
-            .map(drop),
+            (_, State::Sort(sorter)) => emit_scored_documents(sorter.into_sorted()?, scope, emit),
             (Stage::Group(group), State::Group(groups)) => group.emit_groups(*groups, emit),
             (Stage::Window(window), State::Window(sorter)) => window.emit_partitions(sorter, scope, emit),
+            (Stage::Densify(densify), State::Densify(input)) => densify.emit_documents(*input, scope, emit),
             (Stage::UnionWith(subquery), _) if !self.is_closed => subquery.run(context, emit),
             (Stage::Facet(pipelines), State::Facets(facets)) => {
                 let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());

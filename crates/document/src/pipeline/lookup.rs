@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::execution::append_result;
 use super::parser::parse_path;
-use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, finish_document};
+use super::{Context, DocumentSink, DocumentSource, Pipeline, Selection, Stage, finish_document};
 use crate::expression::parse_named_arguments;
 use crate::filter::{try_all, try_any};
 use crate::key_encoding::KeyBuffer;
@@ -36,10 +36,7 @@ impl<'a> Subquery<'a> {
         stages: impl Iterator<Item = Value<'a>>,
         scope: &Scope<'_>,
     ) -> Result<Self> {
-        let collection_name = collection_name.require_str("from")?;
-        if collection_name.is_empty() || collection_name.contains('\0') {
-            fail!(InvalidNamespace, "{collection_name:?} is not a valid collection name");
-        }
+        let collection_name = parse_collection_name(collection_name)?;
         Ok(Self {
             collection_name,
             selection: Selection::from_filter(Filter::default()),
@@ -55,6 +52,14 @@ impl<'a> Subquery<'a> {
             sink,
         )
     }
+}
+
+pub(super) fn parse_collection_name(name: Value<'_>) -> Result<&str> {
+    let name = name.require_str("from")?;
+    if name.is_empty() || name.contains('\0') {
+        fail!(InvalidNamespace, "{name:?} is not a valid collection name");
+    }
+    Ok(name)
 }
 
 /// Parses the optional `pipeline` of a `$lookup` or `$unionWith`.
@@ -100,8 +105,17 @@ impl<'a> Lookup<'a> {
         let scope = &scope.with_variables(&declared);
         let shared_count = if join_paths.is_none() { count_shared_stages(stages, &declared, scope)? } else { None };
         let subquery = Subquery::parse(from, stages.iter_values().take(shared_count.unwrap_or(usize::MAX)), scope)?;
-        let correlated_stages =
-            shared_count.map(|count| Pipeline::parse(stages.iter_values().skip(count), scope)).transpose()?;
+        if let (Some(_), Some(Stage::Match(filter))) = (join_paths, subquery.pipeline.stages.first())
+            && filter.needs_index()
+        {
+            fail!(
+                17313,
+                "$text or $geoNear is not allowed in a $lookup with localField, whose join is the first stage"
+            );
+        }
+        let correlated_stages = shared_count
+            .map(|count| Pipeline::parse_continuation(stages.iter_values().skip(count), scope))
+            .transpose()?;
         Ok(Self { subquery, correlated_stages, join_paths, variables, output_path: parse_path(output_path, "as")? })
     }
 
@@ -145,7 +159,10 @@ impl<'a> Lookup<'a> {
             (None, None) => self.subquery.run(Context { reader, scope: inner_scope }, sink),
         };
         let mut results = ArrayBuilder::new(scope.environment);
-        scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)))?;
+        let text_score = scope.environment.text_score.take();
+        let outcome = scope.environment.run_scoped(|| source(&mut |result| append_result(&mut results, &result)));
+        scope.environment.text_score.set(text_score);
+        outcome?;
         let results = results.into_value();
         scope.environment.prepare_copy(document.as_bytes().len() + 2 * results.get_heap_bytes())?;
         finish_document(set_nested_field(document, self.output_path, results.as_value()), scope)
@@ -203,11 +220,15 @@ impl<'a> Lookup<'a> {
             *strategy = JoinTable::build(collection_name, foreign_path, context)?
                 .map_or(JoinStrategy::Scan, JoinStrategy::Table);
         }
-        scope.environment.retain_memory(self.subquery.pipeline.filter_bytes)?;
-        scope.environment.charge_work(self.subquery.pipeline.filter_bytes / 2)?;
-        let mut selection = self.subquery.selection.clone();
-        let conditions = std::mem::replace(&mut selection.filter, join.filter);
-        selection.filter.add_conjunct(conditions);
+        let Selection { filter, sort, skip, limit, required_fields } = &self.subquery.selection;
+        let mut selection = Selection {
+            filter: join.filter,
+            sort: sort.clone(),
+            skip: *skip,
+            limit: *limit,
+            required_fields: required_fields.clone(),
+        };
+        selection.filter.add_conjunct(filter.clone_retained(scope)?);
         match strategy {
             // A key does not identify an array, because an array's keys are its elements.
             JoinStrategy::Table(table) if values.iter().all(|value| value.as_array().is_none()) => {
@@ -251,14 +272,14 @@ fn count_shared_stages(stages: Document<'_>, variables: &[Variable<'_>], scope: 
     Ok(Some(stages.iter_elements().count()))
 }
 
-/// Returns false only if `specification` refers to none of `variables` and uses no random numbers.
+/// Returns false only if `specification` refers to none of `variables` and uses neither random numbers nor text scores.
 fn may_vary(specification: Value<'_>, variables: &[Variable<'_>], scope: &Scope<'_>) -> Result<bool> {
     scope.environment.charge_work(20 + 3 * variables.len())?;
     if let Value::String([b'$', b'$', reference @ ..]) = specification {
         return Ok(variables.iter().any(|variable| reference.starts_with(variable.0)));
     }
     try_any(specification.as_container().unwrap_or_default().iter(), |(name, value)| {
-        Ok(matches!(name, b"$rand" | b"$sample") || may_vary(value, variables, scope)?)
+        Ok(matches!(name, b"$rand" | b"$sample" | b"$text") || may_vary(value, variables, scope)?)
     })
 }
 
