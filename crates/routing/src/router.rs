@@ -62,6 +62,7 @@ pub struct Router<T> {
     next_tick_time: Option<Instant>,
     next_region_check_time: Instant,
     last_topology_exchange_time: Option<Instant>,
+    has_exchanged_topology: bool,
 }
 
 impl<T> Router<T> {
@@ -87,6 +88,7 @@ impl<T> Router<T> {
             next_tick_time: None,
             next_region_check_time: Instant::default(),
             last_topology_exchange_time: None,
+            has_exchanged_topology: false,
         }
     }
 
@@ -434,12 +436,14 @@ impl<T> Router<T> {
     /// finds a region whose known stores have all been replaced.
     fn exchange_topology(&mut self, context: &mut dyn Context, now: Instant) {
         let mut data_regions = self.regions.iter().filter(|region| self.topology.get_region(region.id).is_some());
-        let is_urgent = data_regions.any(|region| !region.is_reachable() || region.map.version == 0);
+        // The topology with which the node has started may list only catalog nodes that have been replaced.
+        let is_urgent = !self.has_exchanged_topology
+            || data_regions.any(|region| !region.is_reachable() || region.map.version == 0);
         let interval = if is_urgent { URGENT_TOPOLOGY_EXCHANGE_INTERVAL } else { TOPOLOGY_EXCHANGE_INTERVAL };
         if now - *self.last_topology_exchange_time.get_or_insert(now) < interval {
             return;
         }
-        self.last_topology_exchange_time = Some(now);
+        (self.last_topology_exchange_time, self.has_exchanged_topology) = (Some(now), true);
         let message = Message::Store(StoreMessage::Topology(Box::new(self.topology.clone())));
         for region in &self.regions {
             if let Some(node) = region.select_node(context.generate_random()) {
