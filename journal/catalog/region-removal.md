@@ -20,6 +20,18 @@ ties, {B, C} is a majority of three regions, and {A} one of the two that remain 
 The second step also waits until every remaining directory has the names feed. A recovering catalog would otherwise miss a name that only
 the former majority held, and the rules for exactly two regions assume that each holds its own databases' routes.
 
+## Lost commits
+
+The first version was tested only with a new leader or an empty catalog. Rolling the catalog back to every commit of a drain and a removal showed
+two permanent outages, and reading showed two ways to remove a region that a route still names.
+
+| Case | What happened | Now |
+| --- | --- | --- |
+| An old disk or an override from before the removal of the first of two regions | The catalog asked for a majority of its stored regions, which is the removed one alone, and never served again. | It counts the regions of its node's newer topology. That is safe, because the joint majority that held the first step intersects both. |
+| Lost disks between the steps, with the region down | The scan for lost moves waited for the region's shards, and the second step for the scan. | The scan skips a leaving region. |
+| The `control` feed has the first step, and the `names` feed lacks the last move out | A recovered route named the leaving region. | The first step waits for the `names` feed too. |
+| A diverged directory returns after the scan for routes | The scan's result was kept. | A recovery discards it. |
+
 ## Knowing that the region is empty
 
 A counter per region would need a new metadata format, a count at the upgrade, and a change at every place that writes a route. A removal is

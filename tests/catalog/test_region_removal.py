@@ -122,6 +122,8 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
         with expect_error(2, message):
             client.admin.command({"addCatalogNode": "new", "region": kept, "address": "127.0.0.1:1", **fields})
 
+    view_path = deployment.directory / f"{removed}-store-1/worker-0/cluster-view"
+    old_view = view_path.read_bytes()
     with run_counter_writers([client.user_1]):
         # The first is dead. One of the others leads the catalog.
         deployment.stop_nodes(["catalog-0"])
@@ -153,6 +155,10 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
     client = deployment.create_client(kept)
     client.admin.command("createDatabase", "user_2", region=kept)
     assert client.admin.command("usersInfo", user)["users"] == []
+    assert deployment.start_node(f"{removed}-store-0").wait(30) == 1
+    # This store knows only catalog nodes that have been replaced.
+    view_path.write_bytes(old_view)
+    assert deployment.start_node(f"{removed}-store-1").wait(20) == 1
 
 
 @pytest.mark.slow

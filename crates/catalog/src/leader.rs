@@ -311,13 +311,14 @@ impl Catalog {
     }
 
     fn handle_tick(&mut self, context: &mut dyn LeaderContext, now: Instant) {
+        // Comes first, because any other new topology would supersede a lost removal on the nodes.
+        self.advance_region_removal(context);
         self.publish_changed_addresses(context);
         self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), PerFeed::default());
         self.regions.refresh_shards(context);
         self.tasks.resend_steps(context, &self.state, &self.regions);
         self.ordering.expire_reservations(now);
         self.advance_salvages(context);
-        self.advance_region_removal(context);
         self.advance_lost_move_scan(context);
         if !std::mem::replace(&mut self.lost_shards.has_pending_work, true) {
             self.run_work(context, Work::EndLostDrops);

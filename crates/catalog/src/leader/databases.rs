@@ -330,7 +330,12 @@ impl Catalog {
         }
     }
 
-    fn finish_task(&mut self, context: &mut dyn LeaderContext, id: TaskId, further_conditions: &[Condition]) {
+    pub(super) fn finish_task(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        id: TaskId,
+        further_conditions: &[Condition],
+    ) {
         self.tasks.delete_task(&mut self.state, id);
         for mut waiter in self.waiters.take_waiters(Condition::TaskFinished(id)..=Condition::TaskFinished(id)) {
             waiter.outcome.conditions.extend_from_slice(further_conditions);

@@ -233,6 +233,6 @@ impl Catalog {
         );
         metadata.move_count = running_moves.len() as u64;
         metadata.has_lost_commits = false;
-        metadata.unscanned_regions = metadata.topology.regions.iter().map(|region| region.id).collect();
+        metadata.mark_regions_unscanned(&metadata.topology.clone());
     }
 }

@@ -357,6 +357,7 @@ impl Recovery {
 
     fn finish_pull(&mut self, context: &mut dyn LeaderContext, source: Source, response: Option<DirectoryResponse>) {
         let (feed, old_region_count) = (source.feed, self.metadata.topology.count_region_ids());
+        let old_removed_count = self.metadata.topology.removed_regions.len();
         let min_page_sequence = self.metadata.to_replica().get_min_snapshot_sequence(feed);
         let (mut result, mut needs_snapshot) = (Ok(()), false);
         match response {
@@ -366,6 +367,9 @@ impl Recovery {
                 });
                 if (1..self.metadata.topology.count_region_ids()).contains(&old_region_count) {
                     self.metadata.region_addition_sequence = self.metadata.feeds.control.log.sequence;
+                } else if self.metadata.topology.removed_regions.len() > old_removed_count {
+                    // A removal follows the acknowledgement of the last addition.
+                    self.metadata.region_addition_sequence = 0;
                 }
             }
             Some(DirectoryResponse::FeedTrimmed) => needs_snapshot = true,
@@ -402,10 +406,9 @@ impl Recovery {
             std::mem::replace(&mut self.metadata.override_term, override_term) < override_term;
         // Directories that have lost commits themselves cannot show that the catalog has lost no move.
         let topology = self.metadata.get_known_topology(context);
-        let regions = &topology.regions;
         let is_verified = |region| reports.get(&region).is_some_and(|report| !report.is_unverified);
-        if regions.len() > 1 && find_majority_value(&topology, is_verified) != Some(true) {
-            self.metadata.unscanned_regions = regions.iter().map(|region| region.id).collect();
+        if topology.regions.len() > 1 && find_majority_value(&topology, is_verified) != Some(true) {
+            self.metadata.mark_regions_unscanned(&topology);
         }
         let (number, sequences) = (self.metadata.claimed_number, self.metadata.get_sequences());
         let start = HistoryStart { number, sequences, nonce: context.generate_random() };

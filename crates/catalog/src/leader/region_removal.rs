@@ -6,7 +6,9 @@
 //!
 //! # Invariants
 //! - No database gets a draining region as its home, except by a move that was queued before.
-//! - A leaving region is draining, and no route, move or task names it.
+//! - A leaving region is draining, and no route names it, in the catalog or in another region's directory. So a catalog
+//!   that has lost commits needs nothing from its shards.
+//! - Step 2 is final once a node has seen it, because the region's nodes then exit. A catalog that has lost it repeats it.
 //! - At most one region is leaving or waiting for the acknowledgement of its addition.
 //! - The id and the name of a removed region are never used again.
 
@@ -17,7 +19,7 @@ use super::moves::Move;
 use super::tasks::{Completion, Step, Task};
 use super::waiters::{Condition, Outcome};
 use crate::rows::Table;
-use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId};
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Entry, Feed, FeedSequences, PerFeed, Reply};
 use hearthdb_protocol::service::LeaderContext;
@@ -35,6 +37,8 @@ const FINDING_LIFETIME: Duration = Duration::from_secs(1);
 pub struct RegionRemoval {
     /// The region has been draining since this scan started.
     scan: Option<(RegionId, Scan)>,
+    /// The end of the names feed in the scan's snapshot, which the directories must hold before step 1.
+    scanned_names_sequence: u64,
     /// What the directories must hold before step 2: the ends of the feeds when this leader first saw a leaving region.
     required_sequences: Option<FeedSequences>,
 }
@@ -85,13 +89,17 @@ fn find_use(
     Ok(entry_use.or(move_use))
 }
 
-fn involves_region(task: &Task, region: RegionId) -> bool {
-    let other_shard = match task.step {
+/// Returns the shard that the task's step names, or else its home. A cleanup step is sent there.
+fn get_other_shard(task: &Task) -> ShardId {
+    match task.step {
         Step::Move { target, .. } | Step::CancelMove { target, .. } | Step::Discard { target, .. } => target,
         Step::Activate { source } | Step::Release { source } => source.shard,
         Step::Create | Step::Drop | Step::DeleteSessions => task.home.shard,
-    };
-    [task.home.shard.region, other_shard.region].contains(&region)
+    }
+}
+
+fn involves_region(task: &Task, region: RegionId) -> bool {
+    [task.home.shard.region, get_other_shard(task).region].contains(&region)
         || matches!(&task.completion, Completion::Replace { route, .. } if route.home.shard.region == region)
 }
 
@@ -171,10 +179,15 @@ impl Catalog {
             self.check_reachable(context, region)?;
             return defer_command(format!("region {name:?} has yet to delete its copy of database {:?}", task.name));
         }
-        match topology.regions.iter().find(|other| other.id != region && !self.regions.is_responsive(other.id, now)) {
-            Some(silent_region) => Err(Failure::Unreachable(silent_region.id)),
-            None => Ok(None),
+        for other in topology.regions.iter().filter(|other| other.id != region) {
+            if !self.regions.is_responsive(other.id, now) {
+                return Err(Failure::Unreachable(other.id));
+            }
+            if self.regions.get_sequences(other.id).names < self.region_removal.scanned_names_sequence {
+                return defer_command(format!("the directory of region {:?} is catching up", other.name));
+            }
         }
+        Ok(None)
     }
 
     /// The catalog may then find databases of which it has no route yet.
@@ -217,6 +230,7 @@ impl Catalog {
             // The snapshots must contain every command that has preceded the drain.
             _ if applied.topology.version != self.state.metadata.topology.version => {}
             _ => {
+                self.region_removal.scanned_names_sequence = applied.get_sequences().names;
                 let tables = [applied.get_entries_table(Feed::Names), Table::Moves];
                 let ([names, moves], name) =
                     (tables.map(|table| context.get_snapshot(table.get_keyspace())), name.to_owned());
@@ -247,14 +261,19 @@ impl Catalog {
                 self.advance_waiter(context, waiter);
             }
         }
+        self.delete_tasks_of_removed_regions(context);
+        if self.is_recovering_entries() {
+            // The recovery may add a route to the scanned region.
+            self.region_removal.scan = None;
+        }
         let Some(region) = self.state.metadata.topology.leaving_region else { return };
         let required = *self.region_removal.required_sequences.get_or_insert(last_sequences);
         let mut topology = Topology::clone(&self.state.metadata.topology);
         let mut other_regions = topology.regions.iter().filter(|other| other.id != region);
-        if self.regions.get_acknowledged_control_sequence() < required.control
+        let is_waiting = self.regions.get_acknowledged_control_sequence() < required.control
             || other_regions.any(|other| self.regions.get_sequences(other.id).names < required.names)
-            || self.is_recovering_entries()
-        {
+            || self.is_recovering_entries();
+        if is_waiting && !self.state.metadata.get_known_topology(context).is_region_removed(region) {
             return;
         }
         tracing::info!(region = self.get_region_name(region), "removing a region");
@@ -263,6 +282,18 @@ impl Catalog {
         // The last addition is acknowledged, and the regions that preceded it may no longer exist.
         self.state.metadata.region_addition_sequence = 0;
         self.state.publish_topology(topology);
+    }
+
+    /// A catalog that has lost commits repeats deletions that the region had executed before its removal.
+    fn delete_tasks_of_removed_regions(&mut self, context: &mut dyn LeaderContext) {
+        let topology = &self.state.applied_metadata.topology;
+        if topology.removed_regions.is_empty() {
+            return;
+        }
+        let is_obsolete = |task: &&Task| task.is_cleanup() && topology.is_region_removed(get_other_shard(task).region);
+        let mut ids = Vec::from_iter(self.tasks.list_tasks().filter(is_obsolete).map(|task| task.id));
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| self.finish_task(context, id, &[]));
     }
 
     /// The catalog's leader then changes its group's members toward the list, one at a time.

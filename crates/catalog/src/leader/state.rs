@@ -111,9 +111,19 @@ impl Metadata {
         self.feeds[feed].get_entries_table(feed)
     }
 
-    /// Returns the stored topology, or the node's own if the catalog is empty.
+    /// Returns the stored topology, or the node's own if the catalog is empty or has lost the removal of a region. The stored
+    /// one may then have no majority left, and one of the node's intersects every majority that has held the removal's first step.
     pub fn get_known_topology(&self, context: &dyn LeaderContext) -> Arc<Topology> {
-        if self.topology.regions.is_empty() { Arc::new(context.get_topology().clone()) } else { self.topology.clone() }
+        let (stored, known) = (&self.topology, context.get_topology());
+        let has_lost_removal =
+            known.version > stored.version && known.removed_regions.len() > stored.removed_regions.len();
+        if stored.regions.is_empty() || has_lost_removal { Arc::new(known.clone()) } else { stored.clone() }
+    }
+
+    /// Schedules the search for lost moves in all regions of `topology` that can hold a database.
+    pub fn mark_regions_unscanned(&mut self, topology: &Topology) {
+        let regions = topology.regions.iter().map(|region| region.id);
+        self.unscanned_regions = regions.filter(|region| Some(*region) != topology.leaving_region).collect();
     }
 
     pub fn to_replica(&self) -> Replica {

@@ -146,6 +146,11 @@ impl Cluster {
         self.shards[&id].0.get_applied_index()
     }
 
+    /// Returns the topology that the node of the shard's leader follows.
+    pub fn get_node_topology(&self, id: ShardId) -> &Topology {
+        self.shards[&id].0.get_topology()
+    }
+
     /// Elects a leader that has only the commits up to `index`.
     pub fn roll_back(&mut self, id: ShardId, index: u64) {
         self.replace_log(id, self.copy_log(id)[..index as usize].to_vec());

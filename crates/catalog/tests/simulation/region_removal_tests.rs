@@ -3,10 +3,11 @@
 use crate::cluster::Cluster;
 use crate::recovery_tests::{list_names, stop_catalog};
 use crate::replication_tests::build_add_region;
-use crate::requests::{build_create, build_create_user, build_drop_user, build_move};
-use hearthdb_base::ShardId;
+use crate::requests::{build_create, build_create_user, build_drop, build_drop_user, build_move};
+use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::Command;
+use hearthdb_protocol::catalog::{Command, DirectoryRequest, Feed};
+use hearthdb_protocol::message::Request;
 
 fn build_drain(region: u16) -> Command {
     Command::SetRegionDraining { name: region.to_string(), is_draining: true }
@@ -96,4 +97,113 @@ fn no_region_serves_a_revoked_user_whenever_a_partition_interrupts_a_removal() {
         }
     }
     assert!((1..60).contains(&revocation_count), "revocation_count={revocation_count}");
+}
+
+/// Longer than the scan that follows a loss of commits.
+const RECOVERY_DURATION_MS: u64 = 260_000;
+
+/// Asserts that the catalog serves without `removed_region`, and can still move the database "alice".
+fn check_removal_is_complete(cluster: &mut Cluster, region: u16, removed_region: u16) {
+    cluster.run_command(region, build_removal(removed_region)).unwrap();
+    cluster.run_command(region, build_drop_user("revoked")).unwrap();
+    cluster.run_command(region, build_move("alice", region, true)).unwrap();
+    cluster.run_for_ms(2000);
+    cluster.isolated_regions.clear();
+    let status = cluster.get_status();
+    assert_eq!(status.removed_regions, [removed_region.to_string()]);
+    assert_eq!((status.database_count, status.running_move_count, status.pending_cleanup_count), (1, 0, 0));
+}
+
+/// Moves "alice" out of `removed_region`, drops "bob" there, and drains it.
+fn empty_region(cluster: &mut Cluster, region: u16, removed_region: u16) {
+    for command in [
+        build_create_user("revoked", 1),
+        build_create("alice", removed_region),
+        build_create("bob", removed_region),
+        build_move("alice", region, true),
+        build_drop("bob"),
+        build_drain(removed_region),
+    ] {
+        cluster.run_command(region, command).unwrap();
+    }
+}
+
+#[test]
+fn the_catalog_recovers_without_a_removed_region_from_every_earlier_commit() {
+    for (region_count, removed_region, region) in [(2, 1, 2), (3, 3, 1)] {
+        for surviving_index in 0.. {
+            let mut cluster = Cluster::new(region_count, 1);
+            empty_region(&mut cluster, region, removed_region);
+            cluster.run_command(region, build_removal(removed_region)).unwrap();
+            if surviving_index == cluster.get_applied_index(ShardId::CATALOG) {
+                break;
+            }
+            println!("surviving_index={surviving_index}");
+            cluster.isolated_regions.insert(removed_region);
+            cluster.data_shards.accepts_stale_homes = true;
+            stop_catalog(&mut cluster);
+            cluster.roll_back(ShardId::CATALOG, surviving_index);
+            cluster.run_for_ms(20_000);
+            check_removal_is_complete(&mut cluster, region, removed_region);
+        }
+    }
+}
+
+/// The region's nodes exit as soon as the catalog has committed the second step, which no directory need hold.
+#[test]
+fn the_catalog_repeats_a_second_step_that_no_directory_has_received() {
+    let mut cluster = Cluster::new(2, 1);
+    empty_region(&mut cluster, 2, 1);
+    cluster.start_command(2, build_removal(1));
+    let mut surviving_index = 0;
+    while cluster.get_node_topology(ShardId::CATALOG).removed_regions.is_empty() {
+        surviving_index = cluster.get_applied_index(ShardId::CATALOG);
+        cluster.run_for_ms(1);
+    }
+    cluster.filter_request = Box::new(|_, _| false);
+    cluster.isolated_regions.insert(1);
+    stop_catalog(&mut cluster);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.roll_back(ShardId::CATALOG, surviving_index);
+    cluster.run_for_ms(20_000);
+    check_removal_is_complete(&mut cluster, 2, 1);
+}
+
+#[test]
+fn a_stopped_region_is_removed_although_the_catalog_loses_its_disks_between_the_steps() {
+    let mut cluster = Cluster::new(3, 1);
+    empty_region(&mut cluster, 1, 3);
+    cluster.run_for_ms(2000);
+    cluster.isolated_regions.insert(3);
+    cluster.start_command(1, build_removal(3));
+    while cluster.get_node_topology(ShardId::for_directory(RegionId(1))).leaving_region.is_none() {
+        cluster.run_for_ms(1);
+    }
+    stop_catalog(&mut cluster);
+    cluster.declare_lost_regions(&[3]);
+    cluster.roll_back(ShardId::CATALOG, 0);
+    cluster.run_for_ms(RECOVERY_DURATION_MS);
+    check_removal_is_complete(&mut cluster, 1, 3);
+}
+
+/// A recovered catalog would otherwise hold the first step together with a route to the leaving region.
+#[test]
+fn a_removal_starts_only_once_the_other_directories_have_no_route_to_the_region() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.run_command(1, build_create("alice", 3)).unwrap();
+    cluster.run_for_ms(1000);
+    cluster.filter_request = Box::new(|shard, request| match request {
+        Request::Directory(DirectoryRequest::Push(push)) if shard.region.0 == 2 => {
+            push.batches.names.clear();
+            true
+        }
+        request => !matches!(request, Request::Directory(DirectoryRequest::ReadFeed { feed: Feed::Names, .. })),
+    });
+    for command in [build_move("alice", 1, true), build_drain(3)] {
+        cluster.run_command(1, command).unwrap();
+    }
+    cluster.run_command(1, build_removal(3)).unwrap_err();
+    assert_eq!(cluster.get_node_topology(ShardId::CATALOG).leaving_region, None);
+    cluster.filter_request = Box::new(|_, _| true);
+    cluster.run_command(1, build_removal(3)).unwrap();
 }

@@ -227,6 +227,9 @@ impl LeaderContext for Shard {
     }
 
     fn update_topology(&mut self, topology: &Topology) {
-        self.topology = topology.clone();
+        // The other nodes tell a node of a removal, also after its shard has lost commits.
+        if topology.removed_regions.len() >= self.topology.removed_regions.len() {
+            self.topology = topology.clone();
+        }
     }
 }

@@ -179,7 +179,10 @@ impl Catalog {
             return;
         }
         let tasks = self.tasks.list_slow_tasks(now, SLOW_STEP_AGE).filter(|task| is_waiting_for_home(task));
-        let shards: BTreeSet<_> = tasks.map(|task| task.home.shard).chain(lost_shards.fences.keys().copied()).collect();
+        let mut shards =
+            BTreeSet::from_iter(tasks.map(|task| task.home.shard).chain(lost_shards.fences.keys().copied()));
+        // The fence of a removed region's shard is permanent.
+        shards.retain(|shard| !self.state.metadata.topology.is_region_removed(shard.region));
         lost_shards.states.retain(|shard, _| shards.contains(shard));
         for region in BTreeSet::from_iter(shards.iter().map(|shard| shard.region)) {
             lost_shards.next_list_time = now + LIST_INTERVAL;
