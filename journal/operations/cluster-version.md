@@ -25,9 +25,10 @@ The connection gives that order. The cost is one atomic load per sent message, a
   that was still trying 5. So only a version that an operator has finalized spreads, and the file's name records that.
 - **Relying on the handshake to exclude old nodes.** An old node that is already connected would decode a log entry of the new
   version, whose payload is opaque. So the report is sent again on open connections, and the receiver closes them.
-- **A majority as the condition for a conversion.** The configuration can list stores that were replaced long ago, and catalog nodes
-  that an override has dropped, so a healthy cluster may have no configured majority. The rule is that one node agrees and none
-  disagrees. Two new nodes that are cut off from a running old cluster would therefore convert.
+- **One agreeing node as the condition for a conversion.** It was chosen because the configuration can list stores that were replaced
+  long ago, so a healthy cluster may have no configured majority. But two new stores that are cut off from a running old cluster would
+  convert, and take their region's quorum with them for good. The rule is now a majority, and no disagreement. An outdated
+  configuration then delays the start until it is corrected, which loses nothing.
 
 ## Fronts
 

@@ -39,7 +39,7 @@ def test_report_all_nodes_and_finalize_only_with_all_stores() -> None:
         wait_until(lambda: all(path.exists() for path in paths), "every store and catalog node has the finalization")
 
 
-def test_refuse_a_newer_directory_and_convert_an_older_one_only_with_a_peer() -> None:
+def test_refuse_a_newer_directory_and_convert_an_older_one_only_with_a_majority() -> None:
     with reserve_ports(is_whole_range=True) as base_port, start_deployment(str(BINARY_PATH), base_port) as deployment:
         deployment.stop_nodes()
         store = "us-east-store-0"
@@ -50,9 +50,12 @@ def test_refuse_a_newer_directory_and_convert_an_older_one_only_with_a_peer() ->
 
         newer_path.unlink()
         process = deployment.start_node(store)
-        wait_until(lambda: "no other node answers" in deployment.get_readiness(store)[1], "the store waits")
+        wait_until(lambda: "only 1 of the 6" in deployment.get_readiness(store)[1], "the store waits")
+        deployment.start_nodes(["us-east-store-1", "us-east-store-2"])
+        wait_until(lambda: "only 3 of the 6" in deployment.get_readiness(store)[1], "the store still waits")
         process.send_signal(signal.SIGTERM)
         assert (process.wait(30), path.exists()) == (0, False)
-        deployment.start_nodes()
+        deployment.start_nodes([store, "catalog-0"])
+        wait_until(path.exists, "the store has converted its directory")
+        deployment.start_nodes(["catalog-1", "catalog-2", "us-east-front-0"])
         assert deployment.wait_until_healthy()
-        assert path.exists()

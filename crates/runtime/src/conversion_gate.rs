@@ -1,7 +1,7 @@
 //! Keeps the workers from opening a data directory of an older cluster version until the other nodes agree.
 //!
-//! Opening it is irreversible. So the node first shakes hands with every configured node, and continues once at least one
-//! is compatible and none is incompatible. A node that is down counts as neither, so dead nodes do not prevent an upgrade.
+//! Opening it is irreversible. So the node first shakes hands with every configured node, and continues once none is
+//! incompatible and a majority is compatible. A silent node may be down, or may run the old release behind a partition.
 
 use crate::connector::Connector;
 use crate::node_state::{IncompatiblePeerError, OutdatedBinaryError};
@@ -55,8 +55,14 @@ async fn probe_peers(connector: &Arc<Connector>) -> Result<(), String> {
     if let Some(cause) = describe_first(&mut errors().filter(|(_, error)| is_disagreement(error))) {
         return Err(cause);
     }
-    match results.iter().any(Result::is_ok) {
-        true => Ok(()),
-        false => Err(format!("no other node answers; {}", describe_first(&mut errors()).unwrap_or_default())),
+    // Both counts include this node.
+    let (node_count, agreeing_count) = (results.len() + 1, results.iter().flatten().count() + 1);
+    if 2 * agreeing_count > node_count {
+        return Ok(());
     }
+    let cause = describe_first(&mut errors()).unwrap_or_default();
+    Err(format!(
+        "only {agreeing_count} of the {node_count} stores and catalog nodes in the configuration answer, which is no \
+         majority; {cause}"
+    ))
 }
