@@ -13,7 +13,6 @@ from harness import REPOSITORY_DIRECTORY, Cluster, run_cluster, run_hearthdb, wa
 
 ALERTS_PATH = REPOSITORY_DIRECTORY / "packaging/monitoring/alerts.yml"
 DASHBOARD_PATH = REPOSITORY_DIRECTORY / "packaging/monitoring/dashboard.json"
-NEEDS_PROMTOOL = pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
 
 
 @pytest.fixture(scope="module")
@@ -47,7 +46,6 @@ def test_export_every_metric_of_an_alert_before_any_request(cluster: Cluster) ->
     assert 0 < int(available_bytes) <= shutil.disk_usage(store.data_dir).total
 
 
-@NEEDS_PROMTOOL
 def test_pass_the_lint_of_prometheus(cluster: Cluster) -> None:
     for node in cluster.list_nodes():
         text = node.fetch_endpoint("/metrics")
@@ -56,7 +54,6 @@ def test_pass_the_lint_of_prometheus(cluster: Cluster) -> None:
         assert [line for line in result.stderr.splitlines() if 'instead of "microseconds"' not in line] == []
 
 
-@NEEDS_PROMTOOL
 def test_raise_each_alert_only_for_the_failing_node() -> None:
     tests_path = Path(__file__).with_name("alert_tests.yml")
     subprocess.run(["promtool", "test", "rules", tests_path], check=True)
@@ -64,7 +61,6 @@ def test_raise_each_alert_only_for_the_failing_node() -> None:
     assert re.findall(r'alertname="(\w+)"', tests_path.read_text()) == alert_names
 
 
-@NEEDS_PROMTOOL
 def test_query_only_existing_metrics_in_the_dashboard(cluster: Cluster, tmp_path: Path) -> None:
     panels = json.loads(DASHBOARD_PATH.read_text())["panels"]
     queries = [target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]]
