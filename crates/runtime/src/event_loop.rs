@@ -1,13 +1,14 @@
 //! Drives one worker on its thread.
 //!
 //! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
-//! and writes once to each connection that has output. It never polls without blocking unless work is pending.
+//! and writes once to each connection that has output. `pacing` decides what it does in between.
 //! The replies to a peer are written as soon as its input is handled, so that it works while the others are served.
 
 use crate::clock;
 use crate::context::LoopContext;
 use crate::inbox::Command;
-use crate::pacing::Pacer;
+use crate::loop_profile::{LoopProfile, Step};
+use crate::pacing::{Pacer, Pause, read_cpu_wait};
 use crate::stream::Token;
 use anyhow::bail;
 use hearthdb_base::Instant;
@@ -39,6 +40,7 @@ pub struct EventLoop {
     short_input: Vec<u8>,
     uses_short_reads: bool,
     pacer: Pacer,
+    profile: LoopProfile,
     is_shutting_down: bool,
 }
 
@@ -48,6 +50,7 @@ impl EventLoop {
         epoll::add(&poller, context.get_inbox(), Token::Inbox.into(), EventFlags::IN | EventFlags::ET)?;
         Ok(Self {
             worker,
+            profile: LoopProfile::new(context.address.worker),
             context,
             poller,
             input: Vec::with_capacity(INPUT_BUFFER_BYTES),
@@ -60,14 +63,11 @@ impl EventLoop {
 
     /// Returns when the worker has stopped or failed.
     pub fn run_worker(mut self) -> anyhow::Result<()> {
-        let labels = [("worker", self.context.address.worker.to_string())];
-        let iteration_counter = metrics::counter!("hearthdb_loop_iterations_total", &labels);
-        let busy_time_counter = metrics::counter!("hearthdb_loop_busy_microseconds_total", &labels);
         let mut events = Vec::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut commands = Vec::new();
         let mut next_status_time = Instant::default();
         loop {
-            let start_time = clock::get_time();
+            let start_time = self.profile.start_iteration();
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
@@ -84,7 +84,9 @@ impl EventLoop {
                 self.deliver_event(Event::ClientDisconnected(connection));
             }
 
+            self.profile.start_step(Step::Flush);
             let deadline = self.worker.flush(&mut self.context);
+            self.profile.start_step(Step::SocketWrite);
             self.context.peers.write_connections(&self.poller);
             self.context.clients.write_clients(&self.poller);
 
@@ -97,20 +99,46 @@ impl EventLoop {
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 }
             }
-            let end_time = clock::get_time();
+            let end_time = self.profile.finish_iteration();
             self.context.iteration_durations = [end_time - start_time, self.context.iteration_durations[0]];
-            iteration_counter.increment(1);
-            busy_time_counter.increment(end_time.as_micros() - start_time.as_micros());
-            std::thread::sleep(self.pacer.finish_iteration(start_time, end_time));
-            self.wait_for_events(&mut events, clock::get_time(), deadline)?;
+            let pause = self.pacer.finish_iteration(start_time, end_time, read_cpu_wait);
+            self.wait_for_work(&mut events, pause, end_time, deadline)?;
         }
     }
 
-    fn wait_for_events(&self, events: &mut Vec<epoll::Event>, now: Instant, deadline: Instant) -> anyhow::Result<()> {
+    /// Returns when there are `events`, commands or disconnected clients, or at the worker's `deadline`.
+    fn wait_for_work(
+        &self,
+        events: &mut Vec<epoll::Event>,
+        pause: Pause,
+        start_time: Instant,
+        deadline: Instant,
+    ) -> anyhow::Result<()> {
         let deadline = self.context.peers.deliveries.get_deadline().map_or(deadline, |time| time.min(deadline));
-        let may_block =
-            deadline > now && !self.context.clients.has_disconnected_clients() && self.context.get_inbox().begin_wait();
-        let timeout = if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO };
+        let deadline = if self.context.clients.has_disconnected_clients() { start_time } else { deadline };
+        match pause {
+            Pause::Sleep(duration) => std::thread::sleep(duration),
+            Pause::Poll(max_duration) => loop {
+                self.collect_events(events, Duration::ZERO)?;
+                if !events.is_empty() || self.context.get_inbox().has_commands() {
+                    return Ok(());
+                }
+                let now = clock::get_time();
+                if now >= deadline {
+                    return Ok(());
+                } else if now >= start_time + max_duration {
+                    break;
+                }
+                // A log thread that the kernel has woken on this CPU must not wait for the end of the time slice.
+                std::thread::yield_now();
+            },
+        }
+        let now = clock::get_time();
+        let may_block = deadline > now && self.context.get_inbox().begin_wait();
+        self.collect_events(events, if may_block { (deadline - now).min(MAX_WAIT) } else { Duration::ZERO })
+    }
+
+    fn collect_events(&self, events: &mut Vec<epoll::Event>, timeout: Duration) -> anyhow::Result<()> {
         match epoll::wait(&self.poller, spare_capacity(events), Some(&timeout.try_into()?)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => bail!("epoll_pwait2, which requires Linux 5.11 or later, failed: {error}"),
@@ -121,17 +149,21 @@ impl EventLoop {
         match token {
             Token::Inbox => {}
             Token::Client(index) => {
+                self.profile.start_step(Step::SocketRead);
                 let input = if self.uses_short_reads { &mut self.short_input } else { &mut self.input };
                 input.clear();
                 if let Some(connection) = self.context.clients.handle_readiness(index, flags, input) {
                     self.pacer.count_event();
+                    self.profile.start_step(Step::ClientData);
                     self.worker.handle_event(&mut self.context, Event::ClientData { connection, data: input });
                 }
             }
             Token::Peer(index) => {
+                self.profile.start_step(Step::SocketRead);
                 self.input.clear();
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
+                self.profile.start_step(Step::SocketWrite);
                 self.context.peers.write_connection(index, &self.poller);
             }
         }
@@ -180,6 +212,7 @@ impl EventLoop {
 
     fn deliver_event(&mut self, event: Event<'_>) {
         self.pacer.count_event();
+        self.profile.start_step(Step::from_event(&event));
         self.worker.handle_event(&mut self.context, event);
     }
 }

@@ -12,6 +12,7 @@ use hearthdb_protocol::message::Message;
 use hearthdb_protocol::worker::WorkerStatus;
 use rustix::event::{EventfdFlags, eventfd};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::{io, mem};
 use tokio::sync::oneshot;
@@ -56,24 +57,31 @@ struct State {
 
 pub struct Inbox {
     state: Mutex<State>,
+    /// Mirrors `State::commands`, so that a polling loop does not contend for the lock.
+    has_commands: AtomicBool,
     event_descriptor: OwnedFd,
 }
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
         let event_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self { state: Mutex::default(), event_descriptor })
+        Ok(Self { state: Mutex::default(), has_commands: AtomicBool::new(false), event_descriptor })
     }
 
     pub fn send_command(&self, command: Command) {
         let was_waiting = {
             let mut state = self.lock_state();
             state.commands.push(command);
+            self.has_commands.store(true, Ordering::Relaxed);
             mem::take(&mut state.is_waiting)
         };
         if was_waiting {
             rustix::io::write(&self.event_descriptor, &1u64.to_ne_bytes()).expect("the eventfd counter has 64 bits");
         }
+    }
+
+    pub fn has_commands(&self) -> bool {
+        self.has_commands.load(Ordering::Relaxed)
     }
 
     /// Returns whether the loop may block. If so, the next command wakes it.
@@ -87,6 +95,7 @@ impl Inbox {
     pub fn take_commands(&self, commands: &mut Vec<Command>) {
         let mut state = self.lock_state();
         state.is_waiting = false;
+        self.has_commands.store(false, Ordering::Relaxed);
         commands.append(&mut state.commands);
     }
 

@@ -184,7 +184,7 @@ fn start_workers(
         let result_sender = result_sender.clone();
         std::thread::Builder::new().name(format!("worker-{worker_index}")).stack_size(THREAD_STACK_BYTES).spawn(
             move || {
-                let pacer = Pacer::new(Duration::from_micros(options.settings.max_batch_interval_us.into()));
+                let pacer = Pacer::new(&options.settings);
                 let result = create_context(&options, connector, worker_index, job_pools)
                     .and_then(|mut context| EventLoop::new(factory(&mut context)?, context, pacer)?.run_worker());
                 // The receiver is gone if another worker has failed.

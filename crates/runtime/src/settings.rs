@@ -10,8 +10,10 @@ const BUDGET_BYTES_PER_READ_THREAD: usize = 32 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// The longest interval by which a busy worker spaces its iterations. 0 trades CPU time for the lowest latency.
+    /// The longest interval by which a busy worker that shares its CPU spaces its iterations.
     pub max_batch_interval_us: u16,
+    /// How long a busy worker with its own CPU polls for events before it blocks.
+    pub max_poll_us: u16,
     /// Unsent replies of one worker thread. Above this bound, the clients that stalled first are disconnected.
     pub max_client_output_bytes: usize,
     /// The maximum number of concurrent disk reads. Like all job threads, these start on demand.
@@ -35,6 +37,7 @@ impl Default for RuntimeSettings {
         const {
             Self {
                 max_batch_interval_us: 300,
+                max_poll_us: 500,
                 max_client_output_bytes: 512 << 20,
                 read_threads: None,
                 query_threads: NonZeroU16::new(16).unwrap(),
