@@ -11,7 +11,7 @@ use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
 use crate::listener::{accept_clients, bind_listener};
 use crate::network_conditions::ConditionsReader;
-use crate::pacing::Pacer;
+use crate::pacing::{Pacer, has_cpu_quota};
 use crate::peers::Peers;
 use crate::secret::Secret;
 use crate::settings::RuntimeSettings;
@@ -184,7 +184,7 @@ fn start_workers(
         let result_sender = result_sender.clone();
         std::thread::Builder::new().name(format!("worker-{worker_index}")).stack_size(THREAD_STACK_BYTES).spawn(
             move || {
-                let pacer = Pacer::new(&options.settings);
+                let pacer = Pacer::new(&options.settings, has_cpu_quota());
                 let result = create_context(&options, connector, worker_index, job_pools)
                     .and_then(|mut context| EventLoop::new(factory(&mut context)?, context, pacer)?.run_worker());
                 // The receiver is gone if another worker has failed.
