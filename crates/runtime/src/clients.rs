@@ -10,6 +10,7 @@ use crate::clock;
 use crate::stream::{Stream, Token};
 use bytes::{Buf, Bytes};
 use hearthdb_base::Instant;
+use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_protocol::worker::ConnectionId;
 use rustix::event::epoll::EventFlags;
 use slab::Slab;
@@ -130,6 +131,11 @@ impl Clients {
         self.next_serial += 1;
         self.mark_pending(index);
         (index, id)
+    }
+
+    /// Starts to load the client's state, which the requests of other clients have evicted from the CPU cache.
+    pub fn prefetch_client(&self, index: usize) {
+        self.clients.get(index).inspect(|client| prefetch_memory(*client));
     }
 
     /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`.

@@ -70,6 +70,11 @@ impl EventLoop {
             let start_time = self.profile.start_iteration();
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
+            for event in &events {
+                if let Token::Client(index) = event.data.into() {
+                    self.context.clients.prefetch_client(index);
+                }
+            }
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
             for epoll::Event { data, flags, .. } in events.drain(..) {
                 self.handle_readiness(data.into(), flags);

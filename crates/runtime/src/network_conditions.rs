@@ -123,8 +123,9 @@ impl ConditionsReader {
     fn load_delays(&mut self) -> anyhow::Result<()> {
         let conditions: NetworkConditions = serde_json::from_slice(&fs::read(&self.file.path)?)?;
         let names = conditions.node_regions.keys();
-        self.delays =
-            names.map(|name| (NodeId::from_name(name), conditions.get_delay([&self.local_name, name]))).collect();
+        let delays = names.map(|name| (NodeId::from_name(name), conditions.get_delay([&self.local_name, name])));
+        // Without the default, the map of a healthy region is empty, and a lookup reads no entry.
+        self.delays = delays.filter(|(_, delay)| *delay != Some(Duration::ZERO)).collect();
         Ok(())
     }
 }

@@ -109,6 +109,8 @@ impl Connection {
 
 struct PeerMetrics {
     sent_messages: Counter,
+    /// Added to `sent_messages` once per iteration, because a counter takes two atomic operations.
+    unreported_message_count: u64,
     dropped_messages: Counter,
     sent_bytes: Counter,
     writes: Counter,
@@ -121,6 +123,7 @@ impl PeerMetrics {
         let labels = [("worker", worker.to_string())];
         Self {
             sent_messages: counter!("hearthdb_peer_messages_sent_total", &labels),
+            unreported_message_count: 0,
             dropped_messages: counter!("hearthdb_peer_messages_dropped_total", &labels),
             sent_bytes: counter!("hearthdb_peer_sent_bytes_total", &labels),
             writes: counter!("hearthdb_peer_writes_total", &labels),
@@ -184,7 +187,7 @@ impl Peers {
     pub fn send_message(&mut self, to: Address, message: &Message) {
         let key = LinkKey { address: to, channel: message.get_channel() };
         match self.prepare_output(key).map(|(output, large_messages)| large_messages.add_message(message, output)) {
-            Some(Ok(())) => return self.metrics.sent_messages.increment(1),
+            Some(Ok(())) => return self.metrics.unreported_message_count += 1,
             Some(Err(error)) => tracing::error!(%error, "cannot send a message"),
             None => {}
         }
@@ -405,6 +408,7 @@ impl Peers {
             self.write_connection(index, poller);
         }
         self.pending_indexes = indexes;
+        self.metrics.sent_messages.increment(mem::take(&mut self.metrics.unreported_message_count));
     }
 
     /// Writes once to the connection at `index`, if it has new output or has become writable.
