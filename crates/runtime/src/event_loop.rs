@@ -63,7 +63,7 @@ impl EventLoop {
 
     /// Returns when the worker has stopped or failed.
     pub fn run_worker(mut self) -> anyhow::Result<()> {
-        let mut events = Vec::with_capacity(MAX_EVENTS_PER_ITERATION);
+        let mut events = Vec::<epoll::Event>::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut commands = Vec::new();
         let mut next_status_time = Instant::default();
         loop {

@@ -44,7 +44,7 @@ pub fn encode_frame(frame: &Frame<'_, &Message>, output: &mut Vec<u8>) -> anyhow
     postcard::to_io(frame, &mut *output).expect("every message is serializable");
     let (header, payload) = output[frame_offset..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+    header[4..].copy_from_slice(&crc_fast::crc32_iscsi(payload).to_le_bytes());
     check_payload_length(payload.len()).inspect_err(|_| output.truncate(frame_offset))
 }
 
@@ -55,7 +55,7 @@ pub fn decode_frame<'a>(input: &mut &'a [u8]) -> anyhow::Result<Option<Frame<'a,
     let (length, expected_checksum) = (header as u32 as usize, (header >> 32) as u32);
     check_payload_length(length)?;
     let Some((payload, remainder)) = remainder.split_at_checked(length) else { return Ok(None) };
-    let checksum = crc32c::crc32c(payload);
+    let checksum = crc_fast::crc32_iscsi(payload);
     ensure!(checksum == expected_checksum, "frame checksum is {checksum:#010x}, expected {expected_checksum:#010x}");
     *input = remainder;
     postcard::from_bytes(payload).map(Some).context("cannot decode a message")

@@ -24,7 +24,7 @@ fn fuzz_peer_frames() {
     let seeds = frames.map(|frame| [postcard::to_stdvec(&frame).unwrap(), vec![1; 60]].concat());
     run_target(seeds, |payload| {
         drop(decode_frame(&mut &*payload));
-        let header = [payload.len() as u32, crc32c::crc32c(payload)].map(u32::to_le_bytes);
+        let header = [payload.len() as u32, crc_fast::crc32_iscsi(payload)].map(u32::to_le_bytes);
         let input = [header.as_flattened(), payload].concat();
         let message = match decode_frame(&mut &input[..]) {
             Ok(Some(Frame::Message(message))) => message,
