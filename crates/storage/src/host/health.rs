@@ -91,6 +91,7 @@ impl Health {
         metrics::gauge!("hearthdb_storage_working_set_bytes", &labels).set(working_sets.get_memory_bytes() as f64);
         metrics::gauge!("hearthdb_storage_working_sets", &labels).set(working_sets.count_sets() as f64);
         metrics::gauge!("hearthdb_storage_disk_bytes", &labels).set(disk_bytes as f64);
+        metrics::gauge!("hearthdb_storage_available_bytes", &labels).set(self.available_bytes as f64);
         metrics::counter!("hearthdb_storage_applied_bytes_total").increment(std::mem::take(&mut self.applied_bytes));
     }
 
