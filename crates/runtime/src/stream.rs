@@ -1,11 +1,12 @@
 //! An established non-blocking TCP connection, with or without TLS, and its unsent output.
 
+use hearthdb_base::cpu_cache::prefetch_memory;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{RecvFlags, SendFlags, recv, send};
-use std::io::{self, BufRead, ErrorKind, Write};
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, send, sendmsg};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
@@ -145,13 +146,33 @@ impl Stream {
     }
 }
 
+/// Writes with the socket calls, which skip the file layer's checks that `writev` passes through.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        Ok(send(self.0, data, SendFlags::NOSIGNAL)?)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match slices {
+            [data] => self.write(data),
+            _ => Ok(sendmsg(self.0, slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Returns the number of bytes of `data` that the socket or the TLS buffer has accepted.
-fn send_data(mut socket: &TcpStream, tls: Option<&mut rustls::Connection>, data: &[u8]) -> io::Result<usize> {
+fn send_data(socket: &TcpStream, tls: Option<&mut rustls::Connection>, data: &[u8]) -> io::Result<usize> {
     let mut length = 0;
     let send_all = || -> io::Result<()> {
         let Some(tls) = tls else {
             if !data.is_empty() {
-                length = send(socket, data, SendFlags::NOSIGNAL)?;
+                length = SocketWriter(socket).write(data)?;
             }
             return Ok(());
         };
@@ -160,7 +181,7 @@ fn send_data(mut socket: &TcpStream, tls: Option<&mut rustls::Connection>, data:
             if !tls.wants_write() {
                 return Ok(());
             }
-            tls.write_tls(&mut socket)?;
+            tls.write_tls(&mut SocketWriter(socket))?;
         }
     };
     match send_all() {
@@ -182,6 +203,8 @@ fn get_received_data<T>(result: Result<(T, usize), Errno>) -> io::Result<Option<
 // Not inlined, so that plaintext reads do not probe the large stack frame.
 #[inline(never)]
 fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut Vec<u8>) -> io::Result<()> {
+    // The system call hides the cache misses.
+    prefetch_memory(tls);
     // rustls reads 4 KiB at a time, so it is given a buffer instead of the socket.
     let mut buffer = [MaybeUninit::<u8>::uninit(); MAX_TLS_READ_BYTES];
     let length = input.spare_capacity_mut().len().min(MAX_TLS_READ_BYTES);
