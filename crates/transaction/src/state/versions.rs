@@ -20,7 +20,8 @@ use super::write_set::{MAX_INLINE_DROP_COUNT, WriteSet, compute_write_bytes, to_
 use crate::resources::{Account, Charge};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
-use hearthdb_protocol::service::ProposalId;
+use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_protocol::service::{PrefetchStep, ProposalId};
 use pins::Pins;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, Range};
@@ -91,7 +92,8 @@ pub(crate) struct Versions {
     pending_bytes: usize,
     /// The length of the prefix of `pending` that is in `history` and `pending_writes`.
     indexed_count: usize,
-    pending_writes: Arc<WriteSet>,
+    /// Allocated on demand.
+    pending_writes: Option<Arc<WriteSet>>,
     history: BTreeMap<Bytes, LastWrite>,
     /// With their sequence numbers, in ascending order. Each counts toward `memory` once it is applied.
     large_commits: VecDeque<(u64, Arc<WriteSet>)>,
@@ -119,7 +121,7 @@ impl Versions {
             pending: VecDeque::new(),
             pending_bytes: 0,
             indexed_count: 0,
-            pending_writes: Arc::default(),
+            pending_writes: None,
             history: BTreeMap::new(),
             large_commits: VecDeque::new(),
             large_index_position: None,
@@ -150,6 +152,21 @@ impl Versions {
         self.pins.get_version_bytes()
     }
 
+    pub fn prefetch_pins(&self) {
+        self.pins.prefetch_states();
+    }
+
+    pub fn prefetch_oldest_commit(&self, step: PrefetchStep) {
+        match (self.pending.front(), step) {
+            (Some(commit), PrefetchStep::Second) => {
+                prefetch_memory(commit);
+                self.prefetch_pins();
+            }
+            (Some(commit), PrefetchStep::Third) => commit.writes.prefetch_entries(),
+            _ => {}
+        }
+    }
+
     pub fn pin_applied_state(&self) -> Pin {
         self.pins.create_pin(self.applied_sequence)
     }
@@ -161,7 +178,7 @@ impl Versions {
     /// Returns the writes that turn the applied state into the newest state, except for a large commit.
     pub fn get_pending_writes(&mut self) -> Option<Arc<WriteSet>> {
         self.index_pending_commits();
-        self.has_pending_commits().then(|| self.pending_writes.clone())
+        self.pending_writes.as_ref().filter(|_| self.has_pending_commits()).cloned()
     }
 
     pub fn get_pending_large_writes(&self) -> Option<&Arc<WriteSet>> {
@@ -254,7 +271,7 @@ impl Versions {
                 self.indexed_count -= 1;
                 for (key, _) in commit.writes.iter() {
                     if self.history[key].sequence == self.applied_sequence {
-                        Arc::make_mut(&mut self.pending_writes).remove(key);
+                        Arc::make_mut(self.pending_writes.get_or_insert_default()).remove(key);
                     }
                 }
             } else if has_pins {
@@ -384,7 +401,7 @@ impl Versions {
             let (writes, sequence) =
                 (std::mem::take(&mut commit.writes), self.applied_sequence + self.indexed_count as u64 + 1);
             let replaced_versions = self.record_writes(&writes, writes.iter(), sequence);
-            Arc::make_mut(&mut self.pending_writes).insert_all(&writes);
+            Arc::make_mut(self.pending_writes.get_or_insert_default()).insert_all(&writes);
             let commit = &mut self.pending[self.indexed_count];
             (commit.writes, commit.replaced_versions) = (writes, replaced_versions);
             self.indexed_count += 1;

@@ -99,7 +99,9 @@ fn trace_the_stages_of_a_slow_request_only() {
     shard.run_next_job();
     pass_time(shard, 7);
     shard.apply_proposals();
-    let (Response::TracedData(_, trace), _) = &shard.context.responses[&caller] else { panic!("expected a trace") };
+    let (Response::TimedData(_, _, Some(trace)), _) = &shard.context.responses[&caller] else {
+        panic!("expected a trace")
+    };
     assert_eq!(
         (trace.plan_summary.as_deref(), trace.execution_us, trace.completion_us),
         (Some("COLLSCAN"), 300_000, 7000)
@@ -107,7 +109,7 @@ fn trace_the_stages_of_a_slow_request_only() {
 
     let caller = shard.send_operation(session.build_write(&build_increment(0), Default::default()));
     shard.run_until_idle();
-    assert!(matches!(shard.context.responses[&caller], (Response::Data(_), _)));
+    assert!(matches!(shard.context.responses[&caller], (Response::TimedData(_, _, None), _)));
 }
 
 #[test]
