@@ -59,7 +59,8 @@ fn read_allocated_bytes() -> usize {
     active_bytes
 }
 
-/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`.
+/// Starts a thread that returns free pages to the kernel without the delay whenever the process exceeds `budget_bytes`
+/// by an eighth. Full caches alone reach the budget, and purging then would cause page faults at all times.
 ///
 /// An arena reuses only its own free pages, so within the delay a store would grow to the sum of the peaks of all arenas.
 /// The thread also updates `meter`, so that the storage engine's caches shrink.
@@ -80,7 +81,8 @@ pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
 
 fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut() -> Option<usize> + Send + 'static) {
     let check_periodically = move || {
-        let mut threshold_bytes = budget_bytes;
+        let min_threshold_bytes = budget_bytes.saturating_add(budget_bytes / 8);
+        let mut threshold_bytes = min_threshold_bytes;
         loop {
             // The read fails while the process has no free file descriptor.
             if read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > threshold_bytes) {
@@ -88,7 +90,7 @@ fn start_memory_thread(budget_bytes: usize, mut read_resident_bytes: impl FnMut(
                 threshold_bytes = read_resident_bytes().unwrap_or(0) + budget_bytes / 16;
             }
             // While live memory exceeds the budget, purging at every check would only cause page faults.
-            threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(budget_bytes);
+            threshold_bytes = (threshold_bytes - threshold_bytes / 1024).max(min_threshold_bytes);
             std::thread::sleep(RESIDENT_CHECK_INTERVAL);
         }
     };
