@@ -40,6 +40,9 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
+- [The front's cost per transaction](front/front-cost.md): cache misses, and each change's gain.
+- [Why every statement is still probed](front/probes-of-later-statements.md): two promises need it, so a probe goes to a quorum only.
+- [Route misses on every worker](front/route-misses.md): a stale route is harmless, so followers answer.
 - [Bugs](front/bugs.md)
 
 ## Queries
@@ -56,6 +59,10 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
+## Change streams
+
+- [The change history is rows of the watched database](streams/change-history.md): positions that survive moves, at no cost to other databases.
+
 ## Replication
 
 - [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
@@ -70,6 +77,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Storage
 
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
+- [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
+- [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
 - [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.
@@ -80,6 +89,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The catalog and its feeds](catalog/catalog.md): 20,000 creates a second across a WAN, in constant memory.
 - [Control commands that arrive late](catalog/late-commands.md): a timed-out drop must not delete the next database.
 - [Revocation](catalog/revocation.md): a limit of 10 s that does not depend on the catalog.
+- [Removing a region](catalog/region-removal.md): two majorities during the change, and a scan instead of a counter.
 - [Bugs](catalog/bugs.md)
 
 ## Moves

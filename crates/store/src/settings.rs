@@ -2,6 +2,7 @@
 
 use crate::MapCache;
 use crate::recovery::loss_declaration::LossDeclaration;
+use crate::route_server::SharedRouteView;
 use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
@@ -32,6 +33,8 @@ pub struct StoreSettings {
     pub unwritten_bytes: Arc<UnwrittenBytes>,
     /// Shared by the node's workers.
     pub link_meter: LinkMeter,
+    /// Shared by the node's workers.
+    pub route_view: SharedRouteView,
     /// Shared by the node's workers.
     pub map_cache: MapCache,
     pub placement: PlacementSettings,

@@ -12,6 +12,7 @@ use crate::quorum::should_adopt_topology;
 use hearthdb_base::ShardId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::catalog::{Change, Entry, EntryKey, History, HistoryTag, PerFeed, Route, Schema, User};
+use hearthdb_protocol::route_query::ReplicaRoutes;
 use hearthdb_protocol::topology::Topology;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
@@ -93,6 +94,29 @@ impl Caches {
         self.routes.merge_route(name, route, self.history.get_number())
     }
 
+    /// Caches the routes that a replica has returned for `names`, and replaces each with the newest known one. Discards those
+    /// of another history, and those that a fence or the removal of a region may have outdated.
+    pub fn merge_replica_routes<'a>(
+        &mut self,
+        names: impl Iterator<Item = &'a str>,
+        ReplicaRoutes { history, sequences, mut routes }: ReplicaRoutes,
+    ) -> Vec<Option<Route>> {
+        if history.number != self.history.get_number()
+            || self.history.conflicts_with(&history)
+            || sequences.control < self.fence_sequence
+        {
+            return Vec::new();
+        }
+        self.highest_sequences.names = self.highest_sequences.names.max(sequences.names);
+        for (name, route) in names.zip(&mut routes) {
+            let is_usable =
+                |shard: ShardId| !self.fenced_shards.contains(&shard) && !self.topology.is_region_removed(shard.region);
+            *route =
+                route.take().filter(|route| is_usable(route.home.shard)).map(|route| self.merge_route(name, route));
+        }
+        routes
+    }
+
     pub fn merge_schema(&mut self, name: &str, schema: Schema) {
         if self.schemas.get(name).is_none_or(|cached_schema| cached_schema.version < schema.version) {
             self.schemas.put(name.to_owned(), schema);
@@ -101,6 +125,10 @@ impl Caches {
 
     pub fn merge_topology(&mut self, topology: Arc<Topology>) {
         if should_adopt_topology(&self.topology, &topology) {
+            if topology.removed_regions.len() > self.topology.removed_regions.len() {
+                // No shard is left there to redirect a request.
+                self.routes.retain_routes(|route| !topology.is_region_removed(route.home.shard.region));
+            }
             self.topology = topology.clone();
             self.events.push_back(DirectoryEvent::TopologyChanged(topology));
         }

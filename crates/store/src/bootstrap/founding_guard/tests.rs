@@ -80,6 +80,7 @@ impl TestStore {
                 version: 0,
                 catalog_nodes: vec![build_node("catalog", NodeRole::Catalog)],
                 regions: vec![RegionDescriptor { id: REGION, name: "us-east".into(), stores }],
+                ..Topology::default()
             },
             cluster_id: "test".into(),
             worker_count: 1,
@@ -88,6 +89,7 @@ impl TestStore {
             memory: StoreMemory::new(1 << 30),
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
+            route_view: Default::default(),
             map_cache: Default::default(),
             placement: Default::default(),
             log: Default::default(),
