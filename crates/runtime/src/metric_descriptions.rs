@@ -80,6 +80,8 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("log_written_bytes_total", "Bytes written to the Raft log."),
     ("loop_busy_microseconds_total", "The time for which a worker thread was not waiting for events."),
     ("loop_iterations_total", "Iterations of a worker's event loop."),
+    ("loop_long_iteration_seconds", "The iterations of a worker's event loop that took at least 2.5 ms."),
+    ("loop_step_microseconds_total", "The busy time of a worker's event loop, by the kind of work."),
     ("max_cluster_version", "The highest cluster version that this binary supports."),
     ("move_attempts", "Attempts of outgoing moves in progress."),
     ("move_in_flight_bytes", "Data of outgoing moves that their targets have not acknowledged."),
