@@ -59,7 +59,11 @@ pub trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Returns `false` once the file has been removed. Its writes and syncs still succeed, but no restart finds them.
-    fn is_linked(&self) -> io::Result<bool>;
+    fn is_linked(&self) -> io::Result<bool> {
+        Ok(self.get_link_count()? > 0)
+    }
+    /// Returns the number of the file's names, including hard links outside the data directory.
+    fn get_link_count(&self) -> io::Result<u64>;
 }
 
 pub fn is_disk_full_error(error: &io::Error) -> bool {

@@ -192,6 +192,13 @@ impl MemoryFileSystem {
         disk.names.iter().map(|(path, inode)| (path.clone(), disk.inodes[inode].visible.length)).collect()
     }
 
+    /// Adds `link_path` as another name of the file at `path`, which must exist.
+    pub fn create_hard_link(&self, path: &str, link_path: &str) {
+        let mut disk = self.lock_disk();
+        let inode = disk.names[path];
+        disk.change_names(vec![(link_path.to_owned(), Some(inode))]);
+    }
+
     /// Panics unless `path` has a byte at `offset`.
     pub fn flip_bit(&self, path: &str, offset: u64, bit_index: u8) {
         let mut disk = self.lock_disk();
@@ -480,8 +487,8 @@ impl File for MemoryFile {
         Ok(())
     }
 
-    fn is_linked(&self) -> io::Result<bool> {
-        Ok(self.lock_disk()?.names.values().any(|inode| *inode == self.inode))
+    fn get_link_count(&self) -> io::Result<u64> {
+        Ok(self.lock_disk()?.names.values().filter(|inode| **inode == self.inode).count() as u64)
     }
 }
 

@@ -195,7 +195,7 @@ impl File for DiskFile {
         self.file.set_len(length)
     }
 
-    fn is_linked(&self) -> io::Result<bool> {
-        Ok(self.file.metadata()?.nlink() > 0)
+    fn get_link_count(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.nlink())
     }
 }

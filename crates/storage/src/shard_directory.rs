@@ -171,19 +171,22 @@ impl ShardDirectory {
     }
 }
 
-/// Unlike `FileSystem::remove_file`, it also takes the contents from open handles.
+/// Unlike `FileSystem::remove_file`, it also takes the contents from open handles, unless the file has another name.
 pub(crate) fn remove_file_in_steps(file_system: &dyn FileSystem, path: &str) -> io::Result<()> {
-    let truncate_file = || -> io::Result<()> {
-        let file = file_system.open_file(path, OpenOptions::default())?;
-        for remaining_step_count in (1..file.get_length()?.div_ceil(TRUNCATION_STEP_BYTES)).rev() {
+    let file = file_system.open_file(path, OpenOptions::default());
+    // A file without a name cannot gain a hard link between the check and the truncation.
+    file_system.remove_file(path)?;
+    let truncate_file = |file: Arc<dyn File>| -> io::Result<()> {
+        let length = if file.is_linked()? { 0 } else { file.get_length()? };
+        for remaining_step_count in (1..length.div_ceil(TRUNCATION_STEP_BYTES)).rev() {
             file.set_length(remaining_step_count * TRUNCATION_STEP_BYTES)?;
             file.sync_data()?;
         }
         Ok(())
     };
-    // The removal frees whatever a failure leaves.
-    let _ = truncate_file();
-    file_system.remove_file(path)
+    // Closing the file frees whatever a failure leaves.
+    let _ = file.and_then(truncate_file);
+    Ok(())
 }
 
 pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

@@ -5,7 +5,8 @@
 //! 1. A *purge* merges the runs of its keyspace, after which no live table holds it. A drop needs no merge.
 //! 2. The keyspace *releases* its dead ranges: those of every table that it ever replaced.
 //! 3. A later job punches holes there, once no snapshot can read them. If one still can after a fifth of the deadline,
-//!    or if copying the rest is cheaper, the segment is *condemned*: collected, whatever its dead bytes.
+//!    if copying the rest is cheaper, or if the file has a hard link, the segment is *condemned*: collected, whatever its
+//!    dead bytes.
 //!
 //! Descriptors hold the first and last key of each table, so the keyspace table then goes through the same steps.
 //!
@@ -194,7 +195,10 @@ impl ErasureState {
             let mut ranges = entries.iter().map(|entry| entry.range).collect();
             coalesce_ranges(&mut ranges);
             let Some((segment, usage)) = shard.segments.get(&number) else { continue };
-            if self.condemned_segments.contains(&number) || ranges.len() as u64 * RANGE_COST_BYTES > usage.live_bytes {
+            if self.condemned_segments.contains(&number)
+                || ranges.len() as u64 * RANGE_COST_BYTES > usage.live_bytes
+                || segment.has_hard_link()
+            {
                 self.condemned_segments.insert(number);
                 continue;
             }

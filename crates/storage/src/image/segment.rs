@@ -94,6 +94,12 @@ impl Segment {
         Ok(self.pinned_file.get_or_init(|| file).clone())
     }
 
+    /// Returns whether the file has another name, whose contents `erase_ranges` would change too. Blocks.
+    pub(super) fn has_hard_link(&self) -> bool {
+        // `erase_ranges` reports a file that cannot be opened.
+        self.open_file().and_then(|file| file.get_link_count()).is_ok_and(|link_count| link_count > 1)
+    }
+
     /// Makes `ranges` durably read as zeros. A crash may leave any part of them, but changes no byte outside them.
     pub(super) fn erase_ranges(&self, usage: &SegmentUsage, ranges: &[SegmentRange]) -> Result<()> {
         let file = self.open_file().map_err(|error| self.describe_error(error, 0))?;

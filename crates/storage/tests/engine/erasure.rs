@@ -213,3 +213,29 @@ fn checkpointed_parts_of_a_staged_commit_are_erased() {
     store.driver.advance_time(DEADLINE_S);
     store.assert_erased();
 }
+
+#[test]
+fn erasure_and_removal_leave_hard_links_of_segments_unchanged() {
+    // The first size leaves a segment worth punching, and the second one that is removed in several steps.
+    for dropped_bytes in [1000, 10 << 20] {
+        let (disk, mut random) = (MemoryFileSystem::new(0), SmallRng::seed_from_u64(0));
+        let mut driver = Driver::open(get_options(&disk, 1 << 30));
+        let secret = generate_bytes(&mut random, dropped_bytes);
+        driver.apply_batch(|batch| {
+            batch.put(KeyspaceId(1), b"key", &generate_bytes(&mut random, 200 << 10));
+            batch.put(SECRET, b"key", &secret);
+        });
+        driver.write_checkpoint();
+        for (path, _) in disk.list_files() {
+            disk.create_hard_link(&path, &format!("backup/{path}"));
+        }
+        let read_backup = || Vec::from_iter(disk.read_files().into_iter().filter(|file| file.0.starts_with("backup/")));
+        let expected_files = read_backup();
+        driver.apply_batch(|batch| batch.drop_keyspace(SECRET));
+        driver.advance_time(DEADLINE_S);
+        assert!(read_backup() == expected_files, "dropped_bytes={dropped_bytes}");
+        let paths = disk.find_files_containing(&secret[..24]);
+        assert!(!paths.is_empty() && paths.iter().all(|path| path.starts_with("backup/")), "paths={paths:?}");
+        assert_eq!(driver.read_keyspace(1).unwrap().len(), 1);
+    }
+}
