@@ -95,7 +95,7 @@ impl Caches {
     }
 
     /// Caches the routes that a replica has returned for `names`, and replaces each with the newest known one. Discards those
-    /// of another history, and those that a fence may have outdated.
+    /// of another history, and those that a fence or the removal of a region may have outdated.
     pub fn merge_replica_routes<'a>(
         &mut self,
         names: impl Iterator<Item = &'a str>,
@@ -109,8 +109,10 @@ impl Caches {
         }
         self.highest_sequences.names = self.highest_sequences.names.max(sequences.names);
         for (name, route) in names.zip(&mut routes) {
-            let unfenced_route = route.take().filter(|route| !self.fenced_shards.contains(&route.home.shard));
-            *route = unfenced_route.map(|route| self.merge_route(name, route));
+            let is_usable =
+                |shard: ShardId| !self.fenced_shards.contains(&shard) && !self.topology.is_region_removed(shard.region);
+            *route =
+                route.take().filter(|route| is_usable(route.home.shard)).map(|route| self.merge_route(name, route));
         }
         routes
     }

@@ -254,6 +254,7 @@ impl SessionTable {
         }
     }
 
+    /// Until `Session::advance_number`, other workers see the session without a transaction, and must treat it as absent.
     fn insert_session(
         &self,
         now: Instant,
