@@ -102,10 +102,16 @@ impl DocumentExpiry {
 }
 
 impl ServingCopy {
-    /// Precedes the end of the database's own timer.
+    /// Precedes the end of the database's own timer. An earlier visit that is still to come schedules the next one, so
+    /// a database whose expiry keeps being extended has one visit and not one per extension.
     pub fn schedule_expiry_visit(&mut self, shard: &mut Shard<'_>, sweep: &mut Sweep) {
         let next_time_ms = self.expiry.forecast.as_ref().and_then(|forecast| forecast.time_ms);
-        if let Some(time_ms) = next_time_ms.filter(|_| next_time_ms != self.expiry.visit_time_ms)
+        let is_covered = |time_ms: i64| {
+            self.expiry.visit_time_ms.is_some_and(|visit_ms| {
+                visit_ms == time_ms || (visit_ms < time_ms && shard.context.get_expiry_time_ms() < visit_ms)
+            })
+        };
+        if let Some(time_ms) = next_time_ms.filter(|time_ms| !is_covered(*time_ms))
             && sweep.schedule_visit(shard.context, shard.database, time_ms, shard.resources.limits.purge_period)
         {
             self.expiry.visit_time_ms = next_time_ms;

@@ -306,3 +306,27 @@ fn follow_the_expiry_times_of_a_summarized_database() {
     shard.advance_time(Duration::from_secs(31));
     assert!(!shard.has_stored_bytes(b"secret"));
 }
+
+#[test]
+fn schedule_one_visit_for_an_expiry_that_keeps_being_extended() {
+    let (shard, mut session) = (&mut create_shard(Limits::default()), Session::new(1));
+    let insert = build_insert([build_expiring_habit(shard, 1, 300_000)]);
+    session.run_write(shard, &insert);
+    for _ in 0..20 {
+        assert_eq!(count_habits(shard), 2);
+        shard.advance_time(Duration::from_secs(5));
+        let until = DateTime::from_millis(shard.context.get_unix_time_ms() + 300_000);
+        session.run_write(shard, &build_update(1, doc! {"$set": {"until": until}}));
+    }
+    // A visit loads the record, which the summary does not have. The requests keep that summary.
+    let record_key = shard.database.0.to_be_bytes();
+    let visit_count = (0..58).filter(|_| {
+        assert_eq!(count_habits(shard), 2);
+        READ_KEYS.take();
+        shard.advance_time(Duration::from_secs(5));
+        READ_KEYS.take().contains(record_key.as_slice())
+    });
+    assert_eq!(visit_count.count(), 1);
+    shard.advance_time(Duration::from_secs(16));
+    assert!(!shard.has_stored_bytes(b"secret"));
+}
