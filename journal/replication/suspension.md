@@ -19,6 +19,11 @@ The cost: a suspended voter that has just returned cannot replace a second that 
 heartbeat and two commits. So a voter that is only silent is suspended after 6 s, and one whose process has exited, and
 which must recover anyway, after 1.5 s. A superseded instance during a suspension also counts as a lost disk.
 
+That window does not grow with the voter's lag, because the two steps need only the active voters. In a test it is below 200 ms for a voter
+that needs a snapshot. The case that is worse than before is an overlap: a second voter fails while the first is still silent, and the first
+returns first. The two used to continue; now they wait for the second. No rule can allow that together with the restart: the pair could commit,
+and the continuously running voter could then return with an old disk and form a quorum with the second.
+
 ## Rules that the model required
 
 - **A recovering replica counts only for a campaign or an entry that is younger than its incarnation.** The limit on lost

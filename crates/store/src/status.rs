@@ -69,9 +69,16 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
     Some(RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards: vec![shard] })
 }
 
+/// Returns whether a reachable follower is about to count toward a majority: it is recovering, or awaits its resumption.
 pub(crate) fn has_recovering_follower(host: &Host) -> bool {
-    let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
-    statuses.flat_map(|status| status.followers).any(|follower| follower.state == Some(LogState::Recovering))
+    let mut statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
+    statuses.any(|GroupStatus { followers, membership, .. }| {
+        followers.iter().any(|follower| match follower.state {
+            Some(LogState::Recovering) => true,
+            Some(LogState::Recovered) => membership.get_voter_status(follower.node) != VoterStatus::Active,
+            Some(LogState::Empty) | None => false,
+        })
+    })
 }
 
 pub(crate) fn is_catching_up(host: &Host) -> bool {

@@ -66,6 +66,25 @@ fn let_a_voter_replace_another_after_a_short_partition() {
 }
 
 #[test]
+fn resume_a_silent_voter_before_it_has_caught_up() {
+    let mut cluster = create_group_with_suspended_voter(10);
+    for _ in 0..400 {
+        cluster.propose_entry(A, SHARD, 4 << 10).expect("A leads");
+        cluster.advance_time(5);
+    }
+    [A, B].into_iter().for_each(|node| cluster.get_node(node).is_export_failing = true);
+    cluster.blocked_links.clear();
+    assert!(wait_for_status(&mut cluster, C, VoterStatus::Active) < Duration::from_millis(200));
+    let get_last_index = |cluster: &Cluster, node| cluster.get_status(node, SHARD).unwrap().last_index;
+    assert!(get_last_index(&cluster, C) + 400 <= get_last_index(&cluster, B));
+
+    cluster.kill_node(A);
+    cluster.get_node(B).is_export_failing = false;
+    cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(B));
+    cluster.commit_entries(SHARD, 1);
+}
+
+#[test]
 fn restart_a_voter_while_another_is_being_rebuilt() {
     let mut cluster = Cluster::with_group(4);
     [A, B].into_iter().for_each(|node| cluster.get_node(node).is_export_failing = true);
