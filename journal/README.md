@@ -59,6 +59,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Change streams
 
 - [The change history is rows of the watched database](streams/change-history.md): positions that survive moves, at no cost to other databases.
+- [A shard stores a ceiling of its commit times](streams/commit-times.md): `operationTime` across failovers and moves with wrong clocks.
 
 ## Replication
 

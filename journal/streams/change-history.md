@@ -36,8 +36,7 @@ The position is one 64-bit hybrid time, which is also the `operationTime` and th
   later than the commit.
 
 Every commit gets a time, watched or not, at one place: `ChangeHistory::stamp_commit`. An archive and a region feed can put that time in
-the log there, and reuse `Event` and the reader. They still need the time to increase across terms for unwatched databases, which takes
-a stored ceiling per shard, and the source's time in the seal of a move.
+the log there, and reuse `Event` and the reader. [Commit times](commit-times.md) explains why the time also increases for unwatched databases.
 
 ## Waiting
 
@@ -46,7 +45,10 @@ database, and cause a directory lookup every 250 ms. So a waiting read leaves th
 reads outside `forwarding`. The store keeps no cursor, so a failover or a move loses nothing.
 
 A drop deletes the history at once, because keeping it would break the erasure promise. The front derives the last events instead.
-A stream that lags at a drop therefore never sees its unread events.
+At first a stream that lagged at a drop got those in place of its unread events, which was a silent gap. Now the drop's log entry stores the
+last position, about 20 bytes without document data, and the front derives the events only for a stream at exactly that position. Any
+other stream gets 286. Delivering the unread events would need the dropped keyspace to stay, and a way to find its shard without a
+name. A stream that is resumed after the drop lacks that way too, so it gets 286 even if it had read everything.
 
 ## Measurements
 
@@ -76,5 +78,8 @@ Milliseconds through PyMongo for 50,000 documents of 350 bytes, over three runs.
 - An index on a collection with documents had no `createIndexes` event, because a build publishes it outside `define_collection`. Our
   comparison with MongoDB had indexed only an empty collection. The unified tests found it.
 - The sweep first read the head row of every database. A test that counts reads found it, and the definitions now say whether rows remain.
+- The reader refused expired events by the leader's time, while the trim used the majority's. The two differ when one clock is wrong and
+  one replica has not been heard. Seven of 100 seeds with only clock jumps failed, and the check was wrong too: with 16 jumps per seed, most
+  of a region's clocks can be a day ahead, and then the history expires by design.
 - The simulator first failed with 286, because its workload runs `compact`, which erases the history by design. Most watched databases now
   have no compaction, and the events before an erasure are checked too.

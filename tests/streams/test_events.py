@@ -9,8 +9,10 @@ from typing import Any
 import pytest
 from bson import Int64, Timestamp
 from pymongo.change_stream import ChangeStream
+from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
+from control import generate_session_id, send_command
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
 
 from .scenarios import IMAGES, RESULTS_PATH, SCENARIOS
@@ -79,6 +81,36 @@ def test_start_at_the_operation_time_of_a_write_a_commit_or_a_read(database: Dat
     assert read_ids(watch_entries(database, start_at_operation_time=read_time)) == [50]
     future_time = Timestamp(read_time.time + 1000, 0)
     assert read_ids(watch_entries(database, start_at_operation_time=future_time)) == []
+
+
+def test_refuse_the_time_of_a_retry(cluster: Cluster, database: Database) -> None:
+    database = cluster.connect_client(front_index=0)[database.name]
+    stream, fields = watch_entries(database), {"lsid": generate_session_id(), "txnNumber": Int64(1)}
+    insert = {"insert": "entries", "documents": [{}]}
+    replies = [send_command(database, insert | fields) for _ in range(2)]
+    fields |= {"txnNumber": Int64(2), "autocommit": False}
+    statement_time = send_command(database, insert | fields | {"startTransaction": True})["operationTime"]
+    replies += [send_command(database.client.admin, {"commitTransaction": 1, **fields}) for _ in range(2)]
+    times = [event["clusterTime"] for event in read_events(stream)]
+    assert times == [reply["operationTime"] for reply in replies[::2]] and statement_time <= times[1]
+    for reply in replies[1::2]:
+        assert_history_lost(database, start_at_operation_time=reply["operationTime"])
+
+
+def test_start_at_or_refuse_the_time_of_a_mappers_commit(cluster: Cluster, database: Database) -> None:
+    client = cluster.connect_client(driver=DriverInfo("Mongoose"))
+
+    def commit_entry(entry_id: int, session_time: Timestamp) -> Timestamp | None:
+        with client.start_session() as session:
+            session.advance_operation_time(session_time)
+            with session.start_transaction():
+                client[database.name].entries.insert_one({"_id": entry_id}, session=session)
+            return session.operation_time
+
+    with watch_entries(database):
+        assert read_ids(watch_entries(database, start_at_operation_time=commit_entry(1, Timestamp(1, 0)))) == [1]
+        # The session has the time of another shard, whose clock is ahead.
+        assert_history_lost(database, start_at_operation_time=commit_entry(2, Timestamp(int(time.time()) + 100, 1)))
 
 
 def test_refuse_a_time_before_the_first_stream(database: Database) -> None:
@@ -152,10 +184,14 @@ def test_start_after_the_drop_of_a_collection_or_database(cluster: Cluster, data
     assert read_ids(stream) == [2]
 
     token, admin = stream.resume_token, database.client.admin
+    database_stream = database.watch(resume_after=token, batch_size=1)
     database.client.drop_database(database.name)
     admin.command("createDatabase", database.name, region="us-east")
-    events = read_events(database.watch(resume_after=token, batch_size=1))
-    assert [event["operationType"] for event in events] == ["dropDatabase", "invalidate"]
+    events = read_events(database_stream)
+    assert [event["operationType"] for event in events] == ["drop", "dropDatabase", "invalidate"]
+    assert read_events(database.watch(resume_after=events[0]["_id"]))[-1]["operationType"] == "invalidate"
+    # Only an open cursor knows the shard that has the end of the history.
+    assert_history_lost(database, resume_after=token)
     stream = watch_entries(database, start_after=events[-1]["_id"])
     database.entries.insert_one({"_id": 3})
     assert read_ids(stream) == [3]
@@ -164,6 +200,17 @@ def test_start_after_the_drop_of_a_collection_or_database(cluster: Cluster, data
     admin.command("createDatabase", database.name, region="us-east")
     database.entries.insert_one({"_id": 4})
     assert_history_lost(database, start_after=read_events(stream)[-1]["_id"])
+
+
+def test_fail_a_stream_that_lags_at_the_drop_of_its_database(database: Database) -> None:
+    current, *lagging = watch_entries(database), watch_entries(database), database.watch()
+    database.entries.insert_one({"_id": 1})
+    assert read_ids(current) == [1]
+    database.client.drop_database(database.name)
+    assert [event["operationType"] for event in read_events(current)] == ["drop", "invalidate"]
+    for stream in lagging:
+        with pytest.raises(OperationFailure, match="was dropped or replaced", check=lambda error: error.code == 286):
+            stream.next()
 
 
 def test_stream_a_large_commit_and_split_a_large_event(database: Database) -> None:

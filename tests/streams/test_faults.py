@@ -89,8 +89,13 @@ def test_bound_and_erase_the_history_and_invalidate_at_a_restore(tmp_path: Path)
         assert is_history_lost(tokens[98]) and stream.try_next() is None
 
         backup_path = tmp_path / "backup"
+        lagging = database.entries.watch()
+        database.entries.insert_one({})
+        stream.next()
         run_hearthdb("backup", "--uri", cluster.get_uri(), "--output", backup_path, database.name)
         run_hearthdb("restore", "--uri", cluster.get_uri(), "--input", backup_path, "--drop")
+        with pytest.raises(OperationFailure, match="replaced by a restore"):
+            lagging.next()
         drop, invalidation = stream
         assert [drop["operationType"], invalidation["operationType"]] == ["drop", "invalidate"]
         with pytest.raises(OperationFailure, match="did not record its changes"):

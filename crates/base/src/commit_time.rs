@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 const COUNTER_BITS: u32 = 18;
 /// The counter, and the two bits in which a front marks the `operationTime` of an object mapper's session.
 const LOW_BITS: u32 = COUNTER_BITS + 2;
+const LOW_MASK: u64 = (1 << LOW_BITS) - 1;
+/// No commit or read has this counter.
+const INEXACT_COUNTER: u64 = (1 << COUNTER_BITS) - 1;
 const MILLISECOND_SHIFT: u32 = 22;
 
 /// The bits of a BSON timestamp: 32 for the seconds, 10 for the milliseconds, and a counter whose bits 18 and 19 are 0.
@@ -26,8 +29,18 @@ impl CommitTime {
     /// Returns the least time above this one.
     pub fn get_successor(self) -> Self {
         let next = self.0.saturating_add(1);
-        let has_mark = (next >> COUNTER_BITS) & 3 != 0;
-        Self(if has_mark { (next | ((1 << LOW_BITS) - 1)).saturating_add(1) } else { next })
+        Self(if next & LOW_MASK >= INEXACT_COUNTER { (next | LOW_MASK).saturating_add(1) } else { next })
+    }
+
+    /// Returns a time without a mark that `is_inexact`. It is at least `self`, unless that has a mark.
+    pub fn to_inexact(self) -> Self {
+        Self(self.0 & !LOW_MASK | INEXACT_COUNTER)
+    }
+
+    /// Returns whether a front has chosen this time to order a session's marks, so that it can be later than commits which
+    /// follow its request. The result is false for a time that a client has derived by subtracting 1.
+    pub fn is_inexact(self) -> bool {
+        (INEXACT_COUNTER..LOW_MASK).contains(&(self.0 & LOW_MASK))
     }
 }
 
@@ -39,10 +52,11 @@ mod tests {
     fn skip_mark_bits_and_carry_into_the_next_millisecond() {
         let start = CommitTime::from_unix_ms(1_800_000_000_123);
         let mut time = start;
-        for _ in 0..4 << COUNTER_BITS {
+        for _ in 0..4 * INEXACT_COUNTER {
             assert_eq!(time.to_unix_ms(), 1_800_000_000_123);
             let next = time.get_successor();
             assert!(next > time && next.0 & (3 << COUNTER_BITS) == 0, "time={time:?}");
+            assert!(!next.is_inexact() && next.to_inexact() > next && next.to_inexact().is_inexact(), "time={time:?}");
             time = next;
         }
         assert_eq!(time, CommitTime::from_unix_ms(1_800_000_000_124));

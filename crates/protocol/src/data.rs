@@ -215,6 +215,10 @@ pub enum DataResponse {
     NotHere,
     /// Like `NotHere`, from a shard that has lost commits in a quorum override, and perhaps the database with them.
     Lost,
+    /// The response to `ReadChanges` for a database that this shard has dropped. `history_end` is empty if it is unknown.
+    Dropped {
+        history_end: Bytes,
+    },
     /// Resend the request with `SchemaHint::collections`.
     SchemaRequired,
     /// This delivery of a `Read`, `Write` or `Begin` was not executed.

@@ -46,6 +46,8 @@ pub struct TransferSeal {
     pub epoch: u64,
     /// CRC-32C over all parts.
     pub checksum: u32,
+    /// No commit or read of the database at the source has a later time.
+    pub time: hearthdb_base::CommitTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

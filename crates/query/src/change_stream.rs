@@ -11,6 +11,8 @@
 //! - The times of the commit rows increase strictly in commit order, across terms and moves.
 //! - `retention` deletes commits oldest first, and keeps the row of the last one that it has trimmed. A position is valid
 //!   only while its commit has a row, so a reader detects every gap.
+//! - Every unrecorded change follows a commit row that no stream can read. A stream whose position is the last head of a
+//!   dropped database has therefore missed nothing.
 
 mod capture;
 mod event;
@@ -24,8 +26,8 @@ mod update_description;
 pub(crate) use capture::{UpdateKind, check_stream_options, merge_stream_options};
 pub use options::{find_resumed_database, is_change_stream};
 pub(crate) use reader::read_batch;
-pub use reader::{ChangeBatch, ChangeRequest, CollectionNames};
-pub use rows::{HISTORY_HEAD_KEY, HistoryHead, SealedCommit, UnsealedCommit};
+pub use reader::{ChangeBatch, ChangeRequest, CollectionNames, DroppedDatabase};
+pub use rows::{HISTORY_HEAD_KEY, HistoryHead, SealedCommit, UnsealedCommit, encode_history_end};
 use serde::{Deserialize, Serialize};
 pub use token::ResumeToken;
 

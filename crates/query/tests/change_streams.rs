@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use bson::{Bson, Document, doc};
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_query::{ChangeBatch, ChangeRequest, HISTORY_HEAD_KEY, Maintenance, ResumeToken, UnsealedCommit};
+use hearthdb_query::{
+    ChangeBatch, ChangeRequest, HISTORY_HEAD_KEY, Maintenance, ResumeToken, UnsealedCommit, encode_history_end,
+};
 use support::grammar::Generator;
 use support::{Database, Server};
 
@@ -51,7 +53,7 @@ fn read_events(database: &mut Database, position: &mut Option<ResumeToken>) -> R
             position: *position,
             batch_size: 3,
             collections_hash: 0,
-            dropped_collections: None,
+            dropped_database: None,
         };
         let Database { keyspace, cache, context, .. } = database;
         let output =
@@ -198,6 +200,41 @@ fn trim_expired_events_and_stop_recording_without_a_stream() {
     assert_eq!(read_events(&mut database, &mut current), Err(HISTORY_LOST));
     read_events(&mut database, &mut None).unwrap();
     assert_eq!(read_events(&mut database, &mut current), Err(HISTORY_LOST));
+}
+
+#[test]
+fn expire_events_only_by_the_clocks_of_a_majority() {
+    let (mut database, mut position) = (Database::default(), None);
+    read_events(&mut database, &mut position).unwrap();
+    insert_document(&mut database);
+    database.context.schema.max_expiry_time_ms = Some(database.context.now_ms);
+    run_sweep(&mut database, 1440 * MINUTE_MS);
+    assert_eq!(read_events(&mut database, &mut position).map(|events| events.len()), Ok(3));
+}
+
+#[test]
+fn expire_events_whose_commit_times_are_ahead_of_the_clock() {
+    let mut database = Database::default();
+    database.context.now_ms += 1440 * MINUTE_MS;
+    database.run_command("{create: 'entries', changeStreamRetentionSeconds: 60}");
+    seal_commit(&mut database);
+    run_sweep(&mut database, 2 * MINUTE_MS);
+    database.context.now_ms -= 1440 * MINUTE_MS;
+    insert_document(&mut database);
+    run_sweep(&mut database, 0);
+    assert_eq!(count_event_rows(&database), 2);
+    run_sweep(&mut database, 2 * MINUTE_MS);
+    assert_eq!(count_event_rows(&database), 0);
+}
+
+#[test]
+fn move_the_end_of_the_history_when_recording_stops() {
+    let mut database = Database::default();
+    read_events(&mut database, &mut None).unwrap();
+    let read_end = |database: &Database| encode_history_end(&database.keyspace.rows[HISTORY_HEAD_KEY]).unwrap();
+    let recorded_end = read_end(&database);
+    run_sweep(&mut database, 76 * MINUTE_MS);
+    assert_ne!(read_end(&database), recorded_end);
 }
 
 #[test]

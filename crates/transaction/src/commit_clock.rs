@@ -1,39 +1,88 @@
 //! The hybrid clock from which a leader takes the `operationTime` of commits and reads.
 //!
-//! Its times increase within a term. Only a database with a change history stores its latest time, which keeps that
-//! database's times increasing across terms and moves whatever the wall clocks do.
+//! The shard stores a ceiling of its times, in the proposal of the first commit that exceeds the previous ceiling. A new
+//! leader continues above it, and the target of a move above the source's time. Reads write nothing.
+//!
+//! # Invariants
+//! These hold whatever the wall clocks do, except across a quorum override.
+//! - Each commit of a database has a later time than all earlier ones, across terms and moves.
+//! - No commit has an earlier time than a read of its database that has missed it.
 
+use crate::state::record::{decode_value, encode_value};
+use crate::task::{Blocked, read_or_prefetch};
 use hearthdb_base::CommitTime;
-use hearthdb_protocol::service::ProposalId;
+use hearthdb_protocol::service::{LeaderContext, ProposalId};
+use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::VecDeque;
+
+/// Has only the ceiling.
+const CLOCK_KEYSPACE: KeyspaceId = KeyspaceId(4);
+const CEILING_KEY: &[u8] = &[0];
+/// A busy shard stores a ceiling once per this time. A new leader's times lead its wall clock by at most this much.
+const CEILING_LEAD_MS: i64 = 100;
 
 #[derive(Default)]
 pub(crate) struct CommitClock {
+    is_loaded: bool,
     /// No later commit gets an earlier time.
     next_time: CommitTime,
     /// No commit so far has a later time.
     latest_time: CommitTime,
-    /// The time of the first commit of each unapplied proposal.
-    unapplied_times: VecDeque<(ProposalId, CommitTime)>,
+    proposed_ceiling: CommitTime,
+    /// Every later leader's commits exceed it.
+    applied_ceiling: CommitTime,
+    unapplied_proposals: VecDeque<UnappliedProposal>,
+}
+
+struct UnappliedProposal {
+    id: ProposalId,
+    /// That of its first commit.
+    time: CommitTime,
+    ceiling: CommitTime,
 }
 
 impl CommitClock {
+    /// Must succeed before the term's first use of the clock.
+    pub fn load_ceiling(&mut self, context: &mut dyn LeaderContext) -> Result<(), Blocked> {
+        if self.is_loaded {
+            return Ok(());
+        }
+        let snapshot = context.get_snapshot(CLOCK_KEYSPACE);
+        let ceiling: CommitTime =
+            read_or_prefetch(&snapshot, |snapshot, mode| decode_value(snapshot.get(CEILING_KEY, mode)?))?;
+        (self.is_loaded, self.proposed_ceiling, self.applied_ceiling) = (true, ceiling, ceiling);
+        // The commits of a release without a ceiling have had the times of wall clocks.
+        let has_ceiling = ceiling != CommitTime::default();
+        self.advance_past(if has_ceiling { ceiling } else { CommitTime::from_unix_ms(context.get_unix_time_ms()) });
+        Ok(())
+    }
+
+    /// Makes all later commits exceed `time`. That outlasts the term once a later `record_proposal` is applied.
+    pub fn advance_past(&mut self, time: CommitTime) {
+        (self.latest_time, self.next_time) = (self.latest_time.max(time), self.next_time.max(time.get_successor()));
+    }
+
     pub fn allocate_commit_time(&mut self, unix_time_ms: i64) -> CommitTime {
         let time = self.next_time.max(CommitTime::from_unix_ms(unix_time_ms));
-        (self.latest_time, self.next_time) = (time, time.get_successor());
+        self.advance_past(time);
         time
     }
 
-    pub fn record_proposal(&mut self, proposal: ProposalId, time: CommitTime) {
-        if self.unapplied_times.back().is_none_or(|(last_proposal, _)| *last_proposal != proposal) {
-            self.unapplied_times.push_back((proposal, time));
+    /// Records that the latest time belongs to `proposal`, and adds a new ceiling to its `batch` if one is needed.
+    pub fn record_proposal(&mut self, proposal: ProposalId, batch: &mut WriteBatch, unix_time_ms: i64) {
+        assert!(self.is_loaded, "a commit precedes the loading of the clock's ceiling: proposal={proposal:?}");
+        let time = self.latest_time;
+        if time > self.proposed_ceiling {
+            // The lead is relative to the wall clock, so that it does not accumulate over failovers and moves.
+            let ceiling_ms = unix_time_ms.saturating_add(CEILING_LEAD_MS).max(time.to_unix_ms() + 1);
+            self.proposed_ceiling = CommitTime::from_unix_ms(ceiling_ms).max(time);
+            batch.put(CLOCK_KEYSPACE, CEILING_KEY, &encode_value(&self.proposed_ceiling));
         }
-    }
-
-    /// Accounts for the commits of earlier leaders and homes, as far as their clocks agree with this one.
-    pub fn record_earlier_commits(&mut self, unix_time_ms: i64) {
-        self.latest_time = self.latest_time.max(CommitTime::from_unix_ms(unix_time_ms));
-        self.next_time = self.next_time.max(self.latest_time.get_successor());
+        let ceiling = self.proposed_ceiling;
+        match self.unapplied_proposals.back_mut() {
+            Some(last) if last.id == proposal => last.ceiling = ceiling,
+            _ => self.unapplied_proposals.push_back(UnappliedProposal { id: proposal, time, ceiling }),
+        }
     }
 
     /// Returns a time that no commit so far exceeds.
@@ -41,13 +90,21 @@ impl CommitClock {
         self.latest_time
     }
 
-    /// Returns a time such that every commit that the applied state lacks has this time or a later one.
+    /// Returns a time that no commit or read so far exceeds.
+    pub fn get_next_time(&self) -> CommitTime {
+        self.next_time
+    }
+
+    /// Returns a time such that every commit to this shard that the applied state lacks has this time or a later one.
     pub fn get_read_time(&mut self, unix_time_ms: i64) -> CommitTime {
         self.next_time = self.next_time.max(CommitTime::from_unix_ms(unix_time_ms));
-        self.unapplied_times.front().map_or(self.next_time, |(_, time)| *time)
+        let time = self.unapplied_proposals.front().map_or(self.next_time, |proposal| proposal.time);
+        time.min(self.applied_ceiling.get_successor())
     }
 
     pub fn handle_applied(&mut self, applied_proposal: ProposalId) {
-        while self.unapplied_times.pop_front_if(|(proposal, _)| *proposal <= applied_proposal).is_some() {}
+        while let Some(proposal) = self.unapplied_proposals.pop_front_if(|proposal| proposal.id <= applied_proposal) {
+            self.applied_ceiling = proposal.ceiling;
+        }
     }
 }

@@ -9,7 +9,7 @@ mod sweep;
 pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
-use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions};
+use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions, write_history_end};
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::outcome::{LogPosition, build_inherited_records};
@@ -53,6 +53,7 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
 
 impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
+        shard.state.commit_clock.load_ceiling(shard.context)?;
         let key = DatabaseRecord::build_key(shard.database);
         let snapshot = shard.context.get_snapshot(RECORD_KEYSPACE);
         self.record = read_or_prefetch(&snapshot, move |snapshot, mode| {
@@ -88,7 +89,10 @@ impl Database {
         }
         let previous = std::mem::replace(&mut self.record, record);
         let (database, key) = (shard.database, DatabaseRecord::build_key(shard.database));
-        self.record_proposal = Some(shard.propose(|batch| {
+        // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
+        let unix_time_ms = shard.context.get_unix_time_ms();
+        shard.state.commit_clock.allocate_commit_time(unix_time_ms);
+        self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch| {
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
             if previous.has_partial_copy() != self.record.has_partial_copy() {
                 write_partial_copy_row(batch, database, self.record.has_partial_copy());
@@ -116,7 +120,6 @@ impl Database {
             (_, Residence::Moved(home), Some(retired)) if epoch == home.epoch + 1 => retired.keyspace,
             _ => return Ok(()),
         };
-        shard.state.commit_clock.record_earlier_commits(shard.context.get_unix_time_ms());
         let start_index = shard.context.get_applied_index();
         self.update_record(shard, |record| record.activate_copy(keyspace, epoch, start_index))
     }
@@ -273,8 +276,10 @@ impl Database {
                 LifecycleResponse::Dropped(sessions)
             });
         }
-        let sessions = self.copy.as_mut().map(|copy| copy.prepare_drop(shard, progress)).transpose()?;
+        let (sessions, history_end) =
+            self.copy.as_mut().map(|copy| copy.prepare_drop(shard, progress)).transpose()?.unzip();
         self.propose_record_with_rows(shard, record, |batch| {
+            history_end.flatten().inspect(|end| write_history_end(batch, database, end));
             if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
                 write_dropped_sessions(batch, database, &sessions);
             }

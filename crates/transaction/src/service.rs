@@ -398,9 +398,6 @@ impl ShardService for DataService {
 
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
-        if self.state.commit_clock.get_latest_time() == Default::default() {
-            self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
-        }
         self.fire_database_timers(context, now);
         if let Some(time) = self.summaries.remove_expired(now) {
             context.set_timer(time);

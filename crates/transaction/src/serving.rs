@@ -21,6 +21,7 @@ mod ttl;
 mod write;
 mod write_priority;
 
+pub(crate) use change_history::{build_drop_response, write_history_end};
 pub(crate) use expiry::build_version_limit_response;
 pub(crate) use inherited_sessions::{read_dropped_sessions, write_dropped_sessions};
 pub(crate) use schema::{SchemaCache, SchemaReporter};

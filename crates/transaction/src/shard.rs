@@ -129,6 +129,18 @@ impl<'a> Shard<'a> {
     pub fn propose(&mut self, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
         let (proposal, batch) = self.context.extend_proposal();
         write(batch);
+        self.notify_when_applied(proposal)
+    }
+
+    /// Like `propose`, for the commit that has the latest time of `ShardState::commit_clock`.
+    pub fn propose_timed(&mut self, unix_time_ms: i64, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
+        let (proposal, batch) = self.context.extend_proposal();
+        write(batch);
+        self.state.commit_clock.record_proposal(proposal, batch, unix_time_ms);
+        self.notify_when_applied(proposal)
+    }
+
+    fn notify_when_applied(&mut self, proposal: ProposalId) -> ProposalId {
         self.state.last_proposal = proposal;
         self.state.applied_actions.push_back((proposal, AppliedAction::Notify(self.database)));
         proposal

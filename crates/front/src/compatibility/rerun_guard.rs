@@ -15,7 +15,7 @@
 
 use super::driver::{DriverProperties, ObjectMapper, STATELESS_CALLBACKS_NAME};
 use super::pending_changes::{LoadedDocuments, PendingChanges, hash_collection_name};
-use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, SHORT_MARK_RANGE, convert_unix_time};
+use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, SHORT_MARK_RANGE, build_inexact_time, convert_unix_time};
 use crate::commands::parser::{SessionNumber, TransactionRole};
 use crate::failure::Failure;
 use bson::Timestamp;
@@ -55,6 +55,8 @@ pub struct SessionRequest {
     collection_hash: u64,
     /// The time of the request's commit or snapshot, if a store has reported it. It has no mark.
     pub store_time: Option<Timestamp>,
+    /// The request is a data command, whose time must not exceed that of a commit which it has made or missed.
+    pub uses_database: bool,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -149,8 +151,9 @@ impl SessionRequest {
         unix_time_ms: i64,
     ) -> Timestamp {
         let may_hide_mark = match (self.action, role.get_transaction()) {
+            (Action::Commit { is_read_only: true }, _) if is_success && !is_mapper => return MIN_TIME,
             (Action::Commit { .. }, _) if is_success => {
-                return self.store_time.unwrap_or(convert_unix_time(unix_time_ms));
+                return self.store_time.unwrap_or(build_inexact_time(convert_unix_time(unix_time_ms)));
             }
             (action, Some(_)) => {
                 is_mapper || action == Action::Abort || !is_success && !matches!(role, TransactionRole::First(_))
@@ -161,7 +164,14 @@ impl SessionRequest {
             return MIN_TIME;
         }
         let clock_time = Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 };
-        self.store_time.unwrap_or(clock_time.max(self.session_time.unwrap_or(MIN_TIME)))
+        let session_time = self.session_time.unwrap_or(MIN_TIME);
+        match self.store_time {
+            // A later statement may reveal a mapper, whose guard then starts at the clock's time.
+            Some(time) if role.get_transaction().is_some() => time.min(clock_time).max(MIN_TIME),
+            Some(time) => time.max(MIN_TIME),
+            None if self.uses_database => session_time,
+            None => clock_time.max(session_time),
+        }
     }
 
     /// Returns the error for a request without a `RerunGuard`.
@@ -269,7 +279,9 @@ impl RerunGuard {
         };
         let mark = session_mark::build_write_mark(self.start_time, self.transaction);
         if removes_mark {
-            session_mark::build_next_time(mark).max(request.store_time.unwrap_or(convert_unix_time(unix_time_ms)))
+            let min_time = session_mark::build_next_time(mark).max(convert_unix_time(unix_time_ms));
+            let commit_time = request.store_time.filter(|time| *time > mark);
+            commit_time.unwrap_or(build_inexact_time(min_time))
         } else if self.has_changed_objects {
             mark
         } else if self.is_interrupted && self.mapper == ObjectMapper::Mongoose {

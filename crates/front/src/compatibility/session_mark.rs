@@ -43,6 +43,11 @@ pub fn convert_unix_time(unix_time_ms: i64) -> Timestamp {
     convert_from_bits(CommitTime::from_unix_ms(unix_time_ms).0)
 }
 
+/// Returns an ordinary time, at least the ordinary `time`, at which no change stream can start.
+pub fn build_inexact_time(time: Timestamp) -> Timestamp {
+    convert_from_bits(CommitTime(convert_to_bits(time)).to_inexact().0)
+}
+
 fn get_kind(time: Timestamp) -> u32 {
     (time.increment >> PAYLOAD_BITS) % 4
 }

@@ -367,7 +367,8 @@ impl FrontWorker {
             return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
         }
         check_transaction_role(&command, handler)?;
-        self.admit_session_request(context, request, &command, classify_action(handler, &command))?;
+        let uses_database = matches!(handler, AuthenticatedHandler::Statement(_));
+        self.admit_session_request(context, request, &command, (classify_action(handler, &command), uses_database))?;
         self.apply_generic_fields(*request, &command)?;
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);

@@ -31,7 +31,7 @@ use hearthdb_protocol::data::{CursorPosition, DataOperation, DataRequest, DataRe
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::Context;
-use hearthdb_query::{ChangeBatch, ChangeRequest, CollectionNames, ResumeToken, StatementContext};
+use hearthdb_query::{ChangeBatch, ChangeRequest, CollectionNames, DroppedDatabase, ResumeToken, StatementContext};
 use hearthdb_routing::CallOptions;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +58,8 @@ pub struct StreamState {
     /// `None` before the first batch.
     position: Option<ResumeToken>,
     collections: Arc<(CollectionNames, Option<Charge>)>,
+    /// Empty until the database's shard has reported its drop.
+    history_end: Vec<u8>,
 }
 
 /// One `aggregate` or `getMore` in progress.
@@ -140,7 +142,7 @@ pub fn open_stream(
         database_name: database_name.into(),
         database,
         route: None,
-        state: StreamState { statement, position: None, collections: Arc::default() },
+        state: StreamState { statement, position: None, collections: Arc::default(), history_end: Vec::new() },
         is_first: true,
         batch_size: 0,
         await_deadline: request.arrival_time,
@@ -280,9 +282,9 @@ impl StreamRequest {
         Ok(())
     }
 
-    fn encode_request(&self, database: DatabaseId, dropped_collections: Option<Vec<String>>) -> Bytes {
+    fn encode_request(&self, database: DatabaseId, dropped_database: Option<DroppedDatabase>) -> Bytes {
         let (position, collections_hash) = (self.state.position, self.state.collections.0.hash);
-        ChangeRequest { database, position, batch_size: self.batch_size, collections_hash, dropped_collections }
+        ChangeRequest { database, position, batch_size: self.batch_size, collections_hash, dropped_database }
             .encode_request()
     }
 
@@ -344,6 +346,10 @@ impl StreamRequest {
                 worker.directory.record_redirect(&self.database_name, route.database, home);
                 self.send_read(worker, context, Route { home, ..route });
             }
+            DataResponse::Dropped { history_end } => {
+                self.state.history_end = history_end.to_vec();
+                self.refresh_route(worker, route, RefreshReason::NotHere)
+            }
             DataResponse::NotHere | DataResponse::Lost => self.refresh_route(worker, route, RefreshReason::NotHere),
             DataResponse::Refused { code, message } | DataResponse::Aborted { code, message } => {
                 self.fail_request(worker, context, Failure::new(ErrorCode::from_number(code), message))
@@ -353,8 +359,10 @@ impl StreamRequest {
     }
 
     /// The history has ended with the database, so the front derives the last events, and runs the pipeline on them.
+    /// The stream fails unless its position is the `history_end` that the shard has reported.
     fn report_drop(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, database: DatabaseId) {
-        let request = self.encode_request(database, Some(self.state.collections.0.names.clone()));
+        let (collection_names, history_end) = (self.state.collections.0.names.clone(), self.state.history_end.clone());
+        let request = self.encode_request(database, Some(DroppedDatabase { collection_names, history_end }));
         let (Statement { command, cursor_id, .. }, name) = (self.state.statement.clone(), self.database_name.clone());
         let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
         let read_changes = move || {

@@ -271,7 +271,7 @@ impl Statement<'_> {
         self.keyspace.get_without_validation(HISTORY_HEAD_KEY)?.map_or(Ok(HeadRow::default()), |row| decode_row(&row))
     }
 
-    fn update_draft(&self, update: impl FnOnce(&mut CommitRow) -> Result<()>) -> Result<()> {
+    pub(super) fn update_draft(&self, update: impl FnOnce(&mut CommitRow) -> Result<()>) -> Result<()> {
         let mut row = self.read_head_row()?;
         let batch = BatchId { time_ms: self.context.now_ms, random: self.context.random_seed };
         update(row.draft.get_or_insert(CommitRow { batch, ..CommitRow::default() }))?;

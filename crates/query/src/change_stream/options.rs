@@ -154,6 +154,11 @@ impl<'a> StreamOptions<'a> {
                     self.start = parse_token_start(name, value, database_name)?
                 }
                 ("startAtOperationTime", StreamStart::Now) => match value {
+                    Value::Timestamp(time) if CommitTime(time).is_inexact() => fail!(
+                        ChangeStreamHistoryLost,
+                        "'{name}' is {value}, which is not the time of a commit or a read, so the change stream could skip \
+                         events; it is from the retry of a commit or from an object mapper's transaction; use a resume token"
+                    ),
                     // 0 would be the position of `StreamStart::Creation`.
                     Value::Timestamp(time) => self.start = StreamStart::Time(CommitTime(time.max(1))),
                     _ => fail!(TypeMismatch, "'{name}' must be a timestamp, but is {value}"),

@@ -12,8 +12,8 @@ use super::RETENTION_OPTION;
 use super::event::{EventFormatter, EventOrigin, split_event};
 use super::options::{StreamOptions, StreamStart};
 use super::rows::{
-    CommitRow, Event, EventKind, build_commit_key, build_commit_range, build_event_range, decode_commit_key,
-    decode_event_key, decode_row, encode_row, measure_event,
+    CommitRow, Event, EventKind, HistoryEnd, build_commit_key, build_commit_range, build_event_range,
+    decode_commit_key, decode_event_key, decode_row, encode_row, measure_event,
 };
 use super::token::{Phase, ResumeToken};
 use crate::StatementOutput;
@@ -41,8 +41,17 @@ pub struct ChangeRequest {
     pub batch_size: usize,
     /// `CollectionNames::hash` of the names that the front has.
     pub collections_hash: u64,
-    /// Set to the last known collections once the database is gone. The read then needs no keyspace.
-    pub dropped_collections: Option<Vec<String>>,
+    /// Set once the database is gone. The read then needs no keyspace.
+    pub dropped_database: Option<DroppedDatabase>,
+}
+
+/// What a front knows about a database that no longer exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DroppedDatabase {
+    /// Those at the stream's last batch.
+    pub collection_names: Vec<String>,
+    /// The result of `encode_history_end`, or empty if the database's last shard has not reported it.
+    pub history_end: Vec<u8>,
 }
 
 /// What a front needs to know about a batch.
@@ -141,8 +150,8 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
             examined_bytes: 0,
             batch: ChangeBatch::default(),
         };
-        let result = match &request.dropped_collections {
-            Some(names) => reader.append_drop_events(names),
+        let result = match &request.dropped_database {
+            Some(dropped) => reader.append_drop_events(dropped),
             None if !statement.is_recording_changes() && reader.position.nonce != 0 => Err(build_unrecorded_error()),
             None if !statement.is_recording_changes() => {
                 statement.request_recording()?;
@@ -202,17 +211,16 @@ impl Reader<'_, '_> {
         let (statement, keyspace) = (self.statement, self.statement.keyspace);
         statement.request_recording()?;
         self.list_collections(collections_hash)?;
-        let head = statement.read_head_row()?.head;
-        let end = (head.time, head.commit.size_bytes, head.commit.get_nonce());
+        let end = statement.read_head_row()?.head.get_end();
         if starts_at_head {
-            (self.position.time, self.position.offset, self.position.nonce) = end;
+            (self.position.time, self.position.offset, self.position.nonce) = (end.time, end.offset, end.nonce);
         }
         if self.position.phase >= Phase::DroppingDatabase {
             return Err(build_lost_history_error("its database was dropped, and has returned from an older state"));
         }
         self.append_pending_invalidation()?;
         let ResumeToken { time, offset, nonce, .. } = self.position;
-        if (time, offset, nonce) == end {
+        if (HistoryEnd { time, offset, nonce }) == end {
             self.batch.is_caught_up = true;
             return Ok(());
         }
@@ -320,7 +328,20 @@ impl Reader<'_, '_> {
     }
 
     /// Appends the events that end the stream of a database that no longer exists.
-    fn append_drop_events(&mut self, collection_names: &[String]) -> Result<()> {
+    fn append_drop_events(&mut self, dropped: &DroppedDatabase) -> Result<()> {
+        let (ResumeToken { time, offset, nonce, phase, .. }, collection_names) =
+            (self.position, &dropped.collection_names);
+        if phase < Phase::DroppingDatabase && decode_row(&dropped.history_end) != Ok(HistoryEnd { time, offset, nonce })
+        {
+            // The `invalidate` of a collection directly follows its removal, whatever the database did afterwards.
+            self.append_pending_invalidation()?;
+            if self.position.phase != phase {
+                return Ok(());
+            }
+            return Err(build_lost_history_error(
+                "its database was dropped or replaced by a restore, which has deleted any events that it had not read",
+            ));
+        }
         let time = CommitTime::from_unix_ms(self.statement.context.now_ms).max(self.position.time.get_successor());
         self.batch_size = self.batch_size.min(MAX_DROP_BATCH_SIZE);
         for _ in 0..MAX_DROP_BATCH_SIZE {

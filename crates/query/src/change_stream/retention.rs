@@ -73,6 +73,8 @@ impl Statement<'_> {
             && !self.borrow_metadata().get_records().iter().any(|record| record.requires_recording())
             && self.read_watch_time_ms()? < Some(time_ms - DEFAULT_RETENTION_MS - WATCH_TIME_PRECISION_MS)
         {
+            // The empty commit moves the head past the position of every stream.
+            self.update_draft(|_| Ok(()))?;
             self.change_definitions(|definitions| definitions.history_state = HistoryState::Deleting)?;
         }
         let erases_all = erases_all || !self.is_recording_changes();

@@ -247,7 +247,24 @@ impl UnsealedCommit {
     }
 }
 
+/// The position after a commit's last event. It has no data of a document, so it may outlast its database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HistoryEnd {
+    pub time: CommitTime,
+    pub offset: u32,
+    pub nonce: u32,
+}
+
+/// Returns the value for `DroppedDatabase::history_end`, given a database's last row at `HISTORY_HEAD_KEY`.
+pub fn encode_history_end(head_row: &[u8]) -> Option<Bytes> {
+    Some(encode_row(&decode_row::<HeadRow>(head_row).ok()?.head.get_end()))
+}
+
 impl HistoryHead {
+    pub(super) fn get_end(&self) -> HistoryEnd {
+        HistoryEnd { time: self.time, offset: self.commit.size_bytes, nonce: self.commit.get_nonce() }
+    }
+
     pub fn get_time(&self) -> CommitTime {
         self.time
     }

@@ -278,7 +278,8 @@ impl Attempt {
         let change_bytes = changes.get_size_bytes();
         let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
         let checksum = extend_checksum(self.checksum, &part);
-        part.seal = Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum }));
+        let time = shard.state.commit_clock.get_next_time();
+        part.seal = Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time }));
         copy.freeze_writes();
         self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
         self.add_part(shard, change_bytes, part);

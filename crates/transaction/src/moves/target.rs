@@ -114,6 +114,7 @@ impl Database {
                 tracing::error!(database = shard.database.0, checksum, seal.checksum, "transfer checksum mismatch");
                 return TransferResponse::Rejected;
             }
+            shard.state.commit_clock.advance_past(seal.time);
             let incoming = Some(IncomingCopy { keyspace, prepared_epoch: Some(seal.epoch) });
             self.propose_record(shard, DatabaseRecord { incoming, ..self.record.clone() });
         }

@@ -4,21 +4,37 @@ use super::statement::{Executor, build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy};
 use crate::execution::{ProgramKind, ReadWriteSet};
 use crate::shard::{Shard, Validity};
+use crate::state::record::DatabaseRecord;
 use crate::state::write_set::WriteSet;
-use crate::task::{Blocked, Progress, Reservation};
+use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use crate::watchers::{Watcher, build_batch_response};
 use bytes::Bytes;
-use hearthdb_base::CommitTime;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_protocol::data::{DataOperation, DataRequest, Statement, TransactionId};
+use hearthdb_base::{CommitTime, DatabaseId};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, Statement, TransactionId};
 use hearthdb_protocol::service::{Caller, ProposalId};
 use hearthdb_query::{ChangeBatch, HISTORY_HEAD_KEY, HistoryHead, Maintenance, UnsealedCommit};
+use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::time::Duration;
 
 /// A waiting read does not keep a larger command.
 const MAX_RETAINED_COMMAND_BYTES: usize = 8 << 10;
 /// A read that has requested the start of recording repeats that request after this time, in case it was lost.
 const RECORDING_START_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Maps the id of a dropped database that had a history to its last position. Like its record, the row is never deleted.
+const HISTORY_END_KEYSPACE: KeyspaceId = KeyspaceId(5);
+
+pub(crate) fn write_history_end(batch: &mut WriteBatch, database: DatabaseId, history_end: &[u8]) {
+    batch.put(HISTORY_END_KEYSPACE, &DatabaseRecord::build_key(database), history_end);
+}
+
+/// Returns the response to a stream's read of a dropped database.
+pub(crate) fn build_drop_response(shard: &mut Shard<'_>) -> Result<DataResponse, Blocked> {
+    let (snapshot, key) = (shard.context.get_snapshot(HISTORY_END_KEYSPACE), DatabaseRecord::build_key(shard.database));
+    let history_end = read_or_prefetch(&snapshot, move |snapshot, mode| snapshot.get(&key, mode))?;
+    Ok(DataResponse::Dropped { history_end: history_end.unwrap_or_default() })
+}
 
 pub(super) struct ChangeHistory {
     /// That of the latest commit since the database became active, and before it a time that no commit exceeds.
@@ -44,11 +60,11 @@ impl ChangeHistory {
         writes: &mut WriteSet,
         transaction: Option<TransactionId>,
     ) -> CommitStamp {
-        let clock_time = shard.state.commit_clock.allocate_commit_time(shard.context.get_unix_time_ms());
-        let time = clock_time.max(self.commit_time.get_successor());
+        let unix_time_ms = shard.context.get_unix_time_ms();
+        let time = shard.state.commit_clock.allocate_commit_time(unix_time_ms);
         let previous_time = std::mem::replace(&mut self.commit_time, time);
         let Some(Some(draft)) = writes.get(HISTORY_HEAD_KEY) else {
-            return CommitStamp { clock_time, has_events: false, should_trim: false };
+            return CommitStamp { unix_time_ms, has_events: false, should_trim: false };
         };
         let mut commit = UnsealedCommit::decode_write(draft).expect("a statement writes the head only with a draft");
         commit.set_previous_time(previous_time);
@@ -56,21 +72,21 @@ impl ChangeHistory {
         let sealed = commit.seal_commit(self.head.as_deref(), time, shard.resources.limits.get_max_history_bytes());
         sealed.rows.into_iter().for_each(|(key, value)| drop(writes.insert(key, Some(value))));
         (self.commit_time, **self.head.get_or_insert_default()) = (sealed.head.get_time(), sealed.head);
-        CommitStamp { clock_time, has_events: true, should_trim: sealed.should_trim }
+        // Only a quorum override can leave a head ahead of the shard's clock.
+        shard.state.commit_clock.advance_past(self.commit_time);
+        CommitStamp { unix_time_ms, has_events: true, should_trim: sealed.should_trim }
     }
 }
 
 #[must_use]
 pub(super) struct CommitStamp {
-    /// The commit's time, or less if its database is ahead of the shard's clock.
-    clock_time: CommitTime,
+    pub unix_time_ms: i64,
     has_events: bool,
     should_trim: bool,
 }
 
 impl CommitStamp {
     pub fn record_proposal(self, shard: &mut Shard<'_>, proposal: ProposalId, executor: &mut Executor) {
-        shard.state.commit_clock.record_proposal(proposal, self.clock_time);
         if self.has_events {
             shard.state.watchers.wake_when_applied(shard.database, proposal);
         }
@@ -81,6 +97,13 @@ impl CommitStamp {
 }
 
 impl ServingCopy {
+    /// Returns a time such that every commit that the applied state lacks has this time or a later one.
+    pub(super) fn get_read_time(&self, shard: &mut Shard<'_>, unix_time_ms: i64) -> CommitTime {
+        let time = shard.state.commit_clock.get_read_time(unix_time_ms);
+        // The target of the move continues from the time of the seal, while this shard's clock advances.
+        if self.is_frozen { time.min(self.change_history.commit_time.get_successor()) } else { time }
+    }
+
     /// Reads the applied state, so no client sees an event of a commit that can still be lost.
     pub(super) fn read_changes(
         &mut self,
@@ -100,7 +123,7 @@ impl ServingCopy {
                 let kind = ProgramKind::ReadChanges(request.clone());
                 let mut program = build_program(shard, kind, &statement.command, statement.cursor_id);
                 program.schema.max_expiry_time_ms = Some(shard.context.get_expiry_time_ms());
-                progress.timer.operation_time = shard.state.commit_clock.get_read_time(program.now_ms);
+                progress.timer.operation_time = self.get_read_time(shard, program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
                 (self.executor.run_program(shard, &view, &program, &mut ReadWriteSet::default(), reserve)?, false)
             }

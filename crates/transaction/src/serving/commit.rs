@@ -160,7 +160,7 @@ impl ServingCopy {
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);
-        let proposal = shard.propose(|batch| {
+        let proposal = shard.propose_timed(stamp.unix_time_ms, |batch| {
             match writes.get_encoded() {
                 Some(encoded) if encoded.parts.len() == staged_part_count => {
                     batch.commit_staged(keyspace, staged_part_count);

@@ -9,15 +9,19 @@ use crate::shard::Shard;
 use crate::state::outcome::{LogPosition, build_inherited_records, list_sessions};
 use crate::state::record::{DatabaseRecord, decode_value, encode_value};
 use crate::task::{Blocked, Progress, read_or_prefetch};
+use bytes::Bytes;
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::data::{SessionKey, TransactionId};
 use hearthdb_protocol::lifecycle::DroppedSessions;
+use hearthdb_query::{HISTORY_HEAD_KEY, encode_history_end};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 
 /// Maps the id of a dropped database to a list of session keys and numbers, until the catalog has stored it.
 const SESSION_KEYSPACE: KeyspaceId = KeyspaceId(3);
 /// The worker's thread writes this many records in about a millisecond.
 const STEP_SESSION_COUNT: usize = 256;
+
+type FinalState = (Vec<TransactionId>, Option<Bytes>);
 
 /// An empty `sessions` deletes the row.
 pub(crate) fn write_dropped_sessions(batch: &mut WriteBatch, database: DatabaseId, sessions: &[TransactionId]) {
@@ -42,21 +46,24 @@ pub(crate) fn read_dropped_sessions(shard: &mut Shard<'_>, progress: &Progress) 
 }
 
 impl ServingCopy {
-    /// Stops all commits to this copy, which the caller must drop, and returns its sessions.
-    pub fn prepare_drop(&mut self, shard: &mut Shard<'_>, progress: &Progress) -> Result<Vec<TransactionId>, Blocked> {
+    /// Stops all commits to this copy, which the caller must drop, and returns its sessions and the end of its history.
+    pub fn prepare_drop(&mut self, shard: &mut Shard<'_>, progress: &Progress) -> Result<FinalState, Blocked> {
         self.is_dropping = true;
         if self.versions.has_pending_commits() {
             return Err(Blocked::Wait);
         }
         let (epoch, expiry) = (self.identity.epoch, self.get_outcome_expiry(shard));
-        if let Some((scanned_epoch, sessions)) = progress.get_prefetched_value::<(u64, Vec<TransactionId>)>()
+        if let Some((scanned_epoch, state)) = progress.get_prefetched_value::<(u64, FinalState)>()
             && *scanned_epoch == epoch
         {
-            return Ok(sessions.clone());
+            return Ok(state.clone());
         }
         let snapshot = shard.context.get_snapshot(self.identity.keyspace);
-        read_or_prefetch(&snapshot, move |snapshot, mode| Ok((epoch, list_sessions(&**snapshot, expiry, mode)?)))
-            .map(|(_, sessions)| sessions)
+        read_or_prefetch(&snapshot, move |snapshot, mode| {
+            let history_end = snapshot.get(HISTORY_HEAD_KEY, mode)?.and_then(|row| encode_history_end(&row));
+            Ok((epoch, (list_sessions(&**snapshot, expiry, mode)?, history_end)))
+        })
+        .map(|(_, state)| state)
     }
 
     pub fn inherit_sessions(

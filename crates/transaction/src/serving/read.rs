@@ -84,7 +84,7 @@ impl ServingCopy {
             None => {
                 let view = self.get_applied_view(shard);
                 let program = build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id);
-                progress.timer.operation_time = shard.state.commit_clock.get_read_time(program.now_ms);
+                progress.timer.operation_time = self.get_read_time(shard, program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
                 let output =
                     self.executor.run_program(shard, &view, &program, &mut ReadWriteSet::default(), reserve)?;

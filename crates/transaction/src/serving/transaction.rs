@@ -253,6 +253,7 @@ impl ServingCopy {
         if self.priorities.retries.try_enqueue(id.session, progress.id, shard.now) {
             return Err(Blocked::RetrySlot);
         }
+        progress.timer.operation_time = self.get_read_time(shard, shard.context.get_unix_time_ms());
         let handle = TransactionHandle {
             epoch: self.identity.epoch,
             term: shard.context.get_term(),

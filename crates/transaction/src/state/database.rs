@@ -396,6 +396,9 @@ impl Database {
             (_, Residence::Moved(home)) if request.epoch < home.epoch => {
                 (DataResponse::Moved(home), Validity::Permanent)
             }
+            (_, Residence::Dropped) if matches!(request.operation, DataOperation::ReadChanges { .. }) => {
+                (crate::serving::build_drop_response(shard)?, Validity::Permanent)
+            }
             (_, Residence::Dropped) => (DataResponse::NotHere, Validity::Permanent),
             // The target of the last move has returned the database, and the copy here was released before.
             (_, Residence::Moved(home)) if request.epoch == home.epoch + 1 => {

@@ -1,6 +1,7 @@
 //! Moves between two shards.
 
 mod abandoned_copies;
+mod commit_times;
 mod drains;
 mod obstacles;
 mod overrides;
