@@ -8,6 +8,7 @@ from promises.check_isolation import IsolationChecker
 from promises.check_load import check_load
 from promises.check_loss import check_loss
 from promises.check_outcomes import check_final_state, check_replies, find_committed_ids
+from promises.check_streams import check_streams
 from promises.history import History, group_by
 from promises.verdicts import LOSS_PROMISES, SCHEDULE_PROMISES, Promise, Verdicts
 
@@ -41,6 +42,7 @@ def check_history(history: History) -> Verdicts:
     check_credentials(history, verdicts)
     check_schemas(history, verdicts)
     check_features(history, verdicts)
+    check_streams(history, verdicts)
     check_load(history, verdicts)
     check_loss(history, verdicts)
     AvailabilityChecker(history, verdicts).check_history()

@@ -23,7 +23,7 @@ LARGE_ROW_COUNT = 5_000
 RESTORED_COLLECTIONS = ("habits", "entries")
 RESTORED_ROW_COUNT = 1_500
 Workload = Literal[
-    "moves", "names", "credentials", "schemas", "expiry", "timestamps", "large", "restored", "late", "loss"
+    "moves", "names", "credentials", "schemas", "expiry", "timestamps", "large", "restored", "late", "loss", "streams"
 ]
 
 

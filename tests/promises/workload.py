@@ -19,6 +19,7 @@ from promises.feature_clients import FeatureClient, create_feature_databases
 from promises.history import OK, FinalState, Plan, Step, append_record, read_records
 from promises.recorder import Recording, capture_requests, connect_client
 from promises.stalls import record_disk_stalls, record_scheduler_stalls
+from promises.stream_clients import StreamClient, create_stream_database
 
 # The number of mixed clients in the home region for each of its stationary databases. Other regions add one each.
 LOCAL_CLIENT_COUNTS = (4, 1)
@@ -27,6 +28,7 @@ MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
 BUSY_MOVING_DATABASE_COUNT = 2
 LARGE_DATABASE_KILOBYTES = 4_000
 FEATURE_MOVE_INTERVAL_S = 10
+WATCHER_COUNT = 2
 FINAL_READ_TIMEOUT_S = 120
 Task = Callable[[], object]
 
@@ -49,6 +51,7 @@ def create_databases(directory: Path, uris: dict[str, str], seed: int, max_slowd
         client[moving_databases[0]].entries.insert_many(entries)
     create_feature_databases(directory, prefix, uris)
     checksums = {moving_databases[0]: compute_checksum(entries)}
+    create_stream_database(prefix, uris)
     return Plan(seed, prefix, time.monotonic(), homes, moving_databases, checksums, max_slowdown)
 
 
@@ -111,11 +114,15 @@ def list_control_tasks(recording: Recording) -> list[Task]:
     ]
     for index, name in enumerate(recording.plan.moving_databases):
         tasks.append(partial(create_client("moves", index).move_database, name, MOVE_INTERVALS_S[index]))
-    for index, suffix in enumerate(("expiry", "timestamps"), len(MOVE_INTERVALS_S)):
+    for index, suffix in enumerate(("expiry", "timestamps", "streams"), len(MOVE_INTERVALS_S)):
         name = f"{recording.plan.prefix}_{suffix}"
         tasks.append(partial(create_client("moves", index).move_database, name, FEATURE_MOVE_INTERVAL_S))
     for index, region in enumerate(clients):
         tasks.append(partial(create_feature_client("timestamps", index).write_timestamps, region))
+    create_stream_client = partial(StreamClient, recording, clients, "streams")
+    tasks.extend(partial(create_stream_client(index).follow_stream, index) for index in range(WATCHER_COUNT))
+    tasks.extend(create_stream_client(WATCHER_COUNT + index).increment_counter for index in range(2))
+    tasks.append(create_stream_client(WATCHER_COUNT + 2).start_at_read_times)
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     return tasks
@@ -143,12 +150,21 @@ def record_final_state(recording: Recording) -> None:
     def is_answered(read: Callable[..., Step], *arguments: str) -> bool:
         return read(*arguments).request.code in (OK, 26)
 
+    def finish_stream(watcher: int) -> bool:
+        step = stream_client.read_events(watcher, tokens.get(watcher))
+        tokens[watcher] = step.values["token"]
+        return step.request.code == OK
+
+    stream_client = StreamClient(recording, clients, "streams")
+    watches = (step for step in read_records(recording.directory, Step) if step.action == "watch")
+    tokens = {step.values["watcher"]: step.values["token"] for step in watches}
     create_client = partial(FeatureClient, recording, clients)
     reads = [partial(read_database, name) for name in recording.plan.homes]
     reads.append(partial(is_answered, create_client("expiry").read_sessions))
     reads.append(partial(is_answered, create_client("timestamps").read_timestamps))
     reads.append(partial(is_answered, create_client("large").read_large_commit))
     reads.append(partial(is_answered, create_client("restored").read_restored_database))
+    reads.extend(partial(finish_stream, watcher) for watcher in range(WATCHER_COUNT))
     inspector = ControlClient(recording, clients, "names")
     for step in read_records(recording.directory, Step):
         if step.action == "queue_move" and step.request.code == OK and step.values["generation"] == 1:

@@ -1,0 +1,37 @@
+"""Checks that a change stream returns each increment of a counter once and in order."""
+
+from promises.history import OK, History, Step, group_by
+from promises.verdicts import Promise, Verdicts
+
+HISTORY_LOST = 286
+
+
+def check_streams(history: History, verdicts: Verdicts) -> None:
+    for steps in history.group_steps("streams").values():
+        actions = group_by(steps, lambda step: step.action)
+        acknowledged_count = max((step.values.get("count", 0) for step in actions["increment"]), default=0)
+        for watches in group_by(actions["watch"], lambda step: step.values["watcher"]).values():
+            check_watcher(watches, acknowledged_count, verdicts)
+        for start in (step for step in actions["start"] if "event_count" in step.values):
+            has_no_gap = start.values["event_count"] <= start.values["read_count"] + 1
+            verdicts.add_case(
+                Promise.STREAMS, has_no_gap, start.request.end_s, "a commit after a read is missing:", start
+            )
+        for step in (step for step in steps if step.request.code == HISTORY_LOST):
+            verdicts.add_violation(Promise.STREAMS, step.request.end_s, "the history has ended early:", step)
+
+
+def check_watcher(watches: list[Step], acknowledged_count: int, verdicts: Verdicts) -> None:
+    """Each step resumes after the previous one. The last one has started after all writers had stopped."""
+    previous_count, previous_time = 0, [0, 0]
+    for watch in watches:
+        for count, *time in watch.values["events"]:
+            is_next = count == previous_count + 1 and time > previous_time
+            evidence = ("count", count, "at", time, "follows", previous_count, "at", previous_time, "in", watch)
+            verdicts.add_case(Promise.STREAMS, is_next, watch.request.end_s, *evidence)
+            previous_count, previous_time = count, time
+    last = watches[-1]
+    is_answered = last.request.code == OK and "final_count" in last.values
+    verdicts.add_case(Promise.RECOVERY, is_answered, last.request.end_s, "a stream is unreadable at the end:", last)
+    if is_answered and previous_count < max(acknowledged_count, last.values["final_count"]):
+        verdicts.add_violation(Promise.STREAMS, last.request.end_s, "the stream ends at count", previous_count, last)

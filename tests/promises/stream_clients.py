@@ -1,0 +1,90 @@
+"""Clients that increment one counter from all regions, and follow its change stream through any front."""
+
+from pymongo import ReturnDocument
+
+from harness import Database, Document
+from promises.control_clients import StepClient
+from promises.history import Step
+from promises.recorder import connect_client
+
+# A stream stays open for at most this many empty batches. The next one may use a front of another region.
+MAX_BATCH_COUNT = 20
+
+
+def create_stream_database(prefix: str, uris: dict[str, str]) -> None:
+    """Stores the counter at 0, and the token that precedes its first increment."""
+    region, uri = next(iter(uris.items()))
+    with connect_client(uri) as client:
+        database = client[f"{prefix}_streams"]
+        client.admin.command("createDatabase", database.name, region=region)
+        database.counters.insert_one({"_id": 0, "count": 0})
+        with database.counters.watch() as stream:
+            database.tokens.insert_one({"token": stream.resume_token})
+
+
+def get_count(event: Document) -> int:
+    return int(event["updateDescription"]["updatedFields"]["count"])
+
+
+class StreamClient(StepClient):
+    """One thread's workload on the watched database."""
+
+    def _choose_database(self) -> tuple[str, Database]:
+        region = self._random.choice(self._regions)
+        return region, self._clients[region][f"{self._plan.prefix}_streams"]
+
+    def increment_counter(self) -> None:
+        for _ in self._count_rounds(0.3):
+            region, database = self._choose_database()
+            with (
+                database.client.start_session(causal_consistency=False) as session,
+                self._record_block(database.name, "increment", region) as step,
+            ):
+                if self._random.random() < 0.5:
+                    session.start_transaction()
+                counter = database.counters.find_one_and_update(
+                    {"_id": 0}, {"$inc": {"count": 1}}, return_document=ReturnDocument.AFTER, session=session
+                )
+                if session.in_transaction:
+                    session.commit_transaction()
+                step.values["count"] = (counter or {})["count"]
+
+    def follow_stream(self, watcher: int) -> None:
+        token = None
+        for _ in self._count_rounds(0.5):
+            token = self.read_events(watcher, token, self._random.randint(1, MAX_BATCH_COUNT)).values["token"]
+
+    def read_events(self, watcher: int, token: Document | None, max_batch_count: int | None = None) -> Step:
+        """Resumes after `token`. Without `max_batch_count`, it reads the counter and then all events."""
+        region, database = self._choose_database()
+        with self._record_block(database.name, "watch", region, watcher=watcher, token=token, events=[]) as step:
+            if max_batch_count is None:
+                step.values["final_count"] = database.counters.find().next()["count"]
+            token = token or database.tokens.find().next()["token"]
+            with database.counters.watch(resume_after=token, max_await_time_ms=200) as stream:
+                batch_count = 0
+                while batch_count != max_batch_count:
+                    if event := stream.try_next():
+                        time = event["clusterTime"]
+                        step.values["events"].append([get_count(event), time.time, time.inc])
+                    elif max_batch_count is None:
+                        break
+                    else:
+                        batch_count += 1
+                    step.values["token"] = stream.resume_token
+                    if max_batch_count and self._recording.stop_event.is_set():
+                        break
+        return step
+
+    def start_at_read_times(self) -> None:
+        """Opens a stream at the `operationTime` of an earlier read, and records its first event."""
+        read: Document | None = None
+        for _ in self._count_rounds(2):
+            region, database = self._choose_database()
+            with self._record_block(database.name, "start", region) as step:
+                if read:
+                    with database.counters.watch(start_at_operation_time=read["operationTime"]) as stream:
+                        if event := stream.try_next():
+                            step.values["read_count"] = read["cursor"]["firstBatch"][0]["count"]
+                            step.values["event_count"] = get_count(event)
+                read = database.command("find", "counters")

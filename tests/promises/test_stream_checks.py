@@ -1,0 +1,30 @@
+"""The check of change streams finds each anomaly, and accepts correct records."""
+
+import pytest
+
+from promises.history import NO_REPLY, OK, Step
+from promises.test_checker import build_step, find_violations
+
+
+def build_watch(start_s: float, counts: list[int], code: int = OK, **values: int) -> Step:
+    events = [[count, int(start_s), index] for index, count in enumerate(counts)]
+    return build_step("streams", "watch", start_s, code, watcher=0, events=events, **values)
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ([build_watch(2, [1], NO_REPLY), build_watch(3, [2, 3], final_count=3)], set()),
+        ([build_watch(2, [1]), build_watch(3, [3], final_count=3)], {"STREAMS"}),
+        ([build_watch(2, [1, 2]), build_watch(3, [2, 3], final_count=3)], {"STREAMS"}),
+        ([build_watch(2, [1]), build_watch(2.7, [2], final_count=2)], {"STREAMS"}),
+        ([build_watch(2, [1, 2], final_count=3)], {"STREAMS"}),
+        ([build_watch(2, [1], final_count=1)], {"STREAMS"}),
+        ([build_watch(2, [], 286), build_watch(3, [1, 2], final_count=2)], {"STREAMS"}),
+        ([build_watch(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
+        ([build_step("streams", "start", 2, read_count=1, event_count=2)], set()),
+        ([build_step("streams", "start", 2, read_count=0, event_count=2)], {"STREAMS"}),
+    ],
+)
+def test_check_streams(steps: list[Step], expected: set[str]) -> None:
+    assert find_violations(build_step("streams", "increment", 1, count=2), *steps) == expected
