@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import itertools
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from pymongo import MongoClient
@@ -16,6 +16,7 @@ from pymongo.errors import OperationFailure
 Document = dict[str, Any]
 
 NAMESPACE_NOT_FOUND = 26
+CHANGE_STREAM_HISTORY_LOST = 286
 SCHEMAS: dict[str, Document] = {
     "pulsewell_user": {
         "checkins": {
@@ -156,6 +157,49 @@ class Pulsewell:
 
         with self.client.start_session() as session:
             session.with_transaction(run_statements)
+
+
+class JournalReplica:
+    """One device's copy of a family's entries, which a change stream keeps current."""
+
+    def __init__(self, database: Database[Document]) -> None:
+        self.entries: dict[Any, Document] = {}
+        self._collection = database.entries
+        self._resume_token: Mapping[str, Any] | None = None
+
+    def follow_changes(self) -> Iterator[None]:
+        """Yields once `entries` is loaded, and after each change. Ends when the family is dropped.
+
+        After an error or a disconnection, another call continues from the last change. If the history no longer has
+        that change, it loads all entries again.
+        """
+        with ignore_missing_database():
+            while True:
+                try:
+                    yield from self._read_stream()
+                except OperationFailure as error:
+                    if error.code != CHANGE_STREAM_HISTORY_LOST:
+                        raise
+                self._resume_token = None
+        self.entries = {}
+
+    def _read_stream(self) -> Iterator[None]:
+        """Returns when the collection is dropped, renamed or replaced by a restore."""
+        with self._collection.watch(full_document="updateLookup", resume_after=self._resume_token) as stream:
+            if self._resume_token is None:
+                # The stream opens first, so that it has every change which this read misses.
+                self.entries = {entry["_id"]: entry for entry in self._collection.find()}
+                self._resume_token = stream.resume_token
+            yield
+            for event in stream:
+                if "documentKey" not in event:
+                    return
+                if entry := event.get("fullDocument"):
+                    self.entries[entry["_id"]] = entry
+                else:
+                    self.entries.pop(event["documentKey"]["_id"], None)
+                self._resume_token = stream.resume_token
+                yield
 
 
 def run_demonstration(application: Pulsewell, first_region: str, second_region: str) -> None:

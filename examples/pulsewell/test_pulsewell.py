@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from pulsewell import Document, Pulsewell
+from pulsewell import Document, JournalReplica, Pulsewell
 from pymongo.database import Database
 from pymongo.errors import OperationFailure
 
@@ -70,6 +70,36 @@ def test_append_concurrently_and_delete_account(application: Pulsewell) -> None:
     assert "user_cy" not in application.client.list_database_names()
     with pytest.raises(PermissionError):
         application.append_entry("cy", "lee", "text")
+
+
+def test_sync_a_journal_across_a_move_and_a_lost_history(application: Pulsewell) -> None:
+    application.create_family("kim", "us-east")
+    application.create_account("hal", "Hal", "us-east")
+    application.join_family("hal", "kim")
+    application.append_entry("hal", "kim", "first")
+    database = application.get_family_database("kim")
+    replica = JournalReplica(database)
+
+    def follow_until(expected_texts: list[str]) -> None:
+        changes = replica.follow_changes()
+        assert any([entry["text"] for entry in replica.entries.values()] == expected_texts for _ in changes)
+
+    follow_until(["first"])
+    application.append_entry("hal", "kim", "second")
+    application.client.admin.command("moveDatabase", database.name, toRegion="eu-west")
+    database.entries.update_one({"text": "first"}, {"$set": {"text": "edited"}})
+    follow_until(["edited", "second"])
+    database.entries.delete_one({"text": "second"})
+    database.command("compact", "entries")
+    follow_until(["edited"])
+
+    changes = replica.follow_changes()
+    next(changes)
+    application.delete_account("hal")
+    next(changes)
+    assert replica.entries == {}
+    application.client.drop_database(database)
+    assert list(changes) == []
 
 
 def test_repeat_account_deletion_with_a_dropped_family(application: Pulsewell) -> None:
