@@ -248,6 +248,19 @@ def test_require_the_read_role_and_end_at_a_revocation(cluster: Cluster, databas
     assert isinstance(error, OperationFailure) and error.code == 13
 
 
+def test_count_streams_events_and_lost_histories(cluster: Cluster, database: Database) -> None:
+    def read_counters() -> list[float]:
+        names = ("streams_opened_total", "stream_events_total", 'failures_total{code="ChangeStreamHistoryLost"}')
+        return [cluster.sum_metric(f"hearthdb_front_{name}", "front") for name in names]
+
+    expected_counts = [count + increase for count, increase in zip(read_counters(), (1, 2, 1), strict=True)]
+    stream = watch_entries(database)
+    database.entries.insert_many([{}, {}])
+    read_events(stream)
+    assert_history_lost(database, start_at_operation_time=Timestamp(1, 0))
+    assert read_counters() == expected_counts
+
+
 def test_refuse_unsupported_scopes(database: Database) -> None:
     with pytest.raises(OperationFailure, match="'allChangesForCluster' is not supported"):
         database.client.watch()

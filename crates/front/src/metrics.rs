@@ -34,6 +34,8 @@ pub struct FrontMetrics {
     pub requests: LocalCounter,
     pub remote_requests: Counter,
     pub redirects: Counter,
+    pub opened_streams: Counter,
+    pub stream_events: Counter,
     pub commits: LocalCounter,
     pub connections: Gauge,
     pub sessions: Gauge,
@@ -55,6 +57,8 @@ impl FrontMetrics {
         Self {
             requests: LocalCounter::new(counter!("hearthdb_front_requests_total")),
             remote_requests: counter!("hearthdb_front_remote_requests_total"),
+            opened_streams: counter!("hearthdb_front_streams_opened_total"),
+            stream_events: counter!("hearthdb_front_stream_events_total"),
             redirects: counter!("hearthdb_front_redirects_total"),
             commits: LocalCounter::new(counter!("hearthdb_front_commits_total")),
             connections: gauge!("hearthdb_front_connections"),

@@ -66,6 +66,8 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("front_requests_total", "Client requests."),
     ("front_sessions", "Transactions that are open or have ended recently."),
     ("front_slow_requests_total", "Requests that took at least front.slow_request_threshold_ms."),
+    ("front_stream_events_total", "Change events in the batches that this front has received for its clients."),
+    ("front_streams_opened_total", "Change streams that were opened or resumed."),
     (
         "front_withheld_requests_total",
         "Statements that were not sent again, because they may have taken down a leader.",

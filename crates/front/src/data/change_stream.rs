@@ -411,6 +411,7 @@ impl StreamRequest {
             );
         }
         (self.database, self.state.position) = (Some(position.get_database()), Some(position));
+        worker.metrics.stream_events.increment(batch.event_count as u64);
         let min_wait = if batch.awaits_commit() { MIN_FURTHER_WAIT } else { Duration::ZERO };
         if let Some(collections) = batch.collections.take() {
             self.state.collections = Arc::new(charge_names(worker, account, collections));
@@ -437,6 +438,7 @@ impl StreamRequest {
         } else if let Err(failure) = self.store_cursor(worker, route.as_ref()) {
             return self.fail_request(worker, context, failure);
         }
+        worker.metrics.opened_streams.increment(self.is_first.into());
         let region_field = route.and_then(|route| worker.build_home_region_field(&route));
         let (request, owner) = (self.exclude_wait(worker.now), charge.map(|charge| (reply.clone(), charge)));
         worker.send_charged_reply(context, &request, &reply, owner, |output| {
