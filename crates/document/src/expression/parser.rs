@@ -46,7 +46,7 @@ impl<'a> VariableDefinitions<'a> {
     }
 
     /// Returns the variables without values, for parsing the expressions that refer to them.
-    pub(crate) fn declare_variables(&self) -> Vec<Variable<'a>> {
+    pub fn declare_variables(&self) -> Vec<Variable<'a>> {
         self.0.iter().map(|(name, _)| (*name, CowValue::MISSING)).collect()
     }
 
@@ -73,7 +73,7 @@ fn check_variable_name(name: &[u8]) -> Result<&[u8]> {
 }
 
 /// Returns the arguments in the order of `names`, of which the first `required_count` must be present.
-pub(crate) fn parse_named_arguments<'a, const COUNT: usize>(
+pub fn parse_named_arguments<'a, const COUNT: usize>(
     operator: &str,
     operand: Value<'a>,
     names: [&str; COUNT],
@@ -178,6 +178,7 @@ impl<'a> Node<'a> {
             "$and" => Self::parse_all(operand.iter_flattened(), scope).map(Self::And),
             "$or" => Self::parse_all(operand.iter_flattened(), scope).map(Self::Or),
             "$ifNull" => Self::parse_positional(name, operand, (2, usize::MAX), scope).map(Self::IfNull),
+            "$meta" => crate::text::check_metadata_name(operand).and_then(|()| Self::parse_call(name, operand, scope)),
             "$cond" | "$switch" => Self::parse_conditional(name, operand, scope),
             "$let" | "$map" | "$filter" | "$reduce" => Self::parse_binding_operator(name, operand, scope),
             _ => Self::parse_call(name, operand, scope),
@@ -249,7 +250,7 @@ impl<'a> Node<'a> {
         let parse_named = |names: &[&str], required_count| {
             let arguments = check_named_arguments(name, operand, names, required_count)?;
             let operands = names.iter().map(|&name| match name {
-                "sortBy" => Ok(Self::Constant(arguments.get(name))),
+                "sortBy" | "method" => Ok(Self::Constant(arguments.get(name))),
                 "onError" | "onNull" if !arguments.get(name).is_missing() => {
                     Ok(Self::Fallback(Box::new(Self::parse(arguments.get(name), scope)?)))
                 }
