@@ -17,12 +17,13 @@ Only the last was built, so the others have no numbers.
 | A ceiling that reads renew too | An idle or full shard would write to serve a read. |
 | A ceiling that only commits renew | Chosen: one row per shard and 100 ms, in a proposal that exists anyway. A read reports at most the applied ceiling, so its time can be old, which is safe. |
 
-The seal of a move has the source's time. A frozen copy still serves reads while other databases advance the source's ceiling, so those
+The seal of a move has the source's time. A frozen copy still serves a stream's reads while other databases advance the source's ceiling, so those
 reads report the copy's own last commit. The lead of 100 ms is added to the wall clock and not to the last time, or each move and failover
 would add it again.
 
 The price is that a time which is too far ahead stays, and follows moves to other shards. Retention would then delay erasure, so the age of
-a commit that is over an hour ahead is that of its capture.
+a commit that is over an hour ahead is that of its capture. Our first version stopped trimming at a commit that the wrong clock had also
+captured. Such a commit now expires with the next one that has a plausible time.
 
 ## Times that the front chooses
 

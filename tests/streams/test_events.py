@@ -125,6 +125,15 @@ def test_record_a_transaction_that_precedes_the_first_stream(database: Database)
     assert read_ids(stream) == [1]
 
 
+def test_report_the_writes_of_out_and_merge(database: Database) -> None:
+    database.sources.insert_one({"_id": 1})
+    database.entries.insert_one({"_id": 0})
+    stream = watch_entries(database)
+    database.sources.aggregate([{"$out": "entries"}])
+    database.sources.aggregate([{"$set": {"mood": 5}}, {"$merge": "entries"}])
+    assert read_ids(stream) == [0, 1, 1]
+
+
 def test_omit_the_events_of_failed_writes(database: Database) -> None:
     database.entries.create_index("key", unique=True)
     database.entries.insert_many([{"_id": 1, "key": 1}, {"_id": 2, "key": 2}])
@@ -264,6 +273,8 @@ def test_count_streams_events_and_lost_histories(cluster: Cluster, database: Dat
 def test_refuse_unsupported_scopes(database: Database) -> None:
     with pytest.raises(OperationFailure, match="'allChangesForCluster' is not supported"):
         database.client.watch()
+    with pytest.raises(OperationFailure, check=lambda error: error.code == 166):
+        database.create_collection("recent", viewOn="entries").watch()
     with pytest.raises(OperationFailure, match="does not exist"):
         database.client[generate_name()].watch()
     with database.client.start_session() as session, pytest.raises(OperationFailure, match="in a transaction"):

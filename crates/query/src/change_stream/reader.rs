@@ -123,6 +123,11 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
     let (request, context) = (decode_row::<ChangeRequest>(request)?, statement.context);
     statement.environment.charge_work(2000 + command.as_bytes().len())?;
     let options = StreamOptions::parse(command, context.database_name)?;
+    if let Some(name) = options.collection_name.filter(|_| request.position.is_none())
+        && statement.borrow_metadata().find_collection(name).is_some_and(|collection| collection.is_view)
+    {
+        return Err(crate::view::build_view_error(name));
+    }
     options.query.with_source(statement, |source| {
         let pipeline = Pipeline::parse(options.stages.iter().copied(), &source.scope)?;
         options.check_stage_names()?;

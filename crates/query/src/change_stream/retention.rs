@@ -40,9 +40,23 @@ impl Statement<'_> {
     /// Like the expiry of a document, this needs the clocks of a majority of the shard's replicas.
     pub(super) fn has_commit_expired(&self, time: CommitTime, commit: &CommitRow) -> bool {
         // Commit times never decrease, so they stay ahead after a wrong clock is corrected. That must not delay erasure.
-        let is_ahead = time.to_unix_ms() > self.context.now_ms.saturating_add(DEFAULT_RETENTION_MS);
-        let time_ms = if is_ahead { commit.batch.time_ms } else { time.to_unix_ms() };
+        let time_ms = if self.is_far_ahead(time.to_unix_ms()) { commit.batch.time_ms } else { time.to_unix_ms() };
         time_ms < self.get_expiry_time_ms() - self.get_retention_ms()
+    }
+
+    fn is_far_ahead(&self, time_ms: i64) -> bool {
+        time_ms > self.context.now_ms.saturating_add(DEFAULT_RETENTION_MS)
+    }
+
+    /// Returns the time of the first commit from `start` to `end` that no wrong clock has captured, if that has expired.
+    fn find_expired_successor(&self, start: CommitTime, end: CommitTime) -> Result<Option<CommitTime>> {
+        let mut expired_time = None;
+        self.keyspace.visit_rows(&mut build_commit_range(start, end), false, 2, |key, value| {
+            let (time, commit) = (decode_commit_key(key), decode_row::<CommitRow>(&value)?);
+            expired_time = self.has_commit_expired(time, &commit).then_some(time);
+            Ok(self.is_far_ahead(commit.batch.time_ms))
+        })?;
+        Ok(expired_time)
     }
 
     fn read_watch_time_ms(&self) -> Result<Option<i64>> {
@@ -81,12 +95,18 @@ impl Statement<'_> {
         let min_total_bytes = row.head.commit.get_total_bytes().saturating_sub(self.context.limits.max_history_bytes);
         let (budget, mut trimmed_key) = (StepBudget::new(self.context.limits.max_step_bytes), None);
         // The range excludes later commits, which must not conflict with this step.
-        let mut range = build_commit_range(CommitTime::default(), row.head.time.get_successor());
+        let end_time = row.head.time.get_successor();
+        let (mut range, mut expired_time) = (build_commit_range(CommitTime::default(), end_time), None);
         self.keyspace.visit_rows(&mut range, false, 2, |key, value| {
             let (time, commit) = (decode_commit_key(key), decode_row::<CommitRow>(&value)?);
             // A commit that exceeds the limit by itself stays until the next one, so that a waiting stream can read it.
             let is_above_limit = commit.previous_bytes < min_total_bytes && time < row.head.time;
-            if !erases_all && !is_above_limit && !self.has_commit_expired(time, &commit) {
+            // A commit of unknown age has expired once a later one has.
+            if !erases_all && !is_above_limit && expired_time < Some(time) && self.is_far_ahead(commit.batch.time_ms) {
+                expired_time = self.find_expired_successor(time, end_time)?.or(expired_time);
+            }
+            let has_expired = Some(time) <= expired_time || self.has_commit_expired(time, &commit);
+            if !erases_all && !is_above_limit && !has_expired {
                 return Ok(false);
             }
             if let Some(key) = trimmed_key.replace(Bytes::copy_from_slice(key)) {

@@ -63,13 +63,13 @@ fn increase_times_across_a_move_to_a_clock_that_is_behind() {
     let (mut session, database) = (Session::new(1), source.database);
     target.context.clock_step_ms = -DAY_MS;
     let write_time = run_timed_write(&mut source, &mut session);
-    start_move(&mut source, &target, 1);
-    let prepared = transfer_until_prepared(&mut source, &mut target, &mut Vec::new(), |_| {});
-    // Another database advances the source's ceiling after the seal.
+    // Another database advances the source's ceiling.
     source.context.clock_step_ms = DAY_MS;
     source.select_database(43);
     source.database = database;
     let read_time = run_timed_read(&mut source);
+    start_move(&mut source, &target, 1);
+    let prepared = transfer_until_prepared(&mut source, &mut target, &mut Vec::new(), |_| {});
     deliver_response(&mut source, prepared);
     target.replace_leader();
     target.route_epoch = 2;
