@@ -34,6 +34,10 @@ use std::time::Duration;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Consecutive failures of one write, other than a full disk, after which the node stops.
 const MAX_WRITE_FAILURES: u32 = 5;
+/// Each proposal costs a message to every follower.
+const MIN_PROPOSAL_INTERVAL: Duration = Duration::from_micros(150);
+/// A write that takes longer indicates a stalled disk, behind which proposals should not accumulate.
+const MAX_OVERLAPPED_WRITE_AGE: Duration = Duration::from_millis(10);
 /// The rate of entry bytes at which writes are spaced by `max_sync_interval`. Lower rates get a proportional interval.
 const FULL_PACING_BYTES_PER_SECOND: f64 = 16e6;
 /// The time constant of the moving average of that rate.
@@ -240,6 +244,14 @@ impl SharedLog {
 
     pub fn is_write_due(&self, now: Instant) -> bool {
         !self.is_write_running() && now >= self.next_write_time
+    }
+
+    /// Returns the interval between the proposals that do not wait for the next write, so that the followers' syncs
+    /// need not follow this node's. Returns `None` while a write fails or stalls.
+    pub fn get_proposal_interval(&self, now: Instant) -> Option<Duration> {
+        let is_healthy =
+            !matches!(self.write_state, WriteState::Failed(_)) && self.get_write_age(now) < MAX_OVERLAPPED_WRITE_AGE;
+        is_healthy.then(|| ((self.next_write_time - self.write_start_time) / 4).max(MIN_PROPOSAL_INTERVAL))
     }
 
     /// Returns how long the oldest frame that is not durable has been in progress.

@@ -31,6 +31,7 @@ pub struct Replication {
     catch_up_reader: CatchUpReader,
     peer_clocks: PeerClocks,
     heartbeat_time: Instant,
+    last_proposal_time: Instant,
     /// At the last `flush`.
     previous_space: DiskSpace,
     /// The parts that a follower had not acknowledged at the last `record_move_part`.
@@ -54,6 +55,7 @@ impl Replication {
         let (catch_up_reader, previous_space, move_parts) = Default::default();
         Ok(Self {
             heartbeat_time: host.now,
+            last_proposal_time: host.now,
             host,
             groups,
             catch_up_reader,
@@ -251,14 +253,17 @@ impl Replication {
 
     /// Appends `data` if this replica still leads in `term`, and returns the entry's index.
     pub fn propose(&mut self, shard: ShardId, term: u64, data: Bytes) -> Result<u64, LeaderError> {
+        self.last_proposal_time = self.host.now;
         let group = self.groups.get_mut(&shard).filter(|group| group.get_serving_term() == Some(term));
         Ok(group.ok_or(LeaderError::NotLeader)?.append_proposal(&mut self.host, data))
     }
 
-    /// Returns whether a `flush` at `now` would start writing a proposal. Until then the caller can add to the proposal
-    /// without delaying it; a job's completion or the deadline from `flush` ends that period.
-    pub fn is_write_due(&self, now: Instant) -> bool {
-        self.host.log.is_write_due(self.host.convert_time(now))
+    /// Returns whether the caller should `propose` now instead of adding to its proposal. If not, a job's completion or
+    /// the deadline from `flush` ends that period at the latest.
+    pub fn is_proposal_due(&self, now: Instant) -> bool {
+        let (log, now) = (&self.host.log, self.host.convert_time(now));
+        log.is_write_due(now)
+            || log.get_proposal_interval(now).is_some_and(|interval| now >= self.last_proposal_time + interval)
     }
 
     /// Returns the next committed entry, which from then on counts as applied.

@@ -433,7 +433,7 @@ impl Worker for StoreWorker {
         let host = &mut self.host;
         self.leaders.fire_timers(context, host, now);
         self.handover.advance_drains(context, host, &mut self.leaders, now);
-        if self.leaders.has_open_batches() && host.replication.is_write_due(now) {
+        if self.leaders.has_open_batches() && host.replication.is_proposal_due(now) {
             self.leaders.propose_open_batches(host);
         }
         self.snapshot_receiver.flush(context, host, now);
