@@ -13,7 +13,13 @@ def read_memory_mib(process_id: int, field: str) -> int:
 def test_store_releases_memory_below_its_budget(cluster: Cluster) -> None:
     notes = cluster.create_database().notes
     notes.insert_one({"text": "x" * 2_000_000, "days": list(range(40))})
-    pipeline: list[dict[str, object]] = [{"$unwind": "$days"}, {"$sort": {"days": -1}}, {"$project": {"days": 1}}]
+    pipeline: list[dict[str, object]] = [
+        {"$unwind": "$days"},
+        # Each document gets its own text, which the sort needs.
+        {"$set": {"text": {"$concat": [{"$toString": "$days"}, "$text"]}}},
+        {"$sort": {"text": -1}},
+        {"$project": {"days": 1}},
+    ]
     assert len(list(notes.aggregate(pipeline))) == 40
 
     def has_released_memory() -> bool:
