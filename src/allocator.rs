@@ -17,8 +17,9 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// The environment variable `_RJEM_MALLOC_CONF` takes precedence.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &c_char = {
-    // The job threads, of which there can be hundreds, share four arenas.
-    let options = c"background_thread:true,max_background_threads:1,dirty_decay_ms:10000,narenas:4,thp:always";
+    // The job threads, of which there can be hundreds, share four arenas. The background thread may sleep for one
+    // decay period before it notices free pages, so they are purged within two.
+    let options = c"background_thread:true,max_background_threads:1,dirty_decay_ms:5000,narenas:4,thp:always";
     // SAFETY: The pointer refers to the first byte of a static string.
     unsafe { &*options.as_ptr() }
 };

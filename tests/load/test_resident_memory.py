@@ -15,10 +15,10 @@ def test_store_releases_memory_below_its_budget(cluster: Cluster) -> None:
     notes.insert_one({"text": "x" * 2_000_000, "days": list(range(40))})
     pipeline: list[dict[str, object]] = [
         {"$unwind": "$days"},
-        # Each document gets its own text, which the sort needs.
+        # Each document gets its own text, which the stage after the sort needs.
         {"$set": {"text": {"$concat": [{"$toString": "$days"}, "$text"]}}},
-        {"$sort": {"text": -1}},
-        {"$project": {"days": 1}},
+        {"$sort": {"days": -1}},
+        {"$project": {"length": {"$strLenBytes": "$text"}}},
     ]
     assert len(list(notes.aggregate(pipeline))) == 40
 
