@@ -152,8 +152,9 @@ impl Regions {
     /// Returns the shard for the next database in `region`, or `None` until its placement has answered.
     pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
+        let index = compute_shard_index(link.assigned_database_count, link.open_shards.len());
         link.assigned_database_count += 1;
-        Some(link.open_shards[link.assigned_database_count % link.open_shards.len()])
+        Some(link.open_shards[index])
     }
 
     /// Sends applied `batches`, or a heartbeat if there are none, to every directory.
@@ -269,5 +270,25 @@ impl Regions {
             self.acknowledged_control_sequence = sequence;
         }
         self.replicated_control_sequences.front().map(|(time, _)| *time)
+    }
+}
+
+/// Visits each shard once per round, and starts each round one shard later. With a fixed order, an application that creates
+/// three databases per user would have all those of one kind, and so their load, on one of three stores.
+fn compute_shard_index(assigned_database_count: usize, shard_count: usize) -> usize {
+    (assigned_database_count + 1 + assigned_database_count / shard_count) % shard_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spread_every_nth_database_over_all_shards() {
+        for stride in [1, 2, 3, 6] {
+            let mut counts = [0; 6];
+            (0..36).for_each(|index| counts[compute_shard_index(index * stride, 6)] += 1);
+            assert_eq!(counts, [6; 6], "stride={stride}");
+        }
     }
 }
