@@ -58,3 +58,27 @@ So the excess appears to be freed memory that neither a short delay nor the purg
 We suspected that thread's rising
 threshold, which the third row refutes; that change was dropped. The next suspect is pages that belong to other threads'
 heaps. Changing the delay at run time is not an option, because `mi_option_set` is not thread safe.
+
+## jemalloc
+
+Stores then purged at once, which cost a page fault per transaction. Five alternating runs of each variant, saturated on 3 shared
+cores with 6,000 databases, of which two were profiled:
+
+| Variant | Page faults per transaction | Peak of a store, MiB | The allocator and faults in the profile |
+| --- | --- | --- | --- |
+| mimalloc behind our thread cache, purging at once | 1.0 to 1.5 | 299 to 311 | 5.3%, 6.2% |
+| The same, purging after 60 s | 0.02 to 0.11 | 400 to 404 | 4.6%, 4.7% |
+| jemalloc, purging on its background thread after 10 s | 0.17 to 0.21 | 265 to 274 | 3.3%, 3.8% |
+
+The rates were 6,400 to 8,600/s for all three, which is the host's noise. So the purge explains little of the fall since 0.1.0. The shares
+come from matching symbol names, and miss inlined code.
+
+We took jemalloc for its memory, and deleted our thread cache. Beside six expensive tenants for 360 s on 3 cores, stores with a budget of
+2 GiB peaked at 1,481 to 2,064 MiB, without an election or a bystander error. The bystanders' p99 was 31 ms, above the script's limit.
+
+- The background thread can sleep for a whole period before it notices free pages: a sort's 80 MB stayed for 6 s before they began to
+  go. So the period is 5 s.
+- Full caches reach the budget, so the early purge starts at 9/8 of it. `wide` peaks at 2,050 to 2,097 MiB.
+- Turning off huge pages, or the delayed purge, changed neither saturation nor p99 beyond the noise, in one cluster each.
+- On a busy host the first touch of a huge page appears to stall a worker for 10 ms. A prefaulted reserve, as in `f13234e`, was not
+  ported: an idle host had steps with about a hundred such faults, the generator's included, and no iteration above 5 ms.
