@@ -56,7 +56,7 @@ With one thread each it was 96 to 100% busy under high load, and the others 78 t
 
 Leaders and databases were spread evenly. But the catalog assigned shards in a fixed order, so every third database had the same
 leader, and the generator's busiest databases are those with a multiple of three as their number. In a run on 800 databases, that store
-made 59% of the commits. An application that creates three databases per user would see the same. Each round of assignments now
-starts one shard later. All figures above precede that change.
+made 59% of the commits. An application that creates three databases per user would see the same. Starting each round of assignments one shard later
+gave the three stores 32%, 33% and 35%. That still fails for every 18th database, so a round now starts at a hash of its number. All figures above precede that change.
 
 Balancing still counts leaders and ignores their load.

@@ -273,22 +273,40 @@ impl Regions {
     }
 }
 
-/// Visits each shard once per round, and starts each round one shard later. With a fixed order, an application that creates
-/// three databases per user would have all those of one kind, and so their load, on one of three stores.
+/// Visits each shard once per round, and starts each round at a pseudorandom shard. With a fixed order, an application that
+/// creates three databases per user would have all those of one kind, and so their load, on one of three stores.
 fn compute_shard_index(assigned_database_count: usize, shard_count: usize) -> usize {
-    (assigned_database_count + 1 + assigned_database_count / shard_count) % shard_count
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix_bits = |value: u64| (value ^ (value >> 32)).wrapping_mul(MULTIPLIER);
+    let round = (assigned_database_count / shard_count) as u64;
+    let offset = (mix_bits(mix_bits(round)) >> 32) as usize;
+    (assigned_database_count + 1 + offset) % shard_count
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn count_databases(shard_count: usize, stride: usize, database_count: usize) -> Vec<usize> {
+        let mut counts = vec![0; shard_count];
+        (0..database_count).for_each(|index| counts[compute_shard_index(index * stride, shard_count)] += 1);
+        counts
+    }
+
+    #[test]
+    fn assign_each_shard_once_per_round() {
+        for round_count in 1..20 {
+            assert_eq!(count_databases(6, 1, 6 * round_count), [round_count; 6]);
+        }
+    }
+
     #[test]
     fn spread_every_nth_database_over_all_shards() {
-        for stride in [1, 2, 3, 6] {
-            let mut counts = [0; 6];
-            (0..36).for_each(|index| counts[compute_shard_index(index * stride, 6)] += 1);
-            assert_eq!(counts, [6; 6], "stride={stride}");
+        for (shard_count, stride) in
+            [6, 12, 16].into_iter().flat_map(|count| (2..=144).map(move |stride| (count, stride)))
+        {
+            let counts = count_databases(shard_count, stride, 1000 * shard_count);
+            assert!(counts.iter().all(|count| (850..1150).contains(count)), "stride={stride} counts={counts:?}");
         }
     }
 }
