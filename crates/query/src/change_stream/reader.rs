@@ -117,6 +117,11 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
     options.query.with_source(statement, |source| {
         let pipeline = Pipeline::parse(options.stages.iter().copied(), &source.scope)?;
         options.check_stage_names()?;
+        if let (Some(name), None) = (options.collection_name, request.position)
+            && statement.borrow_metadata().find_collection(name).is_some_and(|collection| collection.is_view)
+        {
+            return Err(crate::view::build_view_error(name));
+        }
         let from_time = |time| ResumeToken::from_time(time, request.database, context.database_name);
         let position = request.position.or(match options.start {
             StreamStart::Now => None,
