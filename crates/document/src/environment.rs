@@ -12,7 +12,7 @@ use std::cmp::Ordering;
 
 use crate::collation::count_combining_mark_pairs;
 use crate::comparison::compare_metered;
-use crate::expression::ArrayOffsets;
+use crate::expression::{ArrayOffsets, RepeatedBytes};
 use crate::key_encoding::{KeyBuffer, append_integer_key, append_key_metered};
 use crate::{Collation, MAX_COMMAND_DEPTH, RegexCache, Result, TextScore, Value};
 
@@ -68,6 +68,7 @@ pub struct Environment<'a> {
     pub geo_distance: Cell<f64>,
     /// See `Pipeline::run_nested`.
     pub(crate) nested_stage_count: Cell<usize>,
+    pub(crate) repeated_bytes: RefCell<RepeatedBytes>,
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
     meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
@@ -102,6 +103,7 @@ impl<'a> Environment<'a> {
             text_score: Cell::default(),
             geo_distance: Cell::default(),
             nested_stage_count: Cell::new(0),
+            repeated_bytes: RefCell::default(),
             regex_cache,
             meter,
             unreported_work_ns: Cell::new(0),

@@ -24,7 +24,7 @@ use crate::filter::{try_all, try_any};
 use crate::path::follow_path;
 use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
 pub use analysis::FieldComparison;
-pub(crate) use array_offsets::ArrayOffsets;
+pub(crate) use array_offsets::{ArrayOffsets, RepeatedBytes};
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};

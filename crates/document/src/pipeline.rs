@@ -13,12 +13,14 @@ mod lookup;
 mod optimizer;
 mod parser;
 mod stream;
+mod unwind;
 mod window;
 
 use bytes::Bytes;
 pub use stream::{PipelineStream, StreamPosition};
+use unwind::Unwind;
 
-use crate::path::{get_nested_field, set_nested_field};
+use crate::path::set_nested_field;
 use crate::{
     Document, Expression, Filter, KeyPattern, Projection, RequiredFields, Result, Scope, Sorter, TextScore, Value,
     Writer,
@@ -94,6 +96,8 @@ pub enum GroupRepresentative {
     Any,
     First,
     Last,
+    /// The first, in place of each document of the group.
+    Repeated,
 }
 
 /// Gives `$lookup` and `$unionWith` access to the database's collections.
@@ -142,12 +146,6 @@ enum Transform<'a> {
     StoreDistance(&'a [u8], f64),
     /// Inserted by the optimizer.
     Prune(RequiredFields<'a>),
-}
-
-struct Unwind<'a> {
-    path: &'a [u8],
-    index_path: Option<&'a [u8]>,
-    preserves_empty: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -281,38 +279,5 @@ impl Transform<'_> {
             },
         }
         finish_document(writer.into_bytes(), scope)
-    }
-}
-
-impl Unwind<'_> {
-    fn apply(&self, document: Document<'_>, scope: &Scope<'_>, sink: &mut DocumentSink<'_>) -> Result<bool> {
-        let mut memory = scope.environment.create_reservation();
-        memory.grow(document.as_bytes().len())?;
-        scope.environment.charge_work(document.as_bytes().len() / 32)?;
-        let value = get_nested_field(document, self.path);
-        let other_bytes = document.as_bytes().len() - value.get_payload_bytes();
-        let mut emit_document = |element: Option<Value<'_>>, index: Value<'_>| {
-            let output_bytes =
-                element.map_or(document.as_bytes().len(), |element| other_bytes + element.get_payload_bytes());
-            scope.environment.prepare_copy(output_bytes + self.path.len())?;
-            let mut bytes = element
-                .map_or_else(|| document.as_bytes().to_vec(), |element| set_nested_field(document, self.path, element));
-            if let Some(index_path) = self.index_path {
-                bytes = set_nested_field(Document::new(&bytes), index_path, index);
-            }
-            // Only a dotted `index_path` can make the output deeper than the input, and the check visits every value.
-            match self.index_path.is_some_and(|path| path.contains(&b'.')) {
-                true => sink(finish_document(bytes, scope)?),
-                false => sink(crate::writer::trim_capacity(bytes).into()),
-            }
-        };
-        match value {
-            Value::Array(Document::EMPTY) if self.preserves_empty => emit_document(Some(Value::Missing), Value::Null),
-            Value::Array(array) => crate::filter::try_all(array.iter_values().zip(0i64..), |(element, index)| {
-                emit_document(Some(element), index.into())
-            }),
-            value if value.is_nullish() && !self.preserves_empty => Ok(true),
-            _ => emit_document(None, Value::Null),
-        }
     }
 }

@@ -16,6 +16,8 @@ pub struct Projection<'a> {
     root: Node<'a>,
     /// The path before `.$`.
     positional_path: Option<&'a [u8]>,
+    /// Other fields of the input need not be copied to the output.
+    output_fields: RequiredFields<'a>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +73,7 @@ impl<'a, 's> Parser<'a, 's> {
         if mode == Mode::Include && root.find_action(b"_id").is_none() {
             root.children.push((b"_id", Action::Include));
         }
-        Ok(Projection { mode, root, positional_path: parser.positional_path })
+        Ok(Projection { mode, root, positional_path: parser.positional_path, output_fields: RequiredFields::ALL })
     }
 
     fn add_fields(
@@ -249,6 +251,11 @@ impl<'a> Projection<'a> {
         self.mode == Mode::Include
     }
 
+    /// Lets the output omit the large top-level fields that the projection does not name and `fields` does not need.
+    pub(crate) fn restrict_output(&mut self, fields: RequiredFields<'a>) {
+        self.output_fields = fields;
+    }
+
     /// Visits the paths that an inclusion copies, and those that expressions read. See `Expression::visit_paths`.
     pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
         let is_copied =
@@ -276,6 +283,7 @@ impl<'a> Projection<'a> {
         scope.environment.prepare_copy(root.as_bytes().len())?;
         let mut projector = Projector {
             mode: self.mode,
+            output_fields: &self.output_fields,
             root,
             scope,
             start_bytes: writer.get_size_bytes(),
@@ -307,6 +315,7 @@ impl<'a> Projection<'a> {
 
 struct Projector<'a> {
     mode: Mode,
+    output_fields: &'a RequiredFields<'a>,
     root: Document<'a>,
     scope: &'a Scope<'a>,
     writer: &'a mut Writer,
@@ -318,11 +327,13 @@ struct Projector<'a> {
 
 impl Projector<'_> {
     fn write_fields(&mut self, node: &Node<'_>, document: Document<'_>) -> Result<()> {
+        let is_root = std::ptr::eq(document.as_bytes(), self.root.as_bytes());
         for element in document.iter_elements() {
             self.scope.environment.charge_work(10 + node.children.len() * (2 + element.name.len() / 32))?;
             match node.find_action(element.name) {
                 None | Some(Action::Compute(_)) if self.mode == Mode::Include => {}
                 Some(Action::ElementMatch(_)) if self.mode == Mode::Include => {}
+                None if is_root && self.output_fields.can_omit_field(element, self.scope)? => {}
                 None | Some(Action::Include) => self.writer.append_element(element),
                 Some(Action::Exclude) => {}
                 Some(action) => self.write_field(element.name, element.get_value(), action)?,

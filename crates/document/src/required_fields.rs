@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::path::strip_ancestor;
 use crate::writer::trim_capacity;
-use crate::{Document, Result, Scope, Value, Writer};
+use crate::{Document, Element, Result, Scope, Value, Writer};
 
 /// Bounds the comparisons per field of a document. With more paths, all fields count as required.
 const MAX_PATH_COUNT: usize = 64;
@@ -47,6 +47,14 @@ impl<'a> RequiredFields<'a> {
 
     pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>) -> Result<bool> {
         self.0.as_ref().map_or(Ok(false), |paths| crate::filter::try_all(paths, |path| visit(path)))
+    }
+
+    /// Returns whether no path starts with the top-level `element`, and omitting it saves time.
+    #[inline]
+    pub(crate) fn can_omit_field(&self, element: Element<'_>, scope: &Scope<'_>) -> Result<bool> {
+        let Some(paths) = self.0.as_ref().filter(|_| element.bytes.len() >= MIN_PRUNED_BYTES) else { return Ok(false) };
+        scope.environment.charge_work(paths.len() * (4 + element.name.len() / 16))?;
+        Ok(paths.iter().all(|path| *path != element.name && strip_ancestor(path, element.name).is_none()))
     }
 
     /// Returns a copy of `document` with at least the required fields, or `None` if `document` itself should be used.

@@ -32,6 +32,10 @@ impl<'a, T> Sorter<'a, T> {
         Self { environment, limit, entries: Vec::new(), has_threshold: false, memory: environment.create_reservation() }
     }
 
+    pub(crate) fn get_limit(&self) -> usize {
+        self.limit
+    }
+
     /// Returns false if `push` would discard an item with `key`.
     pub fn accepts_key(&self, key: &KeyBuffer) -> bool {
         self.limit > 0 && !(self.has_threshold && *key >= self.entries[self.limit - 1].0)

@@ -70,7 +70,12 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
 pub(crate) fn run_command(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let name = get_command_name(command);
     match find_command(name) {
-        Some(entry) if !statement.context.in_transaction => (entry.handler)(statement, command),
+        Some(entry) if !statement.context.in_transaction => {
+            if entry.class == CommandClass::Read && (name != b"aggregate" || find_output_stage(command).is_none()) {
+                statement.keyspace.allow_read_ahead();
+            }
+            (entry.handler)(statement, command)
+        }
         Some(entry) if entry.is_allowed_in_transaction => {
             let output = (entry.handler)(statement, command)?;
             Ok(StatementOutput { may_report_indexes: may_report_indexes(command), ..output })

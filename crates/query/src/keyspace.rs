@@ -13,6 +13,8 @@
 //! Collections and indexes share one range of ids. The prefix of an id below 0xC0 is that byte, and any other has
 //! two bytes.
 
+mod read_ahead;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
 use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, ResourceMeter, Result};
+use read_ahead::ReadAhead;
 
 use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
@@ -101,11 +104,23 @@ pub(crate) struct Keyspace<'a> {
     access: RefCell<&'a mut dyn KeyValueAccess>,
     is_interrupted: Cell<bool>,
     has_written: Cell<bool>,
+    read_ahead: RefCell<Option<ReadAhead>>,
 }
 
 impl<'a> Keyspace<'a> {
     pub fn new(access: &'a mut dyn KeyValueAccess) -> Self {
-        Self { access: RefCell::new(access), is_interrupted: Cell::new(false), has_written: Cell::new(false) }
+        Self {
+            access: RefCell::new(access),
+            is_interrupted: Cell::new(false),
+            has_written: Cell::new(false),
+            read_ahead: RefCell::new(None),
+        }
+    }
+
+    /// Lets `get` read more rows than it returns. The statement must be outside a transaction, and write no more data.
+    #[inline]
+    pub fn allow_read_ahead(&self) {
+        self.read_ahead.replace(Some(ReadAhead::default()));
     }
 
     /// Returns whether `put` or `delete` has run since the previous call.
@@ -132,7 +147,10 @@ impl<'a> Keyspace<'a> {
     #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.call_access(|access| {
-            let result = access.get(truncate_key(key));
+            let result = match &mut *self.read_ahead.borrow_mut() {
+                Some(read_ahead) if is_data_key(key) && key.len() <= MAX_KEY_BYTES => read_ahead.read_row(access, key),
+                _ => access.get(truncate_key(key)),
+            };
             if matches!(&result, Ok(Some(value)) if value.len() > MAX_NONBLOCKING_INPUT_BYTES) {
                 access.begin_blocking_call()?;
             }
@@ -164,6 +182,7 @@ impl<'a> Keyspace<'a> {
     }
 
     pub fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
+        debug_assert!(self.read_ahead.borrow().is_none() || !is_data_key(&key), "`put` follows `allow_read_ahead`");
         self.has_written.set(true);
         self.call_access(|access| access.put(key, value))
     }

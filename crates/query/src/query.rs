@@ -208,10 +208,12 @@ impl<'s, 'a> Source<'s, 'a> {
         scan.needs_documents = !pipeline.ignores_documents();
         if let Some((path, representative)) = representative
             && scan.omit_repetitions(self, path)
-            && representative == GroupRepresentative::Last
         {
-            scan.reverse_order();
-            pipeline.reverse_group_input();
+            scan.replaces_repetitions = representative == GroupRepresentative::Repeated;
+            if representative == GroupRepresentative::Last {
+                scan.reverse_order();
+                pipeline.reverse_group_input();
+            }
         }
         Ok(scan)
     }

@@ -31,6 +31,8 @@ pub(crate) struct Scan {
     pub stream_position: Option<Box<StreamPosition>>,
     /// Unless it is 0, only the first document with the same values in this many fields of the index is needed.
     distinct_field_count: usize,
+    /// The scan yields that first document again in place of each later one, instead of omitting those.
+    pub replaces_repetitions: bool,
     remaining_skip: usize,
     remaining_limit: usize,
     /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
@@ -49,6 +51,7 @@ impl Scan {
             examined_document_count: 0,
             stream_position: None,
             distinct_field_count: 0,
+            replaces_repetitions: false,
             remaining_skip: selection.skip,
             remaining_limit: selection.limit,
             visited_keys: None,
@@ -182,9 +185,14 @@ impl Scan {
             self.plan.ranges.truncate(self.plan.ranges.len().saturating_sub(count));
             memory.resize(self.plan.get_range_bytes())?;
         }
-        let distinct_index = if self.distinct_field_count > 0 { self.find_current_index(source) } else { None };
+        // Only its own document shows whether an entry of an inexact plan counts.
+        let has_repetitions =
+            self.distinct_field_count > 0 && (!self.replaces_repetitions || (self.plan.is_exact && !self.is_resumed));
+        let distinct_index = if has_repetitions { self.find_current_index(source) } else { None };
         let mut repetitions = distinct_index.map(|index| Repetitions::new(index, self.distinct_field_count));
-        let expected_count = if repetitions.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
+        let omits_repetitions = repetitions.is_some() && !self.replaces_repetitions;
+        let mut previous_document = Bytes::new();
+        let expected_count = if omits_repetitions { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
         let range_index = self.plan.ranges.len().saturating_sub(1);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
@@ -203,7 +211,11 @@ impl Scan {
                 scope.environment.charge_work(10)?;
                 if let Some(continues) = repetitions.as_mut().and_then(|repetitions| repetitions.omit_entry(key)) {
                     self.examined_key_count += 1;
-                    return Ok(continues);
+                    if omits_repetitions {
+                        return Ok(continues);
+                    }
+                    accepts_more = sink(previous_document.clone())?;
+                    return Ok(accepts_more);
                 }
                 if self.plan.has_duplicates {
                     let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
@@ -247,12 +259,15 @@ impl Scan {
                 self.remaining_limit -= 1;
                 if let Some(repetitions) = &mut repetitions {
                     repetitions.record_document(key, Document::new(&document), scope)?;
+                    previous_document = document.clone();
                 }
                 accepts_more = sink(document)?;
                 Ok(accepts_more && self.remaining_limit > 0)
             })?;
         if !has_more_rows
-            || repetitions.is_some_and(|repetitions| !repetitions.seek_past_prefix(range, self.plan.is_reverse))
+            || repetitions
+                .filter(|_| omits_repetitions)
+                .is_some_and(|repetitions| !repetitions.seek_past_prefix(range, self.plan.is_reverse))
         {
             self.plan.ranges.pop();
         }

@@ -7,7 +7,7 @@ use super::densify::DensifyInput;
 use super::group::Groups;
 use super::lookup::JoinStrategy;
 use super::{
-    Context, DocumentSink, Pipeline, ScoredDocument, Stage, Transform, emit_scored_documents, finish_document,
+    Context, DocumentSink, Pipeline, ScoredDocument, Stage, Transform, Unwind, emit_scored_documents, finish_document,
 };
 use crate::filter::try_all;
 use crate::key_encoding::KeyBuffer;
@@ -137,7 +137,7 @@ fn push_document<'s>(
             drop(document);
             emit(output)?
         }
-        (Stage::Unwind(unwind), _) => unwind.apply(Document::new(&document), scope, &mut emit)?,
+        (Stage::Unwind(unwind), _) => unwind_document(unwind, Document::new(&document), later_steps, context, sink)?,
         (stage, State::Count(count)) => {
             *count += 1;
             match *stage {
@@ -151,6 +151,48 @@ fn push_document<'s>(
     };
     step.is_closed = !accepts_more;
     Ok(accepts_more)
+}
+
+/// A `$sort` copies each document that is among the first so far, which can be every output of `unwind`. So before a sort
+/// with a limit, a first pass over large outputs selects the elements that can be within the limit.
+#[inline(never)]
+fn unwind_document<'s>(
+    unwind: &Unwind<'_>,
+    document: Document<'_>,
+    later_steps: &mut [Step<'s>],
+    context: Context<'s>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<bool> {
+    let scope = context.scope;
+    let (filter, remaining_steps) = match later_steps {
+        [Step { stage: Stage::Match(filter), .. }, remaining_steps @ ..] => (Some(filter), remaining_steps),
+        _ => (None, &mut *later_steps),
+    };
+    let next_step = remaining_steps.iter().find(|step| !matches!(step.stage, Stage::Transform(Transform::Prune(_))));
+    let (sort, limit, array) = match next_step {
+        Some(Step { stage: Stage::Sort(sort), state: State::Sort(sorter), .. })
+            if sorter.get_limit() < usize::MAX
+                && let Some(array) = unwind.find_array_with_shared_outputs(document) =>
+        {
+            (sort, sorter.get_limit(), array)
+        }
+        _ => return unwind.apply(document, scope, &mut |output| push_document(later_steps, output, context, sink)),
+    };
+    let (mut memory, mut sorter, mut index) =
+        (scope.environment.create_reservation(), Sorter::new(scope.environment, limit), 0);
+    // An element takes at least 3 bytes, and has a flag.
+    memory.grow(document.as_bytes().len() + array.as_bytes().len() / 3)?;
+    unwind.emit_shared_outputs(document, array, &mut |_| true, scope, &mut |output| {
+        if filter.map_or(Ok(true), |filter| filter.matches_document(Document::new(&output), scope))? {
+            sorter.push(sort.build_sort_key(Document::new(&output), scope)?, index, 0)?;
+        }
+        index += 1;
+        Ok(true)
+    })?;
+    let mut is_selected = vec![false; index];
+    sorter.into_sorted()?.for_each(|index| is_selected[index] = true);
+    let emit = &mut |output| push_document(remaining_steps, output, context, sink);
+    unwind.emit_shared_outputs(document, array, &mut |index| is_selected[index], scope, emit)
 }
 
 /// Discards the `input` on which `stage`, a transform or a `$lookup`, has failed, if a later stage would discard any output
@@ -224,8 +266,10 @@ impl<'s> Step<'s> {
                     Stage::Sort(sort) => sort.build_sort_key(Document::new(&document), scope)?,
                     _ => KeyBuffer::from_slice(&scope.environment.generate_random().to_be_bytes()),
                 };
-                let size_bytes = document.len();
-                sorter.push(key, (crate::detach_document(document), scope.environment.text_score.get()), size_bytes)?;
+                if sorter.accepts_key(&key) {
+                    let (size_bytes, score) = (document.len(), scope.environment.text_score.get());
+                    sorter.push(key, (crate::detach_document(document), score), size_bytes)?;
+                }
             }
             (Stage::Group(group), State::Group(groups)) => group.add_document(groups, Document::new(&document))?,
             (Stage::Window(window), State::Window(sorter)) => window.add_document(sorter, document, scope)?,

@@ -138,6 +138,7 @@ impl<'a> Group<'a> {
             _ if self.fields.is_empty() => GroupRepresentative::Any,
             _ if has_only(Function::First) => GroupRepresentative::First,
             _ if has_only(Function::Last) => GroupRepresentative::Last,
+            _ if self.fields.iter().all(|field| field.1.ignores_documents()) => GroupRepresentative::Repeated,
             _ => return None,
         };
         Some((self.key.get_field_path()?, representative))

@@ -215,6 +215,8 @@ impl<'a> Stage<'a> {
         };
         if builds_new_documents {
             *fields = RequiredFields::NONE;
+        } else if let Self::Transform(Transform::Project(projection)) = self {
+            projection.restrict_output(fields.clone());
         }
         match self {
             Self::Match(filter) => fields.add_paths(|visit| filter.visit_paths(visit, scope)),
