@@ -53,4 +53,3 @@ and the client shared three cores of a loaded machine. Each row depends on the o
 ## Not done
 
 - **Covered projections.** A key does not tell `1` from `1.0`, or null from a missing field, so the document is fetched.
-- **Shared documents.** `$unwind` still copies the fields that later stages read. Indexing a second long array after it is quadratic.

@@ -79,3 +79,9 @@ def test_cycle_through_a_lookup_fails(database: Database) -> None:
     database.command("create", "loop", viewOn="checkins", pipeline=[{"$unionWith": "loop"}])
     with expect_error(165, "cycle"):
         database.loop.count_documents({})
+
+
+def test_change_stream_on_a_view_fails(database: Database) -> None:
+    database.command("create", "totals", viewOn="checkins", pipeline=TOTALS)
+    with expect_error(166, "is a view"):
+        database.totals.watch()
