@@ -38,7 +38,6 @@ pub(crate) struct Route {
     pub probe_scope: ProbeScope,
     /// Calls that may hold a response that awaits confirmation.
     pub unconfirmed_calls: Vec<CallId>,
-    pub queue_delay_us: u32,
     last_probe_id: u64,
     last_probed_nodes: NodeList,
     max_observed_term: u64,
@@ -60,7 +59,6 @@ impl Route {
             voters: candidates,
             probe_scope: ProbeScope::None,
             unconfirmed_calls: Vec::new(),
-            queue_delay_us: 0,
             last_probe_id: 0,
             last_probed_nodes: NodeList::new(),
             max_observed_term: 0,
