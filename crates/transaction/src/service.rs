@@ -406,7 +406,8 @@ impl ShardService for DataService {
         }
         self.sweep.handle_timer(context, self.resources.0.limits.purge_period);
         let due_visit = self.sweep.take_due_visit(context);
-        self.visit_databases(context, due_visit);
+        let backlog_visits = self.sweep.take_backlog_visits(context);
+        self.visit_databases(context, due_visit.into_iter().chain(backlog_visits));
         if self.state.is_draining {
             self.check_drain(context);
         }

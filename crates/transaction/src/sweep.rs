@@ -12,7 +12,7 @@ use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// No database has this keyspace, because their ids start with a term above 0. Keyspace 1 has the schema reports.
@@ -32,6 +32,8 @@ const MAX_SCHEDULED_VISIT_COUNT: usize = 100_000;
 /// Scheduled times are multiples of this, so that a database that is often idle has one entry.
 const VISIT_GRANULARITY_MICROS: u64 = 5_000_000;
 const VISIT_INTERVAL: Duration = Duration::from_millis(2);
+/// Each `VISIT_INTERVAL` visits this fraction of the backlog of steps, which therefore ends within about a step.
+const BACKLOG_DIVISOR: usize = 128;
 
 /// Stored, so that the next leader continues the pass.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,9 @@ pub(crate) struct Sweep {
     /// The highest value of the wall clock minus the monotonic one, so that a backward step postpones no pass.
     clock_offset_ms: i64,
     scheduled_visits: BTreeSet<(Instant, DatabaseId)>,
+    /// The databases of finished steps that have yet to be visited.
+    backlog: VecDeque<DatabaseId>,
+    next_backlog_visit_at: Instant,
     has_visited_partial_copies: bool,
 }
 
@@ -94,6 +99,19 @@ impl Sweep {
             context.set_timer((*time).max(now + VISIT_INTERVAL));
         }
         due.map(|(_, database)| database)
+    }
+
+    /// Returns a few databases of the latest steps. A visit reads from storage, so a whole step would stall the thread.
+    pub fn take_backlog_visits(&mut self, context: &mut dyn LeaderContext) -> Vec<DatabaseId> {
+        let (now, mut databases) = (context.get_time(), Vec::new());
+        if now >= self.next_backlog_visit_at && !self.backlog.is_empty() {
+            self.next_backlog_visit_at = now + VISIT_INTERVAL;
+            databases.extend(self.backlog.drain(..self.backlog.len().div_ceil(BACKLOG_DIVISOR)));
+        }
+        if !self.backlog.is_empty() {
+            context.set_timer(self.next_backlog_visit_at);
+        }
+        databases
     }
 
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, period: Duration) {
@@ -139,7 +157,8 @@ impl Sweep {
         }
         (self.next_step_at, self.job) = (context.get_time() + delay, None);
         context.set_timer(self.next_step_at);
-        databases
+        self.backlog.extend(databases);
+        self.take_backlog_visits(context)
     }
 }
 
