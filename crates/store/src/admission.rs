@@ -53,6 +53,8 @@ pub(crate) struct StoreAdmission {
     current_requests: RequestCounts,
     /// The request and database counts of the two latest iterations that have run a request.
     previous_counts: [(usize, usize); 2],
+    /// The previous iteration, which the queue delay describes, has run a request.
+    has_previous_requests: bool,
     next_control_time: Instant,
     waiters: Gauge,
     published_waiter_count: usize,
@@ -73,6 +75,7 @@ impl StoreAdmission {
             max_waiting_bytes: MIN_QUEUE_LIMIT_BYTES.max(budget_bytes / QUEUE_BUDGET_DIVISOR),
             current_requests: RequestCounts::default(),
             previous_counts: Default::default(),
+            has_previous_requests: false,
             next_control_time: Instant::default(),
             waiters: gauge!("hearthdb_store_admission_waiters"),
             published_waiter_count: 0,
@@ -124,7 +127,7 @@ impl StoreAdmission {
     /// Called once at the end of each iteration. Returns the verdicts of the requests whose wait has ended.
     pub fn poll_verdicts(&mut self, now: Instant, queue_delay: Duration) -> Vec<Verdict> {
         let [newer, older] = self.previous_counts;
-        let queue_delay = (self.current_requests.build_load(None).request_count > 0).then_some(queue_delay);
+        let queue_delay = self.has_previous_requests.then_some(queue_delay);
         let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count: newer.1.max(older.1) };
         let mut verdicts = Vec::new();
         for client in self.control.poll_admitted(now, load) {
@@ -141,7 +144,8 @@ impl StoreAdmission {
             self.waiters.increment(waiter_count as f64 - previous_count as f64);
         }
         let Load { request_count, database_count, .. } = self.current_requests.build_load(None);
-        if request_count > 0 {
+        self.has_previous_requests = request_count > 0;
+        if self.has_previous_requests {
             self.previous_counts = [(request_count, database_count), newer];
             self.current_requests.remove_all();
         }

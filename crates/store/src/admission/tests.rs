@@ -149,17 +149,24 @@ fn return_the_callers_of_a_shard_that_is_no_longer_led() {
 }
 
 #[test]
-fn keep_queue_memory_for_other_databases() {
+fn bound_the_queue_memory_and_keep_half_for_databases_without_a_waiting_request() {
     let mut model = Model::start_backlog();
-    let refusal = (1 << 40..).find_map(|serial| {
-        let mut client = build_read(serial, 60 << 10);
-        client.request.database = DatabaseId(0);
-        match model.submit_request(client, Some(0)) {
-            Verdict::Refuse(_, response) => Some(response),
-            _ => None,
-        }
-    });
-    assert!(matches!(refusal, Some(DataResponse::Overloaded)), "{refusal:?}");
-    assert!(model.admission.waiting_bytes < model.admission.max_waiting_bytes / 2 + (64 << 10));
-    assert!(matches!(model.submit_request(build_read(1 << 50, 100), Some(0)), Verdict::Wait));
+    let max_bytes = model.admission.max_waiting_bytes;
+    let mut serials = 1 << 40..;
+    // Each database sends `request_count` requests, which are too few to make it concurrent.
+    let mut fill_queue = |request_count: u64| {
+        let refusal = serials.by_ref().take(4096).find_map(|serial| {
+            let mut client = build_read(serial, 60 << 10);
+            client.request.database = DatabaseId(serial - serial % request_count);
+            match model.submit_request(client, Some(0)) {
+                Verdict::Refuse(_, response) => Some(response),
+                _ => None,
+            }
+        });
+        (refusal, model.admission.waiting_bytes * 100 / max_bytes)
+    };
+    let result = fill_queue(2);
+    assert!(matches!(result, (Some(DataResponse::Overloaded), 50)), "{result:?}");
+    let result = fill_queue(1);
+    assert!(matches!(result, (Some(DataResponse::WorkerOverloaded), 100)), "{result:?}");
 }
