@@ -31,7 +31,7 @@ impl Reader {
         read: impl Fn(ReadMode) -> ReadResult + Send + 'static,
     ) {
         match read(ReadMode::NonBlocking) {
-            Err(ReadError::WouldBlock) => {
+            Err(ReadError::WouldBlock | ReadError::Pending) => {
                 self.spawn_job(context, caller, Job::new(JobClass::Read, move || read(ReadMode::Blocking)));
             }
             result => send_result(context, caller, result),

@@ -122,6 +122,7 @@ impl ShardDirectory {
     pub fn report_error(&self, error: StorageError) -> ReadError {
         match error {
             StorageError::WouldBlock => ReadError::WouldBlock,
+            StorageError::Pending => ReadError::Pending,
             StorageError::Exhausted(error) => ReadError::Unavailable(error.to_string()),
             StorageError::Damaged(reason) => {
                 self.damage.get_or_init(|| reason.clone());

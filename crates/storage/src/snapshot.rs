@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
-    /// For a worker's thread: fails with `WouldBlock` instead of waiting for the disk, decompressing more than 512 KiB
+    /// For a worker's thread: fails with `Pending` or `WouldBlock` instead of waiting for the disk,
+    /// decompressing more than 512 KiB
     /// of one run, or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
     NonBlocking,
     /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
@@ -16,6 +17,9 @@ pub enum ReadMode {
 pub enum ReadError {
     #[error("the read needs disk access")]
     WouldBlock,
+    /// Like `WouldBlock`, but the miss of the page cache has probably started the disk read, so a retry may succeed.
+    #[error("the disk has yet to finish the read")]
+    Pending,
     /// A checksum mismatch or an I/O error. The engine also reports it to the store, which rebuilds the replica.
     #[error("replica is damaged: {0}")]
     Damaged(String),

@@ -118,7 +118,10 @@ impl ReadWriteSet {
 /// Why a statement has no result. Its writes are rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Interruption {
-    WouldBlock,
+    /// `is_pending` is set for `ReadError::Pending`.
+    WouldBlock {
+        is_pending: bool,
+    },
     /// It needs more time than its thread allows, or a call that cannot be interrupted.
     NeedsQueryThread,
     NeedsMemory {

@@ -2,7 +2,7 @@
 
 use crate::memory::StoreMemory;
 use crate::rejected_writes::RejectedWrites;
-use crate::scheduler::{LastSmallCommit, ThreadSharing};
+use crate::scheduler::{DiskPolls, LastSmallCommit, ThreadSharing};
 use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_protocol::limits::Limits;
@@ -46,6 +46,7 @@ impl WorkerResources {
             query_cache: RefCell::default(),
             last_statement_position: Cell::default(),
             thread_sharing: ThreadSharing::default(),
+            disk_polls: DiskPolls::default(),
             last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
@@ -83,6 +84,7 @@ pub(crate) struct Resources {
     /// The argument and the result of the latest `allocate_statement_index`.
     last_statement_position: Cell<(i64, u16)>,
     pub thread_sharing: ThreadSharing,
+    pub disk_polls: DiskPolls,
     pub last_small_commit: LastSmallCommit,
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,

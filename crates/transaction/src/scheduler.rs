@@ -9,16 +9,19 @@
 //!   polled.
 
 mod budget;
+mod disk_polls;
 mod jobs;
 mod part_pacer;
 
 pub(crate) use budget::{MAX_INLINE_DURATION, ThreadSharing};
+pub(crate) use disk_polls::DiskPolls;
 pub(crate) use part_pacer::{LastSmallCommit, PartPacer};
 
 use crate::activity::MIN_RECORDED_TIME;
 use crate::shard::{Shard, Validity};
 use crate::task::{Blocked, Cancellation, Task, TaskId};
 use budget::CpuBudget;
+use disk_polls::DISK_POLL_INTERVAL;
 use hearthdb_base::Instant;
 use hearthdb_protocol::activity::OperationState;
 use hearthdb_protocol::data::DataOperation;
@@ -73,7 +76,10 @@ impl Entry {
     /// Returns the previous state, whose duration it adds to the request's trace.
     fn replace_state(&mut self, state: TaskState, now: Instant) -> TaskState {
         let duration = now - std::mem::replace(&mut self.state_changed_at, now);
-        let is_disk_read = matches!(&self.state, TaskState::Job(stage) if stage.is_disk_read());
+        let is_disk_read = match &self.state {
+            TaskState::Job(stage) => stage.is_disk_read(),
+            state => matches!(state, TaskState::Waiting(OperationState::Running)),
+        };
         let operation_state = self.get_operation_state();
         self.task.progress.timer.record_state(operation_state, is_disk_read, duration);
         std::mem::replace(&mut self.state, state)
@@ -258,13 +264,14 @@ impl TaskScheduler {
             Blocked::WaitUntil(time) | Blocked::PacedUntil(time) => (OperationState::WaitingForDatabase, Some(time)),
             Blocked::Poll => (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL)),
             Blocked::UnsentReplies => (OperationState::WaitingForMemory, Some(now + MEMORY_POLL_INTERVAL)),
+            Blocked::DiskRead => (OperationState::Running, Some(now + DISK_POLL_INTERVAL)),
             Blocked::Yield => return self.defer_task(task, now),
             Blocked::RetrySlot => return self.insert_task(task, TaskState::WaitingForRetrySlot, now),
-            Blocked::Prefetch(_) if task.progress.prefetch_count == MAX_IMMEDIATE_PREFETCH_COUNT => {
+            Blocked::Prefetch { .. } if task.progress.prefetch_count == MAX_IMMEDIATE_PREFETCH_COUNT => {
                 task.progress.prefetch_count = 0;
                 (OperationState::WaitingForDatabase, Some(now + POLL_INTERVAL))
             }
-            Blocked::Prefetch(job) => {
+            Blocked::Prefetch { job, .. } => {
                 task.progress.prefetch_count += 1;
                 return self.queue_prefetch(task, job, now);
             }

@@ -229,9 +229,11 @@ impl ServingCopy {
         if let Some(refusal) = self.check_staged_name(shard, operation)? {
             return Ok(HandlerResult::Respond(refusal, Validity::Permanent));
         }
-        if let Some(hint) =
-            get_schema_hint(operation).filter(|_| progress.finished.is_none() && !progress.has_rolled_back)
-        {
+        // A transfer waits for an open transaction, so its first statement must not wait for the transfer.
+        let has_opened_transaction =
+            !progress.disk_poll_time.is_zero() && self.find_transaction_of(operation).is_some();
+        let has_started = progress.finished.is_some() || progress.has_rolled_back || has_opened_transaction;
+        if let Some(hint) = get_schema_hint(operation).filter(|_| !has_started) {
             self.wait_for_transfer(shard, operation)?;
             if shard.resources.is_memory_exhausted(|| self.compute_memory_bytes(), 0, shard.now) {
                 return Ok(HandlerResult::Respond(DataResponse::Overloaded, Validity::Permanent));

@@ -80,6 +80,8 @@ pub(crate) struct Shard<'a> {
     pub clock: Option<WorkClock>,
     /// How long the current task may occupy the thread.
     pub time_limit: Duration,
+    /// Whether the current task may end with `Blocked::DiskRead`.
+    pub should_poll_disk: bool,
     /// The estimated work of the current task, if there is no `clock`.
     pub simulated_time: Duration,
 }
@@ -93,7 +95,7 @@ impl<'a> Shard<'a> {
     ) -> Self {
         let (now, clock) = (context.get_time(), context.get_work_clock());
         let (time_limit, simulated_time) = (MAX_INLINE_DURATION, Duration::ZERO);
-        Self { context, resources, state, database, now, clock, time_limit, simulated_time }
+        Self { context, resources, state, database, now, clock, time_limit, should_poll_disk: false, simulated_time }
     }
 
     /// Returns a meter that ends with the current task's time. Pass it to `record_work` afterwards.

@@ -17,6 +17,7 @@ use hearthdb_protocol::service::{Caller, ProposalId};
 use hearthdb_protocol::transfer::TransferRequest;
 use hearthdb_query::Maintenance;
 use hearthdb_storage::{ReadError, ReadMode};
+use std::time::Duration;
 
 /// Unique within a term of a shard, and ascending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,6 +113,8 @@ pub(crate) struct Progress {
     pub validation: ValidationPosition,
     pub prefetch_output: Option<JobOutput>,
     pub prefetch_count: u8,
+    /// What the runs that ended with `Blocked::DiskRead` have cost.
+    pub disk_poll_time: Duration,
     pub expiry_wait: Option<ExpiryWait>,
     /// An estimate of the database's size could not decide whether the task's writes fit.
     pub needs_exact_size: bool,
@@ -148,8 +151,10 @@ pub(crate) enum Blocked {
     PacedUntil(Instant),
     /// The task has done one step of its work, and lets the others run.
     Yield,
-    /// Until a job has brought data into the cache.
-    Prefetch(Job),
+    /// Until the disk has probably finished the read that a miss of the page cache has started.
+    DiskRead,
+    /// Until a job has brought data into the cache. With `is_pending`, `DiskRead` may serve instead.
+    Prefetch { job: Job, is_pending: bool },
     /// Until a job has run the statement.
     Execute(Box<Execution>, Reservation),
     /// Until the retry queues give the transaction its priority slots.
@@ -169,9 +174,10 @@ pub(crate) fn read_or_prefetch<S: Clone + Send + 'static, T: Send + 'static>(
     read: impl Fn(&S, ReadMode) -> Result<T, ReadError> + Send + 'static,
 ) -> Result<T, Blocked> {
     read(source, ReadMode::NonBlocking).map_err(|error| match error {
-        ReadError::WouldBlock => {
+        ReadError::WouldBlock | ReadError::Pending => {
             let source = source.clone();
-            Blocked::Prefetch(Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok()))
+            let job = Job::new(JobClass::Read, move || read(&source, ReadMode::Blocking).ok());
+            Blocked::Prefetch { job, is_pending: error == ReadError::Pending }
         }
         // The error is transient, or the store ends this term and the caller resends to the next leader.
         _ => Blocked::Poll,

@@ -200,7 +200,7 @@ impl State {
             None => read_value(&*context.get_snapshot(row_key.0), key, ReadMode::NonBlocking),
         };
         result.map_err(|error| match error {
-            ReadError::WouldBlock => Blocked::OnRow(row_key),
+            ReadError::WouldBlock | ReadError::Pending => Blocked::OnRow(row_key),
             _ => Blocked::Temporarily(format!("the catalog's {error}")),
         })
     }

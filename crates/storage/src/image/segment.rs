@@ -190,7 +190,8 @@ impl Segment {
         }
         match self.directory.resources.open_files.get(&self.cache_id) {
             Some(file) if file.read_cached_at(buffer, offset)? => Ok(()),
-            _ => Err(StorageError::WouldBlock),
+            Some(_) => Err(StorageError::Pending),
+            None => Err(StorageError::WouldBlock),
         }
     }
 }

@@ -101,7 +101,7 @@ fn take_random<T>(items: &mut Vec<T>, random: &mut SmallRng) -> Option<T> {
 
 fn read_in_either_mode<T>(read: impl Fn(ReadMode) -> Result<T, ReadError>) -> T {
     match read(ReadMode::NonBlocking) {
-        Err(ReadError::WouldBlock) => read(ReadMode::Blocking).unwrap(),
+        Err(ReadError::WouldBlock | ReadError::Pending) => read(ReadMode::Blocking).unwrap(),
         result => result.unwrap(),
     }
 }

@@ -21,7 +21,7 @@ fn answer_repeated_reads_from_memory_after_writes_and_checkpoints() {
     disk.set_cache_miss_probability(1.0);
     let newest_rows = ScanRange { start: &[1], end: &[2], is_reverse: true, limit: 3 };
     let snapshot = driver.engine.get_snapshot(SHARD, keyspace);
-    assert_eq!(read_rows(&*snapshot, newest_rows, ReadMode::NonBlocking), Err(ReadError::WouldBlock));
+    assert_eq!(read_rows(&*snapshot, newest_rows, ReadMode::NonBlocking), Err(ReadError::Pending));
     read_rows(&*snapshot, newest_rows, ReadMode::Blocking).unwrap();
     for row in 100..110 {
         driver.apply_batch(|batch| batch.put(keyspace, &[1, row], &[row; 1000]));

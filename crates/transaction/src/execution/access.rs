@@ -198,6 +198,10 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
+    pub fn is_disk_read_pending(&self) -> bool {
+        matches!(self.stop, Some(Stop::Interrupted(Interruption::WouldBlock { is_pending: true })))
+    }
+
     fn get_read_mode(&self) -> ReadMode {
         if self.job.is_some() { ReadMode::Blocking } else { ReadMode::NonBlocking }
     }
@@ -214,7 +218,8 @@ impl<'a> Access<'a> {
 
     fn record_read_error(&mut self, error: &ReadError) -> Interrupt {
         self.interrupt(match error {
-            ReadError::WouldBlock => Interruption::WouldBlock,
+            ReadError::WouldBlock => Interruption::WouldBlock { is_pending: false },
+            ReadError::Pending => Interruption::WouldBlock { is_pending: true },
             _ => Interruption::ReadFailed,
         })
     }

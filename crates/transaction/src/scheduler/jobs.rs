@@ -287,8 +287,9 @@ impl TaskScheduler {
         now: Instant,
     ) {
         let stage = match execution.result {
-            Err(interruption @ (Interruption::WouldBlock | Interruption::NeedsQueryThread)) => {
-                let class = if interruption == Interruption::WouldBlock { JobClass::Read } else { JobClass::Query };
+            Err(interruption @ (Interruption::WouldBlock { .. } | Interruption::NeedsQueryThread)) => {
+                let class =
+                    if interruption == Interruption::NeedsQueryThread { JobClass::Query } else { JobClass::Read };
                 let queue = self.jobs.get_queue(class);
                 queue.insert(if reservation.has_write_priority { 0 } else { queue.len() }, id);
                 JobStage::QueuedStatement(execution, reservation)

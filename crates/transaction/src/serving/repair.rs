@@ -96,7 +96,7 @@ impl ServingCopy {
                 let cause = self.versions.find_conflict(reads, changed.first_read_index, &open.pin, position, &meter);
                 Ok(Repair::Failed(cause.ok().flatten().unwrap_or(conflict)))
             }
-            Err(interruption @ (Interruption::WouldBlock | Interruption::NeedsQueryThread)) => {
+            Err(interruption @ (Interruption::WouldBlock { .. } | Interruption::NeedsQueryThread)) => {
                 let open = self.transactions.get_mut(&session).expect("the transaction was found above");
                 let kind = ProgramKind::Repair(open.take_statement_log().expect("the statement log was found above"));
                 self.write_priority.acquire(progress.id);

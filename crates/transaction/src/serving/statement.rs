@@ -104,10 +104,21 @@ impl Executor {
         view: &View,
         read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
     ) -> Option<T> {
+        self.poll_inline(shard, view, read).ok()?
+    }
+
+    /// Like `read_inline`, but fails if the task should run again when the disk has finished a read.
+    pub fn poll_inline<T>(
+        &self,
+        shard: &Shard<'_>,
+        view: &View,
+        read: impl FnOnce(&mut dyn KeyValueAccess, &mut QueryCache) -> Result<T, Interrupt>,
+    ) -> Result<Option<T>, Blocked> {
         let meter = WorkMeter::for_worker_thread(shard.clock, shard.context.get_time(), MAX_INLINE_DURATION);
         let mut read_write_set = ReadWriteSet::default();
         let mut access = Access::new(&self.settings, view, &mut read_write_set, &meter);
-        read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok()
+        let value = read(&mut access, &mut shard.resources.query_cache.borrow_mut()).ok();
+        if access.is_disk_read_pending() && shard.should_poll_disk { Err(Blocked::DiskRead) } else { Ok(value) }
     }
 
     /// If a job must run the statement, it takes `read/write set` along.
@@ -140,6 +151,9 @@ impl Executor {
             (*read_write_set, result) = (ReadWriteSet::default(), Err(Interruption::NeedsQueryThread));
         }
         result.inspect(|output| self.request_maintenance(output)).map_err(|interruption| {
+            if interruption == (Interruption::WouldBlock { is_pending: true }) && shard.should_poll_disk {
+                return Blocked::DiskRead;
+            }
             let execution = self.create_execution(view, program.clone(), std::mem::take(read_write_set), interruption);
             Blocked::Execute(execution, reserve())
         })

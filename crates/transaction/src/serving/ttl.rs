@@ -161,7 +161,7 @@ impl ServingCopy {
         hint: &SchemaHint,
         progress: &mut Progress,
     ) -> Result<Option<DataResponse>, Blocked> {
-        self.refresh_forecast(shard);
+        self.refresh_forecast(shard)?;
         let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
         // A write runs on the newest state.
@@ -275,8 +275,7 @@ impl ServingCopy {
 
     /// Requests a step if it may delete a document without another confirmation, and returns whether it did.
     pub(super) fn request_confirmed_expiry(&mut self, shard: &mut Shard<'_>) -> bool {
-        self.refresh_forecast(shard);
-        if !self.has_expiry_work(shard.context.get_expiry_time_ms()) {
+        if self.refresh_forecast(shard).is_ok() && !self.has_expiry_work(shard.context.get_expiry_time_ms()) {
             return false;
         }
         self.executor.add_maintenance(Maintenance::Continue);
@@ -286,14 +285,15 @@ impl ServingCopy {
         true
     }
 
-    /// If the forecast needs the disk or much time, it stays unknown until a maintenance step reports it.
-    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) {
+    /// If the forecast needs much time or many disk reads, it stays unknown until a maintenance step reports it.
+    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         if self.expiry.forecast.is_none() {
             let view = self.get_newest_view(shard);
-            self.expiry.forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
+            self.expiry.forecast = self.executor.poll_inline(shard, &view, hearthdb_query::forecast_expiry)?;
             if self.schema.get_ttl_base_version() > 0 {
                 self.expiry.forecast.iter_mut().for_each(ExpiryForecast::assign_all_to_schema);
             }
         }
+        Ok(())
     }
 }

@@ -289,7 +289,16 @@ impl Database {
         (shard.time_limit, shard.simulated_time) = (time_limit, Duration::ZERO);
         let (id, is_first_run) = (task.progress.id, task.progress.timer.start_run());
         let is_stalled = !is_first_run && self.stalled_tasks.contains(&id) && task.progress.cancellation.is_none();
-        let result = self.dispatch_task(shard, &mut task);
+        let disk_polls = &shard.resources.disk_polls;
+        shard.should_poll_disk = disk_polls.should_poll(&task.progress);
+        let result = match self.dispatch_task(shard, &mut task) {
+            Err(Blocked::Prefetch { is_pending: true, .. } | Blocked::DiskRead) if shard.should_poll_disk => {
+                disk_polls.record_poll(&mut task.progress, shard.context.get_time() - shard.now + shard.simulated_time);
+                Err(Blocked::DiskRead)
+            }
+            result => result.inspect(|()| disk_polls.record_finished_task(&task.progress)),
+        };
+        shard.should_poll_disk = false;
         if is_stalled && result.is_ok() {
             tracing::warn!(database = shard.database.0, "a task waited for an event that did not wake it");
             debug_assert!(false, "missed wake-up: operation={:?}", task.get_data_operation());

@@ -25,6 +25,8 @@ use std::time::Duration;
 thread_local! {
     /// The rows that scans have returned, on the worker's thread and in jobs.
     pub static SCANNED_ROW_COUNTS: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// This many further non-blocking scans fail with `ReadError::Pending`.
+    pub static PENDING_SCAN_COUNT: Cell<usize> = const { Cell::new(0) };
     /// The keys of all point reads.
     pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
@@ -47,6 +49,9 @@ impl Snapshot for ObservedSnapshot {
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        if mode == ReadMode::NonBlocking && PENDING_SCAN_COUNT.replace(PENDING_SCAN_COUNT.get().saturating_sub(1)) > 0 {
+            return Err(ReadError::Pending);
+        }
         let previous_length = rows.len();
         self.snapshot.scan(range, mode, rows)?;
         let row_count = rows.len() - previous_length;

@@ -6,6 +6,7 @@ mod cancellation;
 mod capacity;
 mod cursors;
 mod definitions;
+mod disk_reads;
 mod early_conflicts;
 mod fairness;
 mod full_disks;

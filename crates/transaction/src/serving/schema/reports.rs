@@ -70,7 +70,7 @@ impl SchemaReporter {
         }
         let snapshot = context.get_snapshot(REPORT_KEYSPACE);
         match read_reports(&*snapshot, ReadMode::NonBlocking) {
-            Err(ReadError::WouldBlock) => {
+            Err(ReadError::WouldBlock | ReadError::Pending) => {
                 let job = Job::new(JobClass::Read, move || read_reports(&*snapshot, ReadMode::Blocking));
                 self.job = Some(context.spawn_job(job));
             }
