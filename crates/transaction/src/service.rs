@@ -172,6 +172,13 @@ impl DataService {
         }
     }
 
+    fn resume_watchers(&mut self, context: &mut dyn LeaderContext) {
+        for (caller, request) in self.state.watchers.take_ready_reads(context, self.state.applied_proposal) {
+            let (id, task) = (request.database, Task::new(TaskKind::Data(caller, request)));
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
+        }
+    }
+
     fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         for _ in 0..MAX_FIRED_TIMER_COUNT {
             let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
@@ -369,6 +376,8 @@ impl ShardService for DataService {
             }
         }
         self.store_queued_parts(context);
+        self.state.commit_clock.handle_applied(proposal);
+        self.resume_watchers(context);
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
@@ -397,6 +406,9 @@ impl ShardService for DataService {
 
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
+        if self.state.commit_clock.get_latest_time() == Default::default() {
+            self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
+        }
         self.fire_database_timers(context, now);
         if let Some(time) = self.summaries.remove_expired(now) {
             context.set_timer(time);
@@ -418,6 +430,7 @@ impl ShardService for DataService {
         }
         self.schema_reporter.handle_timer(context);
         self.run_kill_pass(context);
+        self.resume_watchers(context);
     }
 
     fn set_draining(&mut self, context: &mut dyn LeaderContext, is_draining: bool) {
@@ -446,6 +459,7 @@ impl ShardService for DataService {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
+        callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(intake.into_callers());

@@ -5,11 +5,13 @@
 
 use super::ServingCopy;
 use super::capacity::DatabaseSize;
+use super::change_history::ChangeHistory;
 use super::staged_name::NameState;
 use super::ttl::{DocumentExpiry, ForecastSummary};
 use crate::shard::Shard;
 use crate::state::record::ActivatedCopy;
 use crate::sweep::Sweep;
+use hearthdb_base::CommitTime;
 use hearthdb_query::KnownDefinitions;
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ pub(crate) struct CopySummary {
     size: DatabaseSize,
     /// An upper bound, or 0 if none is known.
     stored_reply_bytes: u64,
+    commit_time: CommitTime,
 }
 
 impl CopySummary {
@@ -40,6 +43,7 @@ impl ServingCopy {
         self.expiry = DocumentExpiry::from_summary(summary.forecast);
         self.schema.restore_version(summary.schema_version);
         self.size = summary.size;
+        self.change_history = ChangeHistory::new(summary.commit_time);
         self.stored_replies.restore_upper_bound(summary.stored_reply_bytes);
         if is_recent {
             self.name_state = NameState::Live { last_staged_proposal: None };
@@ -52,6 +56,8 @@ impl ServingCopy {
         let Self {
             identity: _,
             size: _,
+            // Its head matters only to an older snapshot.
+            change_history: _,
             // `is_idle` tests these.
             versions: _,
             transactions: _,
@@ -103,6 +109,7 @@ impl ServingCopy {
             forecast: self.expiry.take_summary(),
             schema_version: self.schema.get_adopted_version(),
             size: self.size,
+            commit_time: self.change_history.get_commit_time(),
             stored_reply_bytes: self.stored_replies.get_known_upper_bound(),
         }
     }
