@@ -13,6 +13,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.
 - [Staged commits](transactions/staged-commits.md): large commits enter the log in parts.
 - [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
+- [The cost of a request at the leader](transactions/request-cost.md): summaries of idle databases, prefetching, and what was not worth building.
+- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop, in place of one per front thread and shard.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions
