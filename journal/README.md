@@ -58,6 +58,10 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Collations that never change](schemas/fixed-collations.md): one rule instead of origins and suspended TTLs.
 - [Bugs](schemas/bugs.md)
 
+## Change streams
+
+- [The change history is rows of the watched database](streams/change-history.md): positions that survive moves, at no cost to other databases.
+
 ## Replication
 
 - [Our own Raft core](replication/consensus.md): hundreds of groups per thread, in a simulator too.
@@ -72,6 +76,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Storage
 
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
+- [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
+- [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
 - [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.
@@ -82,6 +88,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The catalog and its feeds](catalog/catalog.md): 20,000 creates a second across a WAN, in constant memory.
 - [Control commands that arrive late](catalog/late-commands.md): a timed-out drop must not delete the next database.
 - [Revocation](catalog/revocation.md): a limit of 10 s that does not depend on the catalog.
+- [Removing a region](catalog/region-removal.md): two majorities during the change, and a scan instead of a counter.
 - [Bugs](catalog/bugs.md)
 
 ## Moves
