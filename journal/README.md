@@ -42,12 +42,17 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
+- [The front's cost per transaction](front/front-cost.md): cache misses, and each change's gain.
+- [Why every statement is still probed](front/probes-of-later-statements.md): two promises need it, so a probe goes to a quorum only.
+- [Route misses on every worker](front/route-misses.md): a stale route is harmless, so followers answer.
 - [Bugs](front/bugs.md)
 
 ## Queries
 
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
 - [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
+- [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
+- [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
 - [Work and memory inside a statement](queries/statement-metering.md): making a statement interruptible, and counting its memory.
 - [Bugs](queries/bugs.md)

@@ -10,9 +10,13 @@
 
 mod candidate;
 mod constraint;
+mod geo;
 mod ranges;
+mod text;
 mod trial;
 mod union;
+
+use std::sync::Arc;
 
 use candidate::{Candidate, UNIQUE_SELECTIVITY};
 use constraint::{Constraint, Constraints, collect_constraints, evaluate_comparisons};
@@ -20,6 +24,8 @@ use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::{Comparison, Filter, Predicate, Result, Scope, Selection};
 pub(crate) use ranges::build_comparison_range;
 use smallvec::SmallVec;
+use text::TextPlan;
+pub(crate) use text::find_text_index;
 
 use crate::keyspace::{KeyRange, Keyspace};
 use crate::metadata::{Collection, Index};
@@ -56,6 +62,11 @@ pub(crate) struct Plan {
     pub is_collection_scan: bool,
     /// Its only bound is of a kind that often selects most of a collection, such as `$ne`.
     pub is_broad: bool,
+    pub text: Option<Arc<TextPlan>>,
+    /// For `Filter::Near`, that of the document in each range.
+    pub distances: Option<Arc<[f64]>>,
+    /// It has only this many nearest matches, and a plan with a greater `Planner::max_near_count` may have more.
+    pub partial_near_count: Option<usize>,
 }
 
 impl Plan {
@@ -78,6 +89,7 @@ pub(crate) struct Planner<'a, 'k> {
     pub selection: &'a Selection<'a>,
     pub hint: Hint<'a>,
     pub scope: &'a Scope<'a>,
+    pub max_near_count: usize,
     /// `None` if the estimates alone decide.
     pub keyspace: Option<&'a Keyspace<'k>>,
 }
@@ -106,6 +118,12 @@ impl<'a> Planner<'a, '_> {
             scope.append_key(&mut key, *id, false)?;
             let ranges = KeyRanges::from_buf([KeyRange { start: key, end: None }]);
             return Ok(Plan { ranges, is_exact: true, ..Plan::default() });
+        }
+        if let (Some(query), Some(keyspace)) = (selection.filter.find_text_query(), self.keyspace) {
+            return self.plan_text_search(query, keyspace);
+        }
+        if let (Some(query), Some(keyspace)) = (selection.filter.find_near_query(), self.keyspace) {
+            return self.plan_near_search(query, keyspace);
         }
         let plan = self.compare_indexes(&selection.filter)?;
         match (self.keyspace, self.hint) {
@@ -137,6 +155,7 @@ impl<'a> Planner<'a, '_> {
         }
         let mut plans = vec![(best.cost, plan)];
         self.add_alternatives(&best, conditions, &mut plans)?;
+        self.add_geo_plans(conjuncts, &mut plans)?;
         self.add_unions(conjuncts, conditions, &mut plans)?;
         self.choose_plan(plans)
     }

@@ -13,6 +13,8 @@ use crate::query::Source;
 
 /// The memory that one visited document's key takes, besides its bytes.
 const VISITED_KEY_OVERHEAD_BYTES: usize = 64;
+/// Each part of a search by distance plans this many times the matches of the previous one.
+const NEAR_COUNT_FACTOR: usize = 8;
 
 /// The progress of a selection. It borrows nothing, so a cursor can keep it and resume it later.
 #[derive(Clone, Debug)]
@@ -40,10 +42,10 @@ impl Scan {
     #[inline]
     pub fn new(plan: Plan, selection: &Selection<'_>) -> Self {
         Self {
+            examined_key_count: plan.text.as_ref().map_or(0, |text| text.examined_key_count),
             plan,
             needs_documents: true,
             is_resumed: false,
-            examined_key_count: 0,
             examined_document_count: 0,
             stream_position: None,
             distinct_field_count: 0,
@@ -60,12 +62,19 @@ impl Scan {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.plan.ranges.is_empty() || self.remaining_limit == 0
+        (self.plan.ranges.is_empty() && self.plan.partial_near_count.is_none()) || self.remaining_limit == 0
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
-        size_of::<Self>() + position_bytes + self.visited_bytes + self.plan.get_range_bytes()
+        let text_bytes = self.plan.text.as_ref().map_or(0, |text| text.get_memory_bytes());
+        let distance_bytes = self.plan.distances.as_deref().map_or(0, size_of_val);
+        size_of::<Self>()
+            + distance_bytes
+            + text_bytes
+            + position_bytes
+            + self.visited_bytes
+            + self.plan.get_range_bytes()
     }
 
     /// Lets a new scan omit documents that have the same value at `path` as one that it has yielded, where null equals a
@@ -107,10 +116,22 @@ impl Scan {
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
             memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
+        // The candidates of an exact text plan come from index entries, so counting them needs no document.
+        if self.plan.text.is_some() && self.plan.is_exact && self.is_resumable() && !self.needs_documents {
+            let count = std::mem::take(&mut self.plan.ranges).len().saturating_sub(self.remaining_skip);
+            for _ in 0..count.min(self.remaining_limit) {
+                source.scope.environment.charge_work(10)?;
+                if !sink(Bytes::from_static(Document::EMPTY.as_bytes()))? {
+                    break;
+                }
+            }
+            return Ok(());
+        }
         if !self.is_resumable() {
             return self.run_with_sort(source, selection, memory, sink);
         }
         while !self.is_exhausted() && self.read_range(source, selection, expected_count, memory, sink)? {}
+        source.scope.environment.text_score.take();
         Ok(())
     }
 
@@ -155,9 +176,16 @@ impl Scan {
         memory: &mut MemoryReservation<'_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
+        if let (Some(count), true) = (self.plan.partial_near_count, self.plan.ranges.is_empty()) {
+            // The longer plan starts with the same matches.
+            self.plan = Source { max_near_count: NEAR_COUNT_FACTOR * count, ..*source }.plan_scan(selection)?.plan;
+            self.plan.ranges.truncate(self.plan.ranges.len().saturating_sub(count));
+            memory.resize(self.plan.get_range_bytes())?;
+        }
         let distinct_index = if self.distinct_field_count > 0 { self.find_current_index(source) } else { None };
         let mut repetitions = distinct_index.map(|index| Repetitions::new(index, self.distinct_field_count));
         let expected_count = if repetitions.is_some() { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
+        let range_index = self.plan.ranges.len().saturating_sub(1);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
@@ -187,7 +215,7 @@ impl Scan {
                     self.visited_bytes += size_bytes;
                     memory.grow(size_bytes)?;
                 }
-                self.examined_key_count += usize::from(!self.plan.is_collection_scan);
+                self.examined_key_count += usize::from(!self.plan.is_collection_scan && self.plan.text.is_none());
                 let mut document = value;
                 if is_primary || !self.plan.is_exact || (self.needs_documents && self.remaining_skip == 0) {
                     self.examined_document_count += 1;
@@ -198,6 +226,16 @@ impl Scan {
                     }
                 } else {
                     document = Bytes::from_static(Document::EMPTY.as_bytes());
+                }
+                if let Some(distances) = &self.plan.distances {
+                    scope.environment.geo_distance.set(distances[range_index]);
+                }
+                if let Some(text) = &self.plan.text {
+                    scope.environment.text_score.set(text.match_document(
+                        range_index,
+                        Document::new(&document),
+                        scope,
+                    )?);
                 }
                 if !self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)? {
                     return Ok(true);

@@ -1,5 +1,9 @@
 //! Parses aggregation stages.
 
+use super::densify::Densify;
+use super::fill::parse_fill;
+use super::geo_near::parse_geo_near;
+use super::graph_lookup::GraphLookup;
 use super::group::Group;
 use super::lookup::{Lookup, Subquery, parse_stage_list};
 use super::window::WindowFields;
@@ -12,7 +16,21 @@ use crate::{Document, Expression, Filter, KeyField, KeyPattern, Projection, Resu
 const MAX_STAGE_COUNT: usize = 200;
 
 impl<'a> Pipeline<'a> {
+    /// Parses stages whose input is a collection.
     pub fn parse(specifications: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_stages(specifications, true, scope)
+    }
+
+    /// Parses stages whose input is the output of another.
+    pub fn parse_continuation(specifications: impl Iterator<Item = Value<'a>>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_stages(specifications, false, scope)
+    }
+
+    fn parse_stages(
+        specifications: impl Iterator<Item = Value<'a>>,
+        reads_collection: bool,
+        scope: &Scope<'_>,
+    ) -> Result<Self> {
         let (mut pipeline, mut stage_count) = (Self::default(), 0);
         for specification in specifications {
             let previous_length = pipeline.stages.len();
@@ -20,10 +38,21 @@ impl<'a> Pipeline<'a> {
                 fail!(40323, "a pipeline stage must have exactly one field, but is {specification}");
             };
             scope.environment.charge_syntax_node()?;
-            let used_bytes = scope.environment.get_used_memory_bytes();
-            pipeline.stages.push(Stage::parse(name, operand, scope)?);
-            if name == "$match" {
-                pipeline.filter_bytes += scope.environment.get_used_memory_bytes() - used_bytes;
+            match name {
+                "$geoNear" => pipeline.stages.extend(parse_geo_near(operand, scope)?),
+                "$fill" => pipeline.stages.extend(parse_fill(operand, scope)?),
+                _ => pipeline.stages.push(Stage::parse(name, operand, scope)?),
+            }
+            if let [Stage::Match(filter), ..] = &pipeline.stages[previous_length..] {
+                if name == "$match" && filter.find_near_query().is_some() {
+                    fail!(5626500, "$near and $nearSphere are not allowed in $match; use $geoNear or $geoWithin");
+                }
+                if filter.needs_index() && !(reads_collection && stage_count == 0) {
+                    fail!(
+                        17313,
+                        "$geoNear, or $match with $text, is only allowed as the first stage of a pipeline on a collection"
+                    );
+                }
             }
             let implied_sort = match name {
                 "$sortByCount" => Some(KeyField { path: b"count", is_descending: true }),
@@ -45,7 +74,7 @@ impl<'a> Pipeline<'a> {
             .stages
             .iter()
             .zip(specifications.iter_values())
-            .find(|pair| !matches!(pair.0, Stage::Transform(_)))
+            .find(|pair| !matches!(pair.0, Stage::Transform(Transform::Project(_) | Transform::ReplaceRoot(_))))
         {
             Some((_, specification)) => fail!(InvalidOptions, "the stage {specification} is not allowed in an update"),
             None => Ok(pipeline),
@@ -83,7 +112,7 @@ impl<'a> Stage<'a> {
         let replace_root =
             |root| Expression::parse(root, scope).map(|root| Self::Transform(Transform::ReplaceRoot(root)));
         Ok(match name {
-            "$match" => Self::Match(Filter::parse(get_document(15959)?, scope)?),
+            "$match" => Self::Match(Filter::parse_query(get_document(15959)?, scope)?),
             "$project" => project(Projection::parse_stage(get_nonempty_document(15969, 51272)?.iter(), scope)?),
             "$addFields" | "$set" => project(Projection::parse_added_fields(get_document(40272)?, scope)?),
             "$unset" => {
@@ -97,7 +126,7 @@ impl<'a> Stage<'a> {
             }
             "$replaceRoot" => replace_root(parse_named_arguments(name, operand, ["newRoot"], 1)?[0])?,
             "$replaceWith" => replace_root(operand)?,
-            "$sort" => Self::Sort(KeyPattern::parse_sort(get_nonempty_document(15973, 15976)?)?),
+            "$sort" => Self::Sort(KeyPattern::parse_query_sort(get_nonempty_document(15973, 15976)?)?),
             "$skip" => Self::Skip(get_count(operand, 5107200)?),
             "$limit" => match get_count(operand, 5107201)? {
                 0 => return Err(build_operand_error(15958, "a positive integer")),
@@ -118,6 +147,9 @@ impl<'a> Stage<'a> {
             "$sortByCount" => Self::Group(Group::parse_count_by(operand, scope)?),
             "$bucket" => Self::Group(Group::parse_bucket(operand, scope)?),
             "$lookup" => Self::Lookup(Box::new(Lookup::parse(operand, scope)?)),
+            "$graphLookup" => Self::GraphLookup(Box::new(GraphLookup::parse(operand, scope)?)),
+            "$densify" => Self::Densify(Box::new(Densify::parse(operand, scope)?)),
+            "$out" | "$merge" => fail!(40601, "{name} can only be the final stage of an aggregate command"),
             "$unionWith" => {
                 let [collection_name, stages] = match operand {
                     Value::String(_) => [operand, Value::Missing],
@@ -134,7 +166,7 @@ impl<'a> Stage<'a> {
                     // The pipeline, and the state of its execution.
                     (0..3).try_for_each(|_| scope.environment.charge_syntax_node())?;
                     validate_field_path(name)?;
-                    Ok((name, Pipeline::parse(stages.require_array(name)?.iter_values(), scope)?))
+                    Ok((name, Pipeline::parse_continuation(stages.require_array(name)?.iter_values(), scope)?))
                 });
                 Self::Facet(facets.collect::<Result<_>>()?)
             }
@@ -147,6 +179,15 @@ impl<'a> Stage<'a> {
 pub(super) fn parse_path<'a>(path: Value<'a>, argument_name: &str) -> Result<&'a [u8]> {
     let path = path.require_str(argument_name)?.as_bytes();
     validate_field_path(path).map(|()| path)
+}
+
+/// Parses an optional array of paths.
+pub(super) fn parse_path_list<'a>(paths: Value<'a>, argument_name: &str, scope: &Scope<'_>) -> Result<Vec<&'a [u8]>> {
+    let paths = paths.replace_missing(Value::Array(Document::EMPTY)).require_array(argument_name)?;
+    paths
+        .iter_values()
+        .map(|path| scope.environment.charge_syntax_node().and_then(|()| parse_path(path, argument_name)))
+        .collect()
 }
 
 impl<'a> Unwind<'a> {
