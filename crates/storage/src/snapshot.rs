@@ -5,9 +5,8 @@ use std::cmp::Ordering;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
-    /// For a worker's thread: fails with `Pending` or `WouldBlock` instead of waiting for the disk,
-    /// decompressing more than 512 KiB
-    /// of one run, or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
+    /// For a worker's thread: fails with `Pending` or `WouldBlock` instead of waiting for the disk, decompressing more
+    /// than 512 KiB of one run, or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
     NonBlocking,
     /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
     Blocking,

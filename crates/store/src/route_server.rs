@@ -79,7 +79,7 @@ impl RouteServer {
         };
         let find_routes = move |mode| view.table.find_routes(&*view.entries, &names, mode);
         match find_routes(ReadMode::NonBlocking) {
-            Err(ReadError::WouldBlock) if self.job_count < MAX_JOB_COUNT => {
+            Err(ReadError::WouldBlock | ReadError::Pending) if self.job_count < MAX_JOB_COUNT => {
                 self.spawn_job(context, host, move || Some((from, build_reply(id, find_routes(ReadMode::Blocking)))));
             }
             result => self.send_reply(context, from, build_reply(id, result)),
@@ -108,7 +108,7 @@ impl RouteServer {
     fn read_table(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) -> Option<RouteTable> {
         let metadata = host.engine.get_snapshot(shard, RouteTable::get_metadata_keyspace());
         let result = RouteTable::read_table(&*metadata, ReadMode::NonBlocking);
-        if matches!(result, Err(ReadError::WouldBlock)) && self.job_count < MAX_JOB_COUNT {
+        if matches!(result, Err(ReadError::WouldBlock | ReadError::Pending)) && self.job_count < MAX_JOB_COUNT {
             self.spawn_job(context, host, move || {
                 RouteTable::read_table(&*metadata, ReadMode::Blocking).ok().and(None)
             });
