@@ -145,6 +145,13 @@ impl Transaction {
         self.statement_log.take()
     }
 
+    /// Returns whether `operation` is the `Begin` that has opened the transaction, and has no reply yet.
+    fn awaits_first_statement(&self, operation: &DataOperation) -> bool {
+        matches!(operation, DataOperation::Begin { statement, .. } if statement.cursor_id == self.first_statement_id)
+            && self.statement_count == 0
+            && !self.is_split
+    }
+
     fn get_last_reply(&self) -> &Bytes {
         self.statement_log.iter().flatten().next_back().map_or(&self.last_reply, |statement| &statement.reply)
     }
@@ -433,14 +440,15 @@ impl ServingCopy {
         }
     }
 
-    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has its read/write set, or if
-    /// `must_abort`, and returns whether it did.
+    /// Undoes what the cancelled `task` has started. Aborts its transaction if a job has its read/write set, if no
+    /// front knows its handle, or if `must_abort`, and returns whether it did.
     pub fn cancel_operation(&mut self, operation: &DataOperation, task: TaskId, must_abort: bool) -> bool {
         if let DataOperation::Begin { id, .. } = operation {
             self.priorities.retries.remove_task(id.session, task);
         }
-        let open =
-            self.find_transaction_of(operation).filter(|(_, open)| must_abort || open.running_task == Some(task));
+        let open = self.find_transaction_of(operation).filter(|(_, open)| {
+            must_abort || open.running_task.map_or(open.awaits_first_statement(operation), |id| id == task)
+        });
         let Some((id, handle)) = open.map(|(id, open)| (id, open.handle)) else { return false };
         self.close_transaction(id, handle);
         true

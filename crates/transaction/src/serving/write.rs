@@ -200,6 +200,8 @@ impl ServingCopy {
         let reserved_reads = progress.reads_to_reserve.take();
         if reserved_reads.is_some() {
             self.release_write_priority(shard, progress.id);
+            // `Blocked::DiskRead` would discard `reserved_reads`, and the next run would then delay all commits.
+            shard.should_poll_disk = false;
         }
         let reserve = || {
             let has_write_priority = progress.retry_count > 0 || self.write_priority.get_holder() == Some(progress.id);

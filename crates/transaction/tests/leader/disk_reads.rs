@@ -57,3 +57,33 @@ fn finish_a_first_statement_that_polls_while_a_leader_transfer_begins() {
     shard.advance_time(Duration::from_millis(1));
     assert_eq!(decode_documents(&shard.get_response(caller).expect("the statement has run")).len(), 5);
 }
+
+#[test]
+fn close_the_transaction_of_a_first_statement_that_is_cancelled_while_it_polls() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 5), Session::new(1));
+    PENDING_SCAN_COUNT.set(1);
+    let caller = shard.send_operation(session.build_begin(&build_increment_all()));
+    assert_eq!(shard.list_operations().len(), 1);
+    shard.cancel_request(caller);
+    shard.advance_time(Duration::from_millis(1));
+    assert!(shard.get_response(caller).is_none());
+    assert_eq!(shard.list_operations().len(), 0);
+}
+
+#[test]
+fn apply_a_statement_once_if_it_polls_after_a_write_and_has_two_deliveries() {
+    let (shard, mut session) = (&mut create_habits(Limits::default(), 5), Session::new(1));
+    session.begin_transaction(shard, &build_increment(0));
+    // The update by `_id` needs no scan, so it has written when the scan of the next one fails.
+    let updates = [doc! {"_id": 0}, doc! {}].map(|q| doc! {"q": q, "u": {"$inc": {"count": 1}}, "multi": true});
+    let operation = session.build_continue(&doc! {"update": "habits", "updates": updates.to_vec()});
+    PENDING_SCAN_COUNT.set(5);
+    let callers = [shard.send_operation(operation.clone()), shard.send_operation(operation)];
+    assert!(callers.iter().all(|caller| shard.get_response(*caller).is_none()));
+    shard.advance_time(Duration::from_millis(5));
+    let responses = callers.map(|caller| shard.get_response(caller).expect("the statement has run"));
+    assert!(responses.iter().all(|response| decode_reply(response).get_i32("nModified").unwrap() == 6));
+    session.accept_response(responses[0].clone());
+    assert_eq!(session.commit_transaction(shard), None);
+    assert_eq!((read_count(shard, 0), read_count(shard, 4)), (3, 1));
+}
