@@ -5,7 +5,7 @@ pub mod continuation;
 mod session_checks;
 mod shutdown;
 
-use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
+use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
@@ -130,7 +130,7 @@ pub struct FrontWorker {
     /// A copy of `SharedState::logins`, whose limit is the effective `max_connections`.
     pub(crate) logins: Arc<FairPool>,
     pub(crate) continuations: Continuations,
-    pub(crate) admission: FrontAdmission,
+    pub(crate) admission: AdmissionControl<Box<Operation>>,
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
@@ -163,7 +163,7 @@ impl FrontWorker {
             memory_waiters: Vec::new(),
             logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
             continuations: Continuations::default(),
-            admission: FrontAdmission::new(&settings.options),
+            admission: AdmissionControl::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,

@@ -25,8 +25,6 @@ const MAX_RESERVED_PROPOSAL_BYTES: usize = 32 << 10;
 pub(crate) struct PendingWork {
     pub proposing_shards: Vec<ShardId>,
     pub earliest_timer: Option<Instant>,
-    /// Requests queue for the thread, so moves and large commits must give way.
-    pub is_congested: bool,
 }
 
 pub(crate) struct LeaderState {
@@ -88,7 +86,8 @@ pub(crate) fn advance_timer(timer: &mut Option<Instant>, deadline: Instant) {
 }
 
 pub(crate) fn send_response(context: &mut dyn Context, caller: Caller, response: Response, claim: Option<TermClaim>) {
-    context.send_message(caller.address, &Message::Response { call: caller.call, response, claim });
+    let queue_delay_us = context.get_queue_delay().as_micros().try_into().unwrap_or(u32::MAX);
+    context.send_message(caller.address, &Message::Response { call: caller.call, response, claim, queue_delay_us });
 }
 
 pub(crate) struct ServiceContext<'a> {
@@ -134,8 +133,7 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn get_write_pressure(&self) -> WritePressure {
-        let pressure = self.host.get_write_pressure(self.state.id.shard);
-        if self.pending_work.is_congested { pressure.max(WritePressure::Elevated) } else { pressure }
+        self.host.get_write_pressure(self.state.id.shard)
     }
 
     fn has_room_for_moves(&self) -> bool {

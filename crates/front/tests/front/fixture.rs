@@ -373,7 +373,10 @@ impl Fixture {
     }
 
     fn deliver_response(&mut self, from: Address, call: CallId, response: Response) {
-        self.deliver_event(Event::Message { from, message: Message::Response { call, response, claim: None } });
+        self.deliver_event(Event::Message {
+            from,
+            message: Message::Response { call, response, claim: None, queue_delay_us: 0 },
+        });
     }
 
     fn poll_mailbox(&mut self) -> Option<(Address, Message)> {
@@ -470,7 +473,7 @@ impl Fixture {
                         *entry = (self.change_entry)(entry.clone())?;
                     }
                 }
-                Some(Message::Response { call, response, claim: None })
+                Some(Message::Response { call, response, claim: None, queue_delay_us: 0 })
             }
             _ => None,
         }
