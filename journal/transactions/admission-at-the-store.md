@@ -48,7 +48,8 @@ In the model of `crates/store/src/admission/tests.rs`, with 400 fronts, 192 shar
 ### On dedicated cores
 
 dfcca87 against d72934d: 9 server cores of an AMD EPYC, the default layout, 40,000 databases of 64 KB, release builds with 16 codegen units.
-Each row is one cluster, in the order of execution. It ran `overload` and `append` of `scripts/benchmark_scenarios.py`, with steps of 6 s
+The candidate also has the disk polls and the paced sweep. Each row is one cluster, in the order of execution.
+It ran `overload` and `append` of `scripts/benchmark_scenarios.py`, with steps of 6 s
 and a burst of 14 s at twice its own saturation. The steady load was 18,000/s.
 
 | Variant | Saturation, two runs | p50/p99 ms at 18,000/s, two runs | Goodput | Recovery | Appends/s | p99 ms beside them |
