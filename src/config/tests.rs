@@ -105,6 +105,7 @@ fn reject_zero_unless_it_has_a_meaning() {
         "front.scram_iteration_count",
         "front.slow_request_threshold_ms",
         "runtime.max_batch_interval_us",
+        "runtime.max_poll_us",
     ];
     assert_eq!(accepted_keys, expected_keys);
 }
