@@ -66,6 +66,10 @@ pub fn list_operations(
     let start_time =
         start_time.ok_or_else(|| Failure::for_overload(request.kind, "the user runs currentOp too often"))?;
     let finish = move |worker: &mut FrontWorker, context: &mut dyn Context, results| {
+        let results = match results {
+            Ok(results) => results,
+            Err(error) => return send_result(worker, context, &request, Err(error)),
+        };
         let (now_ms, random_seed) = (context.get_unix_time_ms(), context.generate_random());
         let build_reply = move || {
             let (reports, errors) = collect_items(results, |response| match response {
@@ -80,9 +84,7 @@ pub fn list_operations(
         });
     };
     worker.continuations.await_time(start_time, move |worker, context| {
-        if let Err(error) = call_data_shards(worker, context, region, &shard_request, finish) {
-            send_result(worker, context, &request, Err(error));
-        }
+        call_data_shards(worker, context, region, shard_request, finish);
     });
     Ok(())
 }
@@ -141,7 +143,11 @@ pub fn list_top_databases(
         return Err(Failure::new(ErrorCode::BadValue, format!("limit must be 1 to {MAX_DATABASE_LIMIT}")));
     }
     let shard_request = Request::Activity(ActivityRequest::ListUsage { resource, max_count });
-    call_data_shards(worker, context, region, &shard_request, move |worker, context, results| {
+    call_data_shards(worker, context, region, shard_request, move |worker, context, results| {
+        let results = match results {
+            Ok(results) => results,
+            Err(error) => return send_result(worker, context, &request, Err(error)),
+        };
         let (mut usages, errors) = collect_items(results, |response| match response {
             ActivityResponse::Usage(usages) => Some(usages),
             _ => None,
@@ -155,7 +161,7 @@ pub fn list_top_databases(
         let reply =
             rawdoc! { "databases": databases.collect::<RawArrayBuf>(), "errors": RawArrayBuf::from_iter(errors) };
         send_result(worker, context, &request, Ok(reply));
-    })?;
+    });
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use crate::worker::continuation::{Continuation, split_continuation};
 use crate::worker::{CallOwner, FrontWorker};
-use hearthdb_base::{RegionId, ShardId};
+use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::topology::Topology;
@@ -11,6 +11,8 @@ use hearthdb_routing::CallOptions;
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAP_TIMEOUT: Duration = Duration::from_secs(2);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub type CallResult = Result<Response, CommandError>;
 
@@ -46,22 +48,41 @@ pub fn call_data_shards(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
     region: RegionId,
-    request: &Request,
-    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<(ShardId, CallResult)>) + 'static,
-) -> Result<(), CommandError> {
+    request: Request,
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Vec<(ShardId, CallResult)>, CommandError>) + 'static,
+) {
+    let deadline = worker.now + MAP_TIMEOUT;
+    await_data_shards(worker, context, region, deadline, move |worker, context, shards| {
+        if shards.is_empty() {
+            let message = format!("the front knows no shard of region {}", worker.get_region_name(region));
+            return finish(worker, context, Err(CommandError::new(ErrorCode::HostUnreachable, message)));
+        }
+        let receivers =
+            split_continuation(shards.len(), |worker, context, results| finish(worker, context, Ok(results)));
+        for (shard, receive) in shards.into_iter().zip(receivers) {
+            let receive = move |worker: &mut FrontWorker, context: &mut dyn Context, result| {
+                receive(worker, context, (shard, result));
+            };
+            call_shard(worker, context, shard, request.clone(), Box::new(receive));
+        }
+    });
+}
+
+/// Waits until `deadline` for the first map with a data shard, which a new front or a new region lacks.
+fn await_data_shards(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    deadline: Instant,
+    resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<ShardId>) + 'static,
+) {
     let records = worker.router.get_region_map(region).into_iter().flat_map(|map| &map.shards);
     let shards: Vec<_> =
         records.filter(|(shard, entry)| shard.is_data() && !entry.record.is_abandoned()).map(|(id, _)| *id).collect();
-    if shards.is_empty() {
-        let message = format!("the front knows no shard of region {}", worker.get_region_name(region));
-        return Err(CommandError::new(ErrorCode::HostUnreachable, message));
+    if !shards.is_empty() || worker.now >= deadline {
+        return resume(worker, context, shards);
     }
-    let receivers = split_continuation(shards.len(), finish);
-    for (shard, receive) in shards.into_iter().zip(receivers) {
-        let receive = move |worker: &mut FrontWorker, context: &mut dyn Context, result| {
-            receive(worker, context, (shard, result));
-        };
-        call_shard(worker, context, shard, request.clone(), Box::new(receive));
-    }
-    Ok(())
+    worker.continuations.await_time(worker.now + MAP_POLL_INTERVAL, move |worker, context| {
+        await_data_shards(worker, context, region, deadline, resume);
+    });
 }

@@ -104,10 +104,11 @@ pub fn list_contended_databases(
         .map_or(Ok(worker.shared.settings.region), |name| find_region(worker.router.get_topology(), name))?;
     let limit = arguments.get_optional("limit")?.unwrap_or(DEFAULT_CONTENTION_LIMIT);
     let respond = request.respond;
-    call_data_shards(worker, context, region, &Request::ListContention, move |worker, context, results| {
-        let results = results.into_iter().map(|(_, result)| result).collect();
-        respond(worker, context, Ok(build_contention_reply(results, limit)));
-    })
+    call_data_shards(worker, context, region, Request::ListContention, move |worker, context, results| {
+        let results = results.map(|results| results.into_iter().map(|(_, result)| result).collect());
+        respond(worker, context, results.map(|results| build_contention_reply(results, limit)));
+    });
+    Ok(())
 }
 
 pub fn add_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
