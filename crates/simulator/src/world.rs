@@ -111,6 +111,7 @@ impl World {
         let Node { descriptor, machine, .. } = &*node;
         let front =
             (descriptor.role == NodeRole::Front).then(|| SharedState::new(layout.build_front_settings(descriptor)));
+        let route_view = hearthdb_store::SharedRouteView::default();
         let clock_origin = network.random.random_range(0..1000 * SECOND);
         let map_cache = MapCache::default();
         let open_worker = |worker| {
@@ -122,7 +123,8 @@ impl World {
                 if let Some(shared) = &front {
                     return Ok(Box::new(FrontWorker::new(shared.clone(), context)));
                 }
-                let settings = layout.build_store_settings(descriptor, &node.lost_nodes, map_cache.clone());
+                let mut settings = layout.build_store_settings(descriptor, &node.lost_nodes, map_cache.clone());
+                settings.route_view = route_view.clone();
                 Ok(Box::new(
                     StoreWorker::open(settings, node.disk.clone(), context).map_err(|error| error.to_string())?,
                 ))
