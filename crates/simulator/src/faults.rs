@@ -5,6 +5,7 @@
 //! record what they may lose.
 
 mod quorum_override;
+mod region_removal;
 mod second_instance;
 mod suspension;
 
@@ -23,6 +24,8 @@ use rand::seq::SliceRandom;
 use std::rc::Rc;
 use std::sync::Arc;
 use strum::{EnumString, VariantArray};
+
+pub use region_removal::prepare_region_removal;
 
 const SPIKE_DATABASE_COUNT: usize = 48;
 const SPIKE_PROFILE: Profile = Profile {
@@ -71,11 +74,12 @@ pub enum Fault {
     DecommissionStore,
     ConfigureRegion,
     AddRegion,
+    RemoveRegion,
 }
 
 impl Fault {
     fn occurs_once(self) -> bool {
-        self.loses_commits() || self == Self::AddRegion
+        self.loses_commits() || matches!(self, Self::AddRegion | Self::RemoveRegion)
     }
 
     /// Returns whether the fault destroys the data of a majority of a group.
@@ -113,11 +117,12 @@ pub fn draw_faults(simulation: &Simulation) -> Vec<Fault> {
     let extra_fault = simulation.choose_value(Fault::VARIANTS);
     let is_drawn = |fault: &Fault| *fault == extra_fault || simulation.draw_bool(draw_probability(*fault));
     let mut faults = Vec::from_iter(Fault::VARIANTS.iter().copied().filter(is_drawn));
-    // Both destroy the same nodes' data.
-    let catalog_faults = [Fault::OverrideCatalog, Fault::ReplaceCatalogDisks];
-    if catalog_faults.iter().all(|fault| faults.contains(fault)) {
-        let omitted_fault = simulation.choose_value(&catalog_faults);
-        faults.retain(|fault| *fault != omitted_fault);
+    // The faults of each pair need the same nodes.
+    for pair in [[Fault::OverrideCatalog, Fault::ReplaceCatalogDisks], [Fault::AddRegion, Fault::RemoveRegion]] {
+        if pair.iter().all(|fault| faults.contains(fault)) {
+            let omitted_fault = simulation.choose_value(&pair);
+            faults.retain(|fault| *fault != omitted_fault);
+        }
     }
     faults
 }
@@ -173,6 +178,25 @@ fn draw_group(simulation: &Simulation, region: Option<&'static str>) -> Group {
 fn remove_limits(disk: &MemoryFileSystem) {
     disk.set_capacity_bytes(u64::MAX);
     disk.set_has_free_descriptors(true);
+}
+
+/// Starts the nodes of `ADDED_REGION`, bootstraps it and registers it.
+async fn start_added_region(simulation: &Rc<Simulation>) {
+    let describe_store =
+        |store: &NodeDescriptor| doc! {"name": &store.name, "address": &store.peer_address, "zone": &store.zone};
+    let stores = Vec::from_iter(simulation.get_world().layout.added_region.stores.iter().map(describe_store));
+    let command = doc! {"addRegion": ADDED_REGION, "stores": stores};
+    simulation.get_world().start_region(ADDED_REGION);
+    run_init(simulation, InitRequest::NewRegion(ADDED_REGION.to_owned())).await;
+    loop {
+        let start_time = simulation.get_time();
+        create_root_driver(simulation).run_until("admin", &command, |_| true).await;
+        simulation.sleep_up_to(SECOND).await;
+        // The operator repeats what the catalog may have lost.
+        if !simulation.history.borrow().may_have_lost_catalog_commit(start_time) {
+            break;
+        }
+    }
 }
 
 impl Injector {
@@ -280,6 +304,7 @@ impl Injector {
             }
             Fault::ReplaceCatalogDisks => self.replace_catalog_disks(group).await,
             Fault::AddRegion => self.add_region().await,
+            Fault::RemoveRegion => self.remove_region(region).await,
             Fault::AddStore | Fault::DecommissionStore | Fault::ConfigureRegion => {
                 if !self.change_membership(fault, region).await {
                     return;
@@ -427,24 +452,10 @@ impl Injector {
         self.pause_nodes(paused_nodes).await;
     }
 
-    /// Starts a region, bootstraps it and registers it. Databases then move there, and a client uses its fronts.
+    /// Adds a region. Databases then move there, and a client uses its fronts.
     async fn add_region(&self) {
         let simulation = &self.simulation;
-        let describe_store =
-            |store: &NodeDescriptor| doc! {"name": &store.name, "address": &store.peer_address, "zone": &store.zone};
-        let stores = Vec::from_iter(simulation.get_world().layout.added_region.stores.iter().map(describe_store));
-        let command = doc! {"addRegion": ADDED_REGION, "stores": stores};
-        simulation.get_world().start_region(ADDED_REGION);
-        run_init(simulation, InitRequest::NewRegion(ADDED_REGION.to_owned())).await;
-        loop {
-            let start_time = simulation.get_time();
-            create_root_driver(simulation).run_until("admin", &command, |_| true).await;
-            simulation.sleep_up_to(SECOND).await;
-            // The operator repeats what the catalog may have lost.
-            if !simulation.history.borrow().may_have_lost_catalog_commit(start_time) {
-                break;
-            }
-        }
+        start_added_region(simulation).await;
         simulation.get_world().layout.has_added_region = true;
         let profile = Profile { max_idle_time: 100 * MILLISECOND, ..SPIKE_PROFILE };
         let client = Client::new(Driver::new(simulation, ADDED_REGION, ROOT_USER), profile);

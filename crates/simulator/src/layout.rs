@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 pub const REGION_NAMES: [&str; 3] = ["east", "west", "south"];
-/// Joins the running cluster in some seeds. It has no catalog node.
+/// Joins the running cluster in some seeds, and leaves it again in some of those.
 pub const ADDED_REGION: &str = "north";
 pub const ROOT_USER: &str = "root";
 pub const PASSWORD: &str = "password";
@@ -50,7 +50,7 @@ pub fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
     *values.choose(random).expect("values is not empty")
 }
 
-fn describe_node(region: &str, role: NodeRole, index: u32) -> NodeDescriptor {
+pub fn describe_node(region: &str, role: NodeRole, index: u32) -> NodeDescriptor {
     let name = format!("{region}-{role:?}-{index}").to_lowercase();
     let peer_address = if role == NodeRole::Front { String::new() } else { format!("{name}:1") };
     NodeDescriptor { name, role, region: region.into(), zone: format!("zone-{}", index % 3), peer_address }
@@ -126,6 +126,8 @@ impl Layout {
     pub fn build_topology(&self, node: &NodeDescriptor) -> Topology {
         let mut topology = self.topology.clone();
         topology.regions.extend((node.region == ADDED_REGION).then(|| self.added_region.clone()));
+        let is_added_catalog_node = node.region == ADDED_REGION && node.role == NodeRole::Catalog;
+        topology.catalog_nodes.extend(is_added_catalog_node.then(|| node.clone()));
         topology
     }
 

@@ -7,7 +7,7 @@ use crate::counters::Counters;
 use crate::driver::{Driver, list_documents};
 use crate::erasure::check_erasure;
 use crate::executor::Simulation;
-use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases};
+use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases, prepare_region_removal};
 use crate::history::DatabaseHistory;
 use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
@@ -91,6 +91,9 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     }
     let mut driver = start_cluster(&simulation).await;
     let names = create_databases(&mut driver, &faults).await;
+    if faults.contains(&Fault::RemoveRegion) {
+        prepare_region_removal(&simulation, &faults).await;
+    }
     let has_loss = faults.iter().any(|fault| fault.loses_commits());
     let end_time = simulation.get_time() + if has_loss { LOAD_DURATION_WITH_LOSS } else { LOAD_DURATION };
     let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;

@@ -1,7 +1,7 @@
 //! Adds second instances of nodes and machines for `hearthdb init`, and removes machines for good.
 
 use super::World;
-use crate::layout::REGION_NAMES;
+use crate::layout::{ADDED_REGION, REGION_NAMES, describe_node};
 use crate::network::{NodeIndex, WorkerEvent};
 use crate::node::{Machine, Node, Process, WorkerState};
 use hearthdb_base::{Instant, MemoryFileSystem};
@@ -60,6 +60,23 @@ impl World {
         index
     }
 
+    /// Starts an empty catalog node in `ADDED_REGION`. It belongs to no group of the faults, so it loses no data.
+    pub fn start_added_catalog_node(&mut self) -> NodeDescriptor {
+        let (index, descriptor) = (self.nodes.len(), describe_node(ADDED_REGION, NodeRole::Catalog, 0));
+        let machine = Machine { index, slowdown: 1, work_unit: self.layout.work_unit, ..Machine::default() };
+        self.network.add_node(self.list_group_nodes(Some(ADDED_REGION))[0]);
+        self.nodes.push(Node::new(descriptor.clone(), MemoryFileSystem::new(self.network.random.random()), machine));
+        self.assign_address(index);
+        self.start_process(index);
+        descriptor
+    }
+
+    pub fn destroy_added_region(&mut self) {
+        self.find_nodes(|node| node.descriptor.region == ADDED_REGION)
+            .into_iter()
+            .for_each(|node| self.destroy_node(node));
+    }
+
     /// Makes new connections to the node's name reach this instance.
     pub fn assign_address(&mut self, index: NodeIndex) {
         self.node_indexes.insert(self.nodes[index].descriptor.get_id(), index);
@@ -84,7 +101,7 @@ impl World {
     pub fn restart_lost_nodes(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.lost_nodes.clear());
         for index in 0..self.layout.nodes.len() {
-            if self.nodes[index].is_destroyed {
+            if self.nodes[index].is_destroyed && self.nodes[index].is_overridden {
                 let random = &mut self.network.random;
                 let disk = if random.random() {
                     self.nodes[index].disk.copy_disk()
