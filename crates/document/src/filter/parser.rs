@@ -6,7 +6,10 @@ use super::{Filter, Predicate};
 use crate::path::is_reference_field;
 use crate::regex::split_regex;
 use crate::value::TYPE_NAMES;
-use crate::{Comparison, Document, Expression, JsonSchema, Regex, Result, Scope, Value, to_text};
+use crate::{
+    Comparison, Document, Expression, GeoCondition, JsonSchema, NearQuery, Regex, Result, Scope, TextQuery, Value,
+    to_text,
+};
 
 /// A set of BSON element types.
 #[derive(Clone, Copy)]
@@ -87,22 +90,41 @@ fn is_operator_document(document: Document<'_>) -> bool {
     document.starts_with_operator() && !document.iter_elements().take(1).any(|element| is_reference_field(element.name))
 }
 
+struct Permissions {
+    allows_expression: bool,
+    /// It becomes false with the first `$text`, `$near` or `$nearSphere`.
+    allows_search: bool,
+}
+
 impl<'a> Filter<'a> {
+    /// Parses a filter that no text index serves, such as a validator.
     pub fn parse(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, true, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_search: false }, scope)
     }
 
-    /// Parses a filter on an array element, in which `$expr` is not allowed.
+    /// Parses a filter that selects the documents of a collection.
+    #[inline]
+    pub fn parse_query(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
+        Self::parse_document(specification, &mut Permissions { allows_expression: true, allows_search: true }, scope)
+    }
+
+    /// Parses a filter on an array element.
     pub(crate) fn parse_nested(specification: Document<'a>, scope: &Scope<'_>) -> Result<Self> {
-        Self::parse_document(specification, false, scope)
+        Self::parse_document(specification, &mut Permissions { allows_expression: false, allows_search: false }, scope)
     }
 
-    fn parse_document(specification: Document<'a>, is_top_level: bool, scope: &Scope<'_>) -> Result<Self> {
+    fn parse_document(specification: Document<'a>, permissions: &mut Permissions, scope: &Scope<'_>) -> Result<Self> {
         let mut conjunction = Self::default();
         for (name, value) in specification.iter() {
             conjunction.add_conjunct(match name {
                 [b'$', ..] if !is_reference_field(name) => {
-                    Self::parse_pathless(to_text(name), value, is_top_level, scope)?
+                    Self::parse_pathless(to_text(name), value, permissions, scope)?
+                }
+                _ if permissions.allows_search
+                    && let Some(query) = NearQuery::parse_operators(name, value)? =>
+                {
+                    permissions.allows_search = false;
+                    Self::Near(Arc::new(query))
                 }
                 _ => Self::parse_field(name, value, scope)?,
             });
@@ -129,7 +151,12 @@ impl<'a> Filter<'a> {
         Self::Not(Box::new(self))
     }
 
-    fn parse_pathless(operator: &str, operand: Value<'a>, is_top_level: bool, scope: &Scope<'_>) -> Result<Self> {
+    fn parse_pathless(
+        operator: &str,
+        operand: Value<'a>,
+        permissions: &mut Permissions,
+        scope: &Scope<'_>,
+    ) -> Result<Self> {
         scope.environment.charge_work(30)?;
         Ok(match operator {
             "$and" | "$or" | "$nor" => {
@@ -137,14 +164,20 @@ impl<'a> Filter<'a> {
                 for branch in operand.as_array().unwrap_or_default().iter_values() {
                     let Value::Document(branch) = branch else { fail!(BadValue, "{operator} entries must be objects") };
                     scope.environment.charge_syntax_node()?;
-                    let filter = Self::parse_document(branch, is_top_level, scope)?;
+                    let filter = Self::parse_document(branch, permissions, scope)?;
                     // Each enclosing `$and` moves the conjuncts again.
                     scope.environment.charge_work(10 * filter.get_conjuncts().len())?;
                     filters.push(filter);
                 }
                 match operator {
                     _ if filters.is_empty() => fail!(BadValue, "{operator} must be a nonempty array"),
+                    "$or" | "$nor" if filters.iter().any(|filter| filter.find_near_query().is_some()) => {
+                        fail!(BadValue, "$near and $nearSphere are not supported in {operator}")
+                    }
                     "$or" => Self::build_disjunction(filters),
+                    "$nor" if filters.iter().any(|filter| filter.find_text_query().is_some()) => {
+                        fail!(BadValue, "$text is not allowed in $nor")
+                    }
                     "$nor" => Self::build_disjunction(filters).negate(),
                     _ => filters.into_iter().fold(Self::default(), |mut conjunction, filter| {
                         conjunction.add_conjunct(filter);
@@ -152,7 +185,7 @@ impl<'a> Filter<'a> {
                     }),
                 }
             }
-            "$expr" if is_top_level => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
+            "$expr" if permissions.allows_expression => Self::Expression(Box::new(Expression::parse(operand, scope)?)),
             "$expr" => fail!(BadValue, "$expr can only be applied to the top-level document"),
             "$jsonSchema" => Self::Schema(Arc::new(JsonSchema::parse(operand.require_document(operator)?, scope)?)),
             "$alwaysTrue" | "$alwaysFalse"
@@ -162,7 +195,9 @@ impl<'a> Filter<'a> {
             }
             "$comment" | "$alwaysTrue" => Self::default(),
             "$alwaysFalse" => Self::Or(Vec::new()),
-            "$text" | "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
+            "$text" if std::mem::take(&mut permissions.allows_search) => Self::Text(TextQuery::parse(operand)?),
+            "$text" => fail!(BadValue, "$text is allowed only once, and only on the top-level document of a query"),
+            "$where" | "$sampleRate" => fail!(NotImplemented, "query operator {operator} is not supported"),
             _ => fail!(BadValue, "unknown top level operator: {operator}"),
         })
     }
@@ -241,8 +276,14 @@ impl<'a> Filter<'a> {
                 let (expected_bit, needs_all) = (operator.ends_with("Set"), operator.starts_with("$bitsAll"));
                 Predicate::Bits { positions, expected_bit, needs_all }
             }
-            ("$near" | "$nearSphere" | "$geoWithin" | "$geoIntersects" | "$within", _) => {
-                fail!(NotImplemented, "query operator {operator} is not supported")
+            ("$geoWithin" | "$geoIntersects" | "$within", _) => {
+                Predicate::Geo(Arc::new(GeoCondition::parse(operator, operand, scope.environment)?))
+            }
+            ("$near" | "$nearSphere", _) => {
+                fail!(
+                    BadValue,
+                    "{operator} is allowed only once, without $text, and only on the top-level document of a query"
+                )
             }
             _ => fail!(BadValue, "unknown operator: {operator}"),
         };
