@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -140,6 +141,13 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
         replicas = json.loads(run_cli(deployment, "status", "--json"))["catalog"]["replicas"]
         assert [replica["node"] for replica in replicas] == list(deployment.catalog_regions)
 
+        catalog_names = list(deployment.catalog_regions)
+        deployment.stop_nodes(catalog_names)
+        for name in catalog_names:
+            shutil.copytree(deployment.directory / name, deployment.directory / f"{name}.old")
+        deployment.start_nodes(catalog_names)
+        assert deployment.wait_until_healthy()
+
         client.admin.command("removeRegion", removed)
         for name in deployment.list_nodes(removed):
             assert deployment.processes[name].wait(30) == 1
@@ -148,7 +156,7 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
         client.admin.command("dropUser", user)
 
     # The configuration still lists the removed region.
-    names = [*deployment.catalog_regions, *deployment.list_nodes(kept)]
+    names = [*catalog_names, *deployment.list_nodes(kept)]
     deployment.stop_nodes(names, signal.SIGTERM)
     deployment.start_nodes(names)
     assert all(deployment.wait_until_ready(name) for name in names)
@@ -159,6 +167,17 @@ def test_move_all_catalog_nodes_to_one_region_and_remove_the_first(deployment: D
     # This store knows only catalog nodes that have been replaced.
     view_path.write_bytes(old_view)
     assert deployment.start_node(f"{removed}-store-1").wait(20) == 1
+
+    # On these disks, the removed region alone is the majority.
+    deployment.stop_nodes(catalog_names)
+    deployment.erase_disks(catalog_names)
+    for name in catalog_names:
+        (deployment.directory / f"{name}.old").rename(deployment.directory / name)
+    deployment.start_nodes(catalog_names)
+    assert all(deployment.wait_until_ready(name) for name in catalog_names)
+    client.admin.command("createDatabase", "user_3", region=kept)
+    assert client.admin.command("usersInfo", user)["users"] == []
+    assert client.admin.command("describeCatalog")["removedRegions"] == [removed]
 
 
 @pytest.mark.slow
