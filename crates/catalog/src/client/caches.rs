@@ -219,3 +219,71 @@ impl Caches {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_base::{DatabaseId, RegionId};
+    use hearthdb_protocol::data::Home;
+    use hearthdb_protocol::topology::RegionDescriptor;
+
+    const NAMES: [&str; 2] = ["in_region_1", "in_region_2"];
+
+    fn build_shard(region: u16) -> ShardId {
+        ShardId { region: RegionId(region), index: ShardId::FIRST_DATA_INDEX, worker: 0 }
+    }
+
+    fn build_reply(control_sequence: u64) -> ReplicaRoutes {
+        let build_route = |region: u16| {
+            let home = Home { shard: build_shard(region), epoch: 1 };
+            Some(Route { database: DatabaseId(region.into()), home, schema: None })
+        };
+        ReplicaRoutes {
+            history: HistoryTag::default(),
+            sequences: PerFeed { control: control_sequence, names: 7 },
+            routes: vec![build_route(1), build_route(2)],
+        }
+    }
+
+    /// Returns which of `NAMES` have a route afterwards. Exactly the returned routes must be cached.
+    fn merge_reply(caches: &mut Caches, reply: ReplicaRoutes) -> [bool; 2] {
+        let routes = caches.merge_replica_routes(NAMES.into_iter(), reply);
+        let is_returned = [0, 1].map(|index| routes.get(index).is_some_and(Option::is_some));
+        assert_eq!(NAMES.map(|name| caches.routes.get_route(name).is_some()), is_returned);
+        is_returned
+    }
+
+    #[test]
+    fn discard_replica_routes_that_a_fence_may_have_outdated() {
+        let caches = &mut Caches::new(Topology::default());
+        caches.merge_fenced_shards(Some(Entry::FencedShards(vec![build_shard(1)])), 5);
+        assert_eq!(merge_reply(caches, build_reply(4)), [false, false]);
+        assert_eq!(merge_reply(caches, build_reply(5)), [false, true]);
+
+        // A replica that has not seen the end of the fence may lack the routes that replaced those to its shard.
+        caches.routes.clear_routes(0);
+        caches.merge_fenced_shards(None, 6);
+        assert_eq!(merge_reply(caches, build_reply(5)), [false, false]);
+        assert_eq!(merge_reply(caches, build_reply(6)), [true, true]);
+    }
+
+    #[test]
+    fn discard_replica_routes_to_a_removed_region() {
+        let caches = &mut Caches::new(Topology::default());
+        assert_eq!(merge_reply(caches, build_reply(0)), [true, true]);
+        let region = RegionDescriptor { id: RegionId(2), name: "removed".into(), stores: Vec::new() };
+        caches.merge_topology(Arc::new(Topology { version: 1, removed_regions: vec![region], ..Topology::default() }));
+        assert_eq!(merge_reply(caches, build_reply(0)), [true, false]);
+    }
+
+    #[test]
+    fn accept_replica_routes_only_from_the_cached_history() {
+        let caches = &mut Caches::new(Topology::default());
+        let history = HistoryTag { number: 1, ..HistoryTag::default() };
+        assert_eq!(merge_reply(caches, ReplicaRoutes { history, ..build_reply(0) }), [false, false]);
+        assert_eq!(caches.highest_sequences.names, 0);
+        // `follow_history` compares this position with the end of the history.
+        assert_eq!(merge_reply(caches, build_reply(0)), [true, true]);
+        assert_eq!(caches.highest_sequences.names, 7);
+    }
+}
