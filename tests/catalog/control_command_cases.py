@@ -183,13 +183,16 @@ def run_override_beside_lost_shard(cluster: Cluster, is_catalog_lost: bool) -> V
     }
     # The first two shards are the region's placement shard and its directory.
     system_stores = list(shard_stores.values())[:2]
+    # One data shard loses every replica, and the shard of `name` all but `survivor`. No system shard needs another one.
     candidates = [
-        (name, min(stores), unrecoverable_stores | set(sorted(stores)[1:]))
+        (name, survivor, lost_names)
         for name, stores in database_stores.items()
         for unrecoverable_stores in database_stores.values()
-        if all(unrecoverable_stores.isdisjoint(other) for other in [stores, *system_stores])
+        for survivor in sorted(stores - unrecoverable_stores)
+        for lost_names in [unrecoverable_stores | (stores - {survivor})]
+        if all(survivor in other or len(other - lost_names) >= 2 for other in system_stores)
     ]
-    require_condition(candidates, f"a data shard has its own stores, but shard_stores={shard_stores}")
+    require_condition(candidates, f"a data shard can be lost without a system shard, but shard_stores={shard_stores}")
     name, survivor, lost_names = candidates[0]
     time.sleep(1)
     cluster.kill_nodes(*lost_names)
