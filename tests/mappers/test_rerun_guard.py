@@ -165,6 +165,20 @@ def test_next_transaction_is_refused_only_after_a_network_error(
         assert (reply.get("code"), reply.get("errorLabels")) == (None if is_reusable else WRITE_CONFLICT, None)
 
 
+@pytest.mark.parametrize("clock_lead_s", [0, 100])
+def test_write_after_a_first_statement_without_the_mappers_name_marks_the_session(
+    cluster: Cluster, database: Database, clock_lead_s: int
+) -> None:
+    """A commit on a shard whose clock is ahead gives its session a time that exceeds the front's clock."""
+    session_time, fields = Timestamp(int(time.time()) + clock_lead_s, 1), generate_transaction_fields()
+    older_database, target = cluster.connect_client(front_index=0)[database.name], connect_library(cluster, database)
+    send_command(older_database, FIND | fields | FIRST | {"readConcern": {"afterClusterTime": session_time}})
+    session_time = max(session_time, send_command(target, INSERT | fields)["operationTime"])
+    rerun_fields = fields | FIRST | {"txnNumber": Int64(2), "readConcern": {"afterClusterTime": session_time}}
+    with expect_error(WRITE_CONFLICT, "interrupted after a write"):
+        send_command(target, FIND | rerun_fields)
+
+
 def test_abort_beside_a_stalled_statement_keeps_the_mark(cluster: Cluster, database: Database) -> None:
     """After `socketTimeoutMS`, the abort on an older connection can overtake the disconnect."""
     older_client = connect_library(cluster, database).client

@@ -124,6 +124,11 @@ impl SessionRequest {
         driver.mapper.or(self.follows_interruption.then_some(ObjectMapper::Other))
     }
 
+    /// Returns the request's `afterClusterTime` if it is ahead of `unix_time_ms`, as the time of a shard's commit can be.
+    pub fn find_future_session_time(&self, unix_time_ms: i64) -> Option<Timestamp> {
+        self.session_time.filter(|time| *time > convert_unix_time(unix_time_ms))
+    }
+
     pub fn check_session(&self, mapper: ObjectMapper) -> Result<(), Failure> {
         if self.follows_interruption {
             let message = "the previous transaction of this session was interrupted after a write";
@@ -195,12 +200,13 @@ impl RerunGuard {
         transaction: SessionNumber,
         role: TransactionRole,
         request: &SessionRequest,
+        future_session_time: Option<Timestamp>,
         unix_time_ms: i64,
     ) -> Self {
         let start_time = match role {
             TransactionRole::First(_) => request.session_time.unwrap_or(MIN_TIME),
             // Earlier statements have used a connection that predates the mapper's name, and have got the clock's time.
-            _ => convert_unix_time(unix_time_ms),
+            _ => convert_unix_time(unix_time_ms).max(future_session_time.unwrap_or(MIN_TIME)),
         };
         Self {
             mapper,

@@ -26,12 +26,22 @@ impl FrontWorker {
         let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
         *session_request = SessionRequest::new(action, request.role, request.driver, command.generic.read_concern);
         session_request.uses_database = uses_database;
-        let Some(mapper) = session_request.find_mapper(request.driver) else { return Ok(()) };
+        let Some(mapper) = session_request.find_mapper(request.driver) else {
+            // A later statement may reveal a mapper, whose marks must exceed the session's time.
+            if let Some((user, number)) = request.transaction
+                && let Some(time) = session_request.find_future_session_time(context.get_unix_time_ms())
+            {
+                self.sessions.update_attempt(user, number, |attempt| attempt.future_session_time = Some(time));
+            }
+            return Ok(());
+        };
         if let Some((user, number)) = request.transaction {
             let unix_time_ms = context.get_unix_time_ms();
             let result = self.sessions.update_attempt(user, number, |attempt| {
-                let create_guard =
-                    || Box::new(RerunGuard::new(mapper, number, request.role, session_request, unix_time_ms));
+                let future_time = attempt.future_session_time;
+                let create_guard = || {
+                    Box::new(RerunGuard::new(mapper, number, request.role, session_request, future_time, unix_time_ms))
+                };
                 let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
                 guard.record_statement(self.now, &mut connection.usage);
                 guard.check_statement(session_request, Document::new(command.body.as_bytes()))

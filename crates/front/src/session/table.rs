@@ -107,6 +107,8 @@ impl Transaction {
 #[derive(Default)]
 pub struct Attempt {
     pub rerun_guard: Option<Box<RerunGuard>>,
+    /// The `afterClusterTime` of a first statement without a guard, if it was ahead of this front's clock.
+    pub future_session_time: Option<bson::Timestamp>,
 }
 
 #[derive(Clone, Copy)]
