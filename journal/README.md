@@ -13,6 +13,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [One scheduler per database, and work bounded by measured time](transactions/task-scheduler.md): why estimates of work let one tenant stall a thread.
 - [Staged commits](transactions/staged-commits.md): large commits enter the log in parts.
 - [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
+- [The cost of a request at the leader](transactions/request-cost.md): summaries of idle databases, prefetching, and what was not worth building.
+- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop was built, measured and reverted.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions
@@ -49,6 +51,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
 - [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
+- [Shared `$unwind` outputs and read-ahead](queries/large-reads.md): linear time beside a second array, and scans in place of fetches.
 - [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
 - [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
@@ -131,6 +134,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 
 - [The baseline](performance/baseline.md): the first commit that ran the main workload.
 - [The event loop](performance/event-loop.md): epoll, and batching the cost of an iteration.
+- [Polling, the thread layout, and one hot store](performance/polling.md): the median at light load, and what set the p99.
+- [Which statements run in the idle scheduling class](performance/idle-class.md): point reads starved for seconds.
 - [The speed of the main job](performance/main-job-speed.md): where the CPU time goes, and each optimization.
 - [Measurements of release 0.1.0](performance/measurements-0.1.0.md): every run, with the worse ones.
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.

@@ -152,8 +152,9 @@ impl Regions {
     /// Returns the shard for the next database in `region`, or `None` until its placement has answered.
     pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
+        let index = compute_shard_index(link.assigned_database_count, link.open_shards.len());
         link.assigned_database_count += 1;
-        Some(link.open_shards[link.assigned_database_count % link.open_shards.len()])
+        Some(link.open_shards[index])
     }
 
     /// Sends applied `batches`, or a heartbeat if there are none, to every directory.
@@ -269,5 +270,43 @@ impl Regions {
             self.acknowledged_control_sequence = sequence;
         }
         self.replicated_control_sequences.front().map(|(time, _)| *time)
+    }
+}
+
+/// Visits each shard once per round, and starts each round at a pseudorandom shard. With a fixed order, an application that
+/// creates three databases per user would have all those of one kind, and so their load, on one of three stores.
+fn compute_shard_index(assigned_database_count: usize, shard_count: usize) -> usize {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix_bits = |value: u64| (value ^ (value >> 32)).wrapping_mul(MULTIPLIER);
+    let round = (assigned_database_count / shard_count) as u64;
+    let offset = (mix_bits(mix_bits(round)) >> 32) as usize;
+    (assigned_database_count + 1 + offset) % shard_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_databases(shard_count: usize, stride: usize, database_count: usize) -> Vec<usize> {
+        let mut counts = vec![0; shard_count];
+        (0..database_count).for_each(|index| counts[compute_shard_index(index * stride, shard_count)] += 1);
+        counts
+    }
+
+    #[test]
+    fn assign_each_shard_once_per_round() {
+        for round_count in 1..20 {
+            assert_eq!(count_databases(6, 1, 6 * round_count), [round_count; 6]);
+        }
+    }
+
+    #[test]
+    fn spread_every_nth_database_over_all_shards() {
+        for (shard_count, stride) in
+            [6, 12, 16].into_iter().flat_map(|count| (2..=144).map(move |stride| (count, stride)))
+        {
+            let counts = count_databases(shard_count, stride, 1000 * shard_count);
+            assert!(counts.iter().all(|count| (850..1150).contains(count)), "stride={stride} counts={counts:?}");
+        }
     }
 }
