@@ -122,17 +122,19 @@ def check_compact_during_blocked_move_control(cluster: Cluster) -> Verdict:
 
 
 def create_linked_deployment(cluster: Cluster, link: RateLimitedLink) -> Deployment:
-    """Route the source's stores to the target's through `link`. The other nodes reach both directly."""
+    """Route the source's stores and the target's to each other through `link`. The other nodes reach both directly."""
     deployment = create_deployment(cluster, region_count=3, extra_configuration=CONFIGURATION)
-    overrides = []
-    for name in deployment.initial_members[TARGET_REGION]:
-        port = deployment.ports[name]
-        link.forward_port(cluster, port + 100, port)
-        overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
-    deployment.stop_nodes(deployment.initial_members[SOURCE_REGION])
-    for name in deployment.initial_members[SOURCE_REGION]:
-        deployment.start_node(name, *overrides)
-    require_condition(deployment.wait_until_healthy(), "the source's stores have restarted")
+    # Both nodes send over a connection, whichever has opened it.
+    for local_region, remote_region in ((SOURCE_REGION, TARGET_REGION), (TARGET_REGION, SOURCE_REGION)):
+        overrides = []
+        for name in deployment.initial_members[remote_region]:
+            port = deployment.ports[name]
+            link.forward_port(cluster, port + 100, port)
+            overrides.append(f"--set=peer_addresses.{name}=127.0.0.1:{port + 100}")
+        deployment.stop_nodes(deployment.initial_members[local_region])
+        for name in deployment.initial_members[local_region]:
+            deployment.start_node(name, *overrides)
+        require_condition(deployment.wait_until_healthy(), f"the stores of {local_region} have restarted")
     return deployment
 
 
