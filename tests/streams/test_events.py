@@ -199,8 +199,12 @@ def test_start_after_the_drop_of_a_collection_or_database(cluster: Cluster, data
     events = read_events(database_stream)
     assert [event["operationType"] for event in events] == ["drop", "dropDatabase", "invalidate"]
     assert read_events(database.watch(resume_after=events[0]["_id"]))[-1]["operationType"] == "invalidate"
-    # Only an open cursor knows the shard that has the end of the history.
-    assert_history_lost(database, resume_after=token)
+    # Only a front whose cached route names the former shard finds the end of the history.
+    try:
+        late_events = read_events(watch_entries(database, resume_after=token))
+        assert [event["operationType"] for event in late_events] == ["drop", "invalidate"]
+    except OperationFailure as error:
+        assert error.code == 286 and error.has_error_label("NonResumableChangeStreamError")
     stream = watch_entries(database, start_after=events[-1]["_id"])
     database.entries.insert_one({"_id": 3})
     assert read_ids(stream) == [3]
