@@ -61,6 +61,9 @@ Only the chosen ones were built.
   with this one.
 - The record of a commit without writes had no result, and only results correct a front's map. With drivers that claim nothing, it went
   to former voters, and a repeated commit got 50940. It now asks for a result unless one has arrived within 100 ms.
+- A new shard's voter ended its copy at the first majority of the parent's voters. If one of them had just restarted, the partition kept
+  that short coverage, and an older transaction got 251 at its commit: 7 of 317 runs of `test_balancing_waits_for_an_old_transaction`
+  under load. It now waits up to 2 s for the other voters in that case, and 250 of 250 runs passed.
 - A stopping front sent a heartbeat at every iteration, which never ended in a scripted test.
 - Leases at first ignored notices. After a region had lost a session's notice, the other one committed its part for the rest of the lease,
   although its stores knew of the split. `never_commit_within_a_lease_after_the_notice_of_another_region` reproduced that.

@@ -113,7 +113,13 @@ impl Recovery {
         let horizons = copies.filter(|(_, is_partial)| !is_partial || !self.is_progressing(now)).map(|copy| copy.0);
         let horizons = [find_majority_horizon(horizons, voters.len()), self.find_promotion_horizon(source.shard)];
         let horizon = horizons.into_iter().flatten().min();
-        horizon.inspect(|horizon| table.extend_coverage(*horizon)).is_some() || nodes.is_empty()
+        // The first majority of a parent's copies can include a store that has just restarted, and lacks earlier claims.
+        let awaits_older_copy = is_split
+            && self.is_progressing(now)
+            && horizon > Some(compute_horizon(now, PROGRESS_TIMEOUT))
+            && voters.iter().any(|node| self.find_copy(source.shard, *node).is_none());
+        let has_majority = horizon.inspect(|horizon| table.extend_coverage(*horizon)).is_some();
+        (has_majority && !awaits_older_copy) || nodes.is_empty()
     }
 
     /// Returns the horizon of the completed copy from `node`, and its `CopyPage::is_partial`.
