@@ -66,3 +66,16 @@ The same on 2b7f2a0, which has all fixes:
 | At 15,000/s: p99, ms | 17.7, 17.2, 17.7 | 21.9, 30.0, 26.6 |
 
 The median saturated rate is 22% lower, and the p99 at 15,000/s exceeded 25 ms in two of the three runs. No transaction failed.
+
+## After the cheaper session checks
+
+Commit 950b2f7 has [fewer session checks](../../docs/internals/architecture.md#the-session-registry). It alternated with abacb91 on `wide`, three
+runs each, with the [same method](../../docs/operations/performance.md#method) but steps of 15 s. Each cell lists the runs in order.
+
+| Version | Saturated | Server CPU time each | p50 at 8,000/s | p99 at 8,000/s |
+| --- | --- | --- | --- | --- |
+| abacb91 | 15,757; 15,514; 15,699 | 415; 417; 399 us | 11.4; 12.4; 11.3 ms | 30; 41; 23 ms |
+| 950b2f7 | 20,222; 16,335; 15,232 | 315; 379; 404 us | 7.0; 7.4; 8.7 ms | 21; 95; 209 ms |
+
+The p50 is lower in every run. The saturation rates overlap, so they show no gain. Each version met the limit of 25 ms at 8,000/s in only
+one run, and 950b2f7 had the two worst p99 values. Whether the code or the host caused those is unknown. No lower rate was run.

@@ -84,3 +84,5 @@ Only the chosen ones were built.
   also with synchronous PyMongo.
 - A new voter's copy can miss a claim that was granted by a store which both joined and left the shard between two of its maps.
 - While a partition has no majority, each first statement and each commit of its sessions takes 400 ms longer.
+- Seed 128 of the simulator, at commit 60a8cac, commits a read-only transaction after a second front has claimed it too. The commit took
+  408 ms, which suggests that substitutes answered its verification. That was not traced.
