@@ -54,7 +54,7 @@ impl Value<'_> {
     /// Returns the position of the value's type in the sort order. It is also the first byte of the value's key,
     /// except for numbers, whose keys use all the bytes up to the rank of strings.
     #[inline]
-    pub fn get_type_rank(self) -> u8 {
+    pub const fn get_type_rank(self) -> u8 {
         match self {
             Self::MinKey => 0x08,
             Self::Missing | Self::Undefined => 0x0A,

@@ -28,10 +28,10 @@ use crate::{Collation, Value};
 /// A key under construction. Typical keys need no allocation.
 pub type KeyBuffer = SmallVec<[u8; 48]>;
 
-const NAN_TAG: u8 = 0x10;
-const ZERO_TAG: u8 = 0x20;
+pub(crate) const NAN_TAG: u8 = 0x10;
+pub(crate) const ZERO_TAG: u8 = 0x20;
 /// The length class of magnitudes of at least 2^63.
-const LARGE_LENGTH: u8 = 9;
+pub(crate) const LARGE_LENGTH: u8 = 9;
 
 pub fn encode_key(value: Value<'_>, collation: Option<&Collation>) -> KeyBuffer {
     let mut key = KeyBuffer::new();

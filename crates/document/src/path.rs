@@ -12,7 +12,7 @@ pub fn split_path(path: &[u8]) -> (&[u8], Option<&[u8]>) {
 }
 
 #[inline]
-pub fn iter_components(path: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
+pub fn iter_components(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
     path.split(|&byte| byte == b'.')
 }
 

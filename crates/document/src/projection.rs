@@ -34,7 +34,8 @@ struct Node<'a> {
 }
 
 enum Action<'a> {
-    Include,
+    /// The top-level name in the specification, which is the field's path or an ancestor of it.
+    Include(&'a [u8]),
     Exclude,
     Compute(Box<Expression<'a>>),
     /// `skip` counts from the end if it is negative.
@@ -52,6 +53,8 @@ struct Parser<'a, 's> {
     /// The modes that `$slice` or `$elemMatch`, and that `_id`, suggest if no other field decides.
     default_modes: [Option<Mode>; 2],
     positional_path: Option<&'a [u8]>,
+    /// The top-level name in the specification that is being parsed.
+    current_path: &'a [u8],
     scope: &'s Scope<'s>,
 }
 
@@ -62,7 +65,8 @@ impl<'a, 's> Parser<'a, 's> {
         mode: Option<Mode>,
         scope: &'s Scope<'s>,
     ) -> Result<Projection<'a>> {
-        let mut parser = Self { is_find, mode, default_modes: [None; 2], positional_path: None, scope };
+        let mut parser =
+            Self { is_find, mode, default_modes: [None; 2], positional_path: None, current_path: b"", scope };
         let mut root = Node::default();
         parser.add_fields(&mut root, fields, 0)?;
         let mode = parser.mode.unwrap_or(if parser.default_modes.contains(&Some(Mode::Include)) {
@@ -71,7 +75,7 @@ impl<'a, 's> Parser<'a, 's> {
             Mode::Exclude
         });
         if mode == Mode::Include && root.find_action(b"_id").is_none() {
-            root.children.push((b"_id", Action::Include));
+            root.children.push((b"_id", Action::Include(b"_id")));
         }
         Ok(Projection { mode, root, positional_path: parser.positional_path, output_fields: RequiredFields::ALL })
     }
@@ -93,6 +97,9 @@ impl<'a, 's> Parser<'a, 's> {
                 path = array_path;
             }
             validate_field_path(path)?;
+            if depth == 0 {
+                self.current_path = path;
+            }
             self.add_path(node, path, value, depth)?;
         }
         Ok(())
@@ -142,7 +149,7 @@ impl<'a, 's> Parser<'a, 's> {
         }
         let is_flag = value.is_number() || matches!(value, Value::Boolean(_));
         let action = match value.as_document().and_then(Document::get_only_field).filter(|_| self.is_find) {
-            _ if is_flag && value.is_truthy() => Action::Include,
+            _ if is_flag && value.is_truthy() => Action::Include(self.current_path),
             _ if is_flag => Action::Exclude,
             Some(("$slice", operand)) if let Some(action) = parse_slice(operand) => action,
             // It is neither an inclusion nor an exclusion.
@@ -164,7 +171,7 @@ impl<'a, 's> Parser<'a, 's> {
         } else if self.mode.replace(mode).is_some_and(|previous_mode| previous_mode != mode) {
             let code = match action {
                 Action::Exclude => 31254,
-                Action::Include => 31253,
+                Action::Include(_) => 31253,
                 _ if value.as_document().is_some() => 31252,
                 _ => 31310,
             };
@@ -207,7 +214,16 @@ impl<'a> Node<'a> {
     }
 }
 
-impl Action<'_> {
+impl<'a> Action<'a> {
+    /// `name` is the top-level field to which the action applies.
+    fn visit_copied_paths(&self, name: &'a [u8], visit: &mut PathVisitor<'_, 'a>) -> Result<bool> {
+        match self {
+            Self::Include(path) => visit(path),
+            Self::Nested(node) => try_all(&node.children, |child| child.1.visit_copied_paths(name, visit)),
+            _ => visit(name),
+        }
+    }
+
     fn is_computed(&self) -> bool {
         match self {
             Self::Nested(node) => node.has_computed_fields,
@@ -238,7 +254,7 @@ impl<'a> Projection<'a> {
     pub(crate) fn keeps_field(&self, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(10 + 3 * self.root.children.len())?;
         let action = self.root.find_action(name);
-        Ok(action.map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include)))
+        Ok(action.map_or(self.mode != Mode::Include, |action| matches!(action, Action::Include(_))))
     }
 
     /// Returns the top-level field of the input that becomes the top-level field `name`.
@@ -261,7 +277,8 @@ impl<'a> Projection<'a> {
         let is_copied =
             |action: &Action<'_>| self.is_inclusion() && !matches!(action, Action::Compute(_) | Action::Exclude);
         let copied_fields = self.root.children.iter().filter(|child| is_copied(&child.1));
-        Ok(try_all(copied_fields, |child| visit(child.0))? && self.root.visit_expression_paths(visit, scope)?)
+        Ok(try_all(copied_fields, |(name, action)| action.visit_copied_paths(name, visit))?
+            && self.root.visit_expression_paths(visit, scope)?)
     }
 
     /// Returns the fields of the input that determine the output.
@@ -334,7 +351,7 @@ impl Projector<'_> {
                 None | Some(Action::Compute(_)) if self.mode == Mode::Include => {}
                 Some(Action::ElementMatch(_)) if self.mode == Mode::Include => {}
                 None if is_root && self.output_fields.can_omit_field(element, self.scope)? => {}
-                None | Some(Action::Include) => self.writer.append_element(element),
+                None | Some(Action::Include(_)) => self.writer.append_element(element),
                 Some(Action::Exclude) => {}
                 Some(action) => self.write_field(element.name, element.get_value(), action)?,
             }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::path::strip_ancestor;
 use crate::writer::trim_capacity;
-use crate::{Document, Element, Result, Scope, Value, Writer};
+use crate::{Document, Element, Filter, KeyField, Result, Scope, Value, Writer};
 
 /// Bounds the comparisons per field of a document. With more paths, all fields count as required.
 const MAX_PATH_COUNT: usize = 64;
@@ -21,10 +21,28 @@ pub struct RequiredFields<'a>(Option<Vec<&'a [u8]>>);
 
 impl<'a> RequiredFields<'a> {
     pub(crate) const ALL: Self = Self(None);
-    pub(crate) const NONE: Self = Self(Some(Vec::new()));
+    pub const NONE: Self = Self(Some(Vec::new()));
 
-    pub(crate) fn is_whole_document(&self) -> bool {
+    #[inline]
+    pub fn is_whole_document(&self) -> bool {
         self.0.is_none()
+    }
+
+    #[inline]
+    pub fn get_paths(&self) -> Option<&[&'a [u8]]> {
+        self.0.as_deref()
+    }
+
+    pub fn from_path(path: &'a [u8]) -> Self {
+        Self(Some(vec![path]))
+    }
+
+    pub fn add_filter(&mut self, filter: &Filter<'a>, scope: &Scope<'_>) -> Result<()> {
+        self.add_paths(|visit| filter.visit_paths(visit, scope))
+    }
+
+    pub fn add_key_fields(&mut self, fields: &[KeyField<'a>]) -> Result<()> {
+        self.add_paths(|visit| crate::filter::try_all(fields, |field| visit(field.path)))
     }
 
     /// Adds the paths that `visit_paths` reports. It returns false if no list of paths describes what it reads.

@@ -6,6 +6,7 @@
 
 use hearthdb_document::{Comparison, Document, Result, UNLIMITED_TTL_SECONDS, Value};
 
+use crate::index_entry::get_document_key;
 use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget};
 use crate::metadata::{Collection, Index};
 use crate::planner::build_comparison_range;
@@ -112,12 +113,13 @@ impl Statement<'_> {
             let writer = CollectionWriter { deletion_budget: Some(budget), ..CollectionWriter::new(self, collection) };
             let mut range = build_date_range(index, time_ms.saturating_sub(lifetime_ms));
             let is_reverse = index.pattern.fields[0].is_descending;
-            self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |_, document_key| {
+            self.keyspace.visit_rows(&mut range, is_reverse, usize::MAX, |_, value| {
+                let document_key = get_document_key(&value);
                 if budget.is_exhausted() {
                     return Ok(false);
                 }
                 // A document with several expired dates is already deleted at its second entry.
-                if let Some(document) = self.keyspace.get(&document_key)? {
+                if let Some(document) = self.keyspace.get(document_key)? {
                     budget.charge_write(document_key.len());
                     budget.charge_read(document.len());
                     writer.delete_document(Document::new(&document))?;

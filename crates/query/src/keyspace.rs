@@ -7,8 +7,8 @@
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
-//! | unique index prefix, encoded fields | the document's key |
-//! | other index prefix, encoded fields, encoded `_id` | the document's key |
+//! | unique index prefix, encoded fields | the document's key, as in `index_entry` |
+//! | other index prefix, encoded fields, encoded `_id` | the same |
 //!
 //! Collections and indexes share one range of ids. The prefix of an id below 0xC0 is that byte, and any other has
 //! two bytes.
@@ -187,8 +187,8 @@ impl<'a> Keyspace<'a> {
         self.call_access(|access| access.put(key, value))
     }
 
-    pub fn put_index_entry(&self, key: Bytes, document_key: Bytes) -> Result<()> {
-        self.call_access(|access| access.put_index_entry(key, document_key))
+    pub fn put_index_entry(&self, key: Bytes, value: Bytes) -> Result<()> {
+        self.call_access(|access| access.put_index_entry(key, value))
     }
 
     pub fn delete(&self, key: Bytes) -> Result<()> {

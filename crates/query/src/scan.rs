@@ -6,7 +6,8 @@ use bytes::Bytes;
 use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, StreamPosition};
 use repetitions::{MAX_OMITTED_ROW_COUNT, Repetitions};
 
-use crate::keyspace::RowVersion;
+use crate::index_entry::{Coverage, get_document_key};
+use crate::keyspace::{RowVersion, decode_prefix};
 use crate::metadata::Index;
 use crate::planner::{Order, Plan};
 use crate::query::Source;
@@ -38,6 +39,14 @@ pub(crate) struct Scan {
     /// The keys of the visited documents, if the plan has duplicates. Clones share this set's structure.
     visited_keys: Option<imbl::OrdSet<Bytes>>,
     visited_bytes: usize,
+}
+
+/// What the ranges of one call of `Scan::run` share.
+struct RunState<'s> {
+    memory: MemoryReservation<'s>,
+    /// The index of the previous range, to which `coverage` belongs.
+    index_id: Option<u16>,
+    coverage: Option<Coverage<'s>>,
 }
 
 impl Scan {
@@ -107,6 +116,26 @@ impl Scan {
         source.collection?.find_index_of_key(&self.plan.ranges.last()?.start)
     }
 
+    /// Returns how the entries of the current range can replace its documents, if they have all the fields that are read.
+    #[inline]
+    pub fn find_coverage<'s>(
+        &self,
+        source: &Source<'s, '_>,
+        selection: &Selection<'_>,
+    ) -> Result<Option<Coverage<'s>>> {
+        let index = if selection.required_fields.is_whole_document() { None } else { self.find_current_index(source) };
+        let Some(index) = index.filter(|index| index.find_coverage(&selection.required_fields).is_some()) else {
+            return Ok(None);
+        };
+        let mut fields = selection.required_fields.clone();
+        if !self.plan.is_exact {
+            fields.add_filter(&selection.filter, &source.scope)?;
+        }
+        fields.add_key_fields(if self.is_resumable() { &[] } else { &selection.sort.fields })?;
+        fields.add_key_fields(&index.pattern.fields[..self.distinct_field_count])?;
+        Ok(index.find_coverage(&fields))
+    }
+
     /// Pushes the selected documents into `sink`, which is expected to accept `expected_count` of them.
     pub fn run(
         &mut self,
@@ -115,9 +144,10 @@ impl Scan {
         expected_count: usize,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
-        let memory = &mut source.scope.environment.create_reservation();
+        let memory = source.scope.environment.create_reservation();
+        let state = &mut RunState { memory, index_id: None, coverage: None };
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
-            memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
+            state.memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
         // The candidates of an exact text plan come from index entries, so counting them needs no document.
         if self.plan.text.is_some() && self.plan.is_exact && self.is_resumable() && !self.needs_documents {
@@ -131,9 +161,9 @@ impl Scan {
             return Ok(());
         }
         if !self.is_resumable() {
-            return self.run_with_sort(source, selection, memory, sink);
+            return self.run_with_sort(source, selection, state, sink);
         }
-        while !self.is_exhausted() && self.read_range(source, selection, expected_count, memory, sink)? {}
+        while !self.is_exhausted() && self.read_range(source, selection, expected_count, state, sink)? {}
         source.scope.environment.text_score.take();
         Ok(())
     }
@@ -147,11 +177,11 @@ impl Scan {
         Ok(count)
     }
 
-    fn run_with_sort(
+    fn run_with_sort<'s>(
         &mut self,
-        source: &Source<'_, '_>,
+        source: &Source<'s, '_>,
         selection: &Selection<'_>,
-        memory: &mut MemoryReservation<'_>,
+        state: &mut RunState<'s>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
         let needed_count = selection.skip.saturating_add(selection.limit);
@@ -161,7 +191,7 @@ impl Scan {
             (0..self.plan.ranges.len()).rev().try_for_each(|range_index| {
                 (self.remaining_skip, self.remaining_limit) = (0, count_per_range);
                 if count_per_range > 0 {
-                    self.read_range(source, selection, usize::MAX, memory, sink)?;
+                    self.read_range(source, selection, usize::MAX, state, sink)?;
                 }
                 self.plan.ranges.truncate(range_index);
                 Ok(())
@@ -171,19 +201,19 @@ impl Scan {
     }
 
     /// Reads the current range, and removes it if it is exhausted. Returns whether `sink` accepts more documents.
-    fn read_range(
+    fn read_range<'s>(
         &mut self,
-        source: &Source<'_, '_>,
+        source: &Source<'s, '_>,
         selection: &Selection<'_>,
         expected_count: usize,
-        memory: &mut MemoryReservation<'_>,
+        state: &mut RunState<'s>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
         if let (Some(count), true) = (self.plan.partial_near_count, self.plan.ranges.is_empty()) {
             // The longer plan starts with the same matches.
             self.plan = Source { max_near_count: NEAR_COUNT_FACTOR * count, ..*source }.plan_scan(selection)?.plan;
             self.plan.ranges.truncate(self.plan.ranges.len().saturating_sub(count));
-            memory.resize(self.plan.get_range_bytes())?;
+            state.memory.resize(self.plan.get_range_bytes())?;
         }
         // Only its own document shows whether an entry of an inexact plan counts.
         let has_repetitions =
@@ -193,18 +223,24 @@ impl Scan {
         let omits_repetitions = repetitions.is_some() && !self.replaces_repetitions;
         let mut previous_document = Bytes::new();
         let expected_count = if omits_repetitions { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
+        let index_id = self.plan.ranges.last().map(|range| decode_prefix(&range.start));
+        if state.index_id != index_id {
+            (state.index_id, state.coverage) = (index_id, self.find_coverage(source, selection)?);
+        }
         let range_index = self.plan.ranges.len().saturating_sub(1);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
         let Source { statement, scope, .. } = source;
         scope.environment.charge_work(20)?;
-        let is_primary = range.start.starts_with(&collection.get_primary_index().prefix);
+        let primary = collection.get_primary_index();
+        let is_primary = range.start.starts_with(&primary.prefix);
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
         // The transaction's own writes can have moved index entries across the scan's position. A document's key is fixed.
         let may_be_outdated = self.is_resumed && statement.context.in_transaction && !is_primary;
         let version = if may_be_outdated { RowVersion::CursorSnapshot } else { RowVersion::Current };
         self.plan.is_exact &= !may_be_outdated;
+        let coverage = state.coverage.filter(|_| !may_be_outdated);
         let mut accepts_more = true;
         let has_more_rows =
             statement.keyspace.visit_rows_at(version, range, self.plan.is_reverse, expected_count, |key, value| {
@@ -218,27 +254,32 @@ impl Scan {
                     return Ok(accepts_more);
                 }
                 if self.plan.has_duplicates {
-                    let document_key = Bytes::copy_from_slice(if is_primary { key } else { &value });
+                    let document_key = Bytes::copy_from_slice(if is_primary { key } else { get_document_key(&value) });
                     let size_bytes = VISITED_KEY_OVERHEAD_BYTES + document_key.len();
                     scope.environment.charge_work(200)?;
                     if self.visited_keys.get_or_insert_default().insert(document_key).is_some() {
                         return Ok(true);
                     }
                     self.visited_bytes += size_bytes;
-                    memory.grow(size_bytes)?;
+                    state.memory.grow(size_bytes)?;
                 }
                 self.examined_key_count += usize::from(!self.plan.is_collection_scan && self.plan.text.is_none());
-                let mut document = value;
-                if is_primary || !self.plan.is_exact || (self.needs_documents && self.remaining_skip == 0) {
+                let document = if is_primary {
                     self.examined_document_count += 1;
-                    if !is_primary {
-                        // The sink can have deleted the document since its entry was read.
-                        let Some(fetched) = statement.keyspace.get(&document)? else { return Ok(true) };
-                        document = fetched;
-                    }
+                    value
+                } else if self.plan.is_exact && (!self.needs_documents || self.remaining_skip > 0) {
+                    Bytes::from_static(Document::EMPTY.as_bytes())
+                } else if let Some(rebuilt) =
+                    coverage.and_then(|coverage| coverage.rebuild_document(primary, key, &value))
+                {
+                    scope.environment.charge_work(50 + rebuilt.len() / 2)?;
+                    rebuilt
                 } else {
-                    document = Bytes::from_static(Document::EMPTY.as_bytes());
-                }
+                    self.examined_document_count += 1;
+                    // The sink can have deleted the document since its entry was read.
+                    let Some(fetched) = statement.keyspace.get(get_document_key(&value))? else { return Ok(true) };
+                    fetched
+                };
                 if let Some(distances) = &self.plan.distances {
                     scope.environment.geo_distance.set(distances[range_index]);
                 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use hearthdb_document::{Collation, Document, Environment, RegexCache, Result, Scope};
 use sha2::{Digest, Sha256};
 
+use crate::index_entry::get_document_key;
 use crate::keyspace::{Keyspace, METADATA_KEY};
 use crate::metadata::{Definitions, Metadata, MetadataCache};
 use crate::statistics::Statistics;
@@ -150,8 +151,8 @@ impl Statement<'_> {
             return Ok("collection and index definitions".to_owned());
         };
         let mut row = self.keyspace.get(key)?;
-        if let (false, Some(document_key)) = (index.is_primary, &row) {
-            row = self.keyspace.get(document_key)?;
+        if let (false, Some(value)) = (index.is_primary, &row) {
+            row = self.keyspace.get(get_document_key(value))?;
         }
         let name = &collection.record.name;
         Ok(match row {

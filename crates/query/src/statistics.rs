@@ -14,6 +14,7 @@ use hearthdb_document::key_encoding::KeyBuffer;
 use serde::{Deserialize, Serialize};
 
 use crate::Maintenance;
+use crate::index_entry::get_document_key;
 use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget, decode_prefix};
 use crate::metadata::{END_POSITION, Position, StatisticsState};
 use crate::statement::Statement;
@@ -184,8 +185,10 @@ impl Statement<'_> {
     ) -> Result<Position> {
         let budget = StepBudget::new(budget_bytes);
         let mut positions = ids.into_iter().map(|id| {
+            let is_index = self.borrow_metadata().get_records().iter().all(|record| record.id != id);
             self.keyspace.visit_rows_from(id, start, &budget, |key, value| {
-                statistics.add_row(key, &value, 1);
+                // Headers are not counted, because a deletion does not know whether its entry has one.
+                statistics.add_row(key, if is_index { get_document_key(&value) } else { &value }, 1);
                 Ok(())
             })
         });

@@ -9,6 +9,7 @@ use hearthdb_document::{
 use smallvec::SmallVec;
 
 use crate::change_stream::UpdateKind;
+use crate::index_entry::{encode_value, get_document_key};
 use crate::keyspace::{MAX_KEY_BYTES, StepBudget};
 use crate::metadata::{Collection, Index, Position};
 use crate::statement::Statement;
@@ -108,7 +109,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 self.check_new_key(primary, &document_key, document)?;
             }
         }
-        let (mut removed_keys, mut added_keys) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[Bytes; 4]>::new());
+        let (mut removed_keys, mut added_entries) = (SmallVec::<[Bytes; 4]>::new(), SmallVec::<[_; 4]>::new());
         let mut memory = environment.create_reservation();
         let document_bytes = document.or(previous).unwrap_or_default().as_bytes().len();
         memory.grow(stored.map_or(0, Bytes::len))?;
@@ -117,7 +118,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             if index.build_position.is_some_and(|position| *position <= *document_key)
                 || previous
                     .zip(document)
-                    .is_some_and(|(previous, document)| has_same_indexed_fields(index, previous, document))
+                    .is_some_and(|(previous, document)| has_same_entries((primary, index), previous, document))
             {
                 continue;
             }
@@ -134,6 +135,8 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 continue;
             };
             let keys = self.generate_keys(index, Some(document), &document_key, key_memory)?;
+            let header = index.build_entry_header(primary, document);
+            let has_new_header = previous.is_some_and(|previous| index.build_entry_header(primary, previous) != header);
             let (mut previous_keys, mut keys) = (&previous_keys[..], &keys[..]);
             // Both lists are sorted, so one pass finds the keys that only one of them has.
             while let Some(lowest_key) = previous_keys.first().into_iter().chain(keys.first()).min() {
@@ -144,16 +147,18 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 if is_present && !was_present {
                     self.check_new_key(index, lowest_key, document)?;
                 }
-                if is_present != was_present && (is_present || self.owns_entry(index, lowest_key, &document_key)?) {
-                    memory.grow(size_of::<Bytes>() + lowest_key.len())?;
-                    if is_present { &mut added_keys } else { &mut removed_keys }
-                        .push(Bytes::copy_from_slice(lowest_key));
+                if (is_present != was_present || has_new_header)
+                    && (!was_present || self.owns_entry(index, lowest_key, &document_key)?)
+                {
+                    memory.grow(2 * size_of::<Bytes>() + lowest_key.len())?;
+                    removed_keys.extend(was_present.then(|| Bytes::copy_from_slice(lowest_key)));
+                    added_entries.extend(is_present.then(|| (Bytes::copy_from_slice(lowest_key), header.clone())));
                 }
             }
         }
         let document_key = Bytes::copy_from_slice(&document_key);
         removed_keys.into_iter().try_for_each(|key| self.remove_index_entry(key, &document_key))?;
-        added_keys.into_iter().try_for_each(|key| self.add_index_entry(key, &document_key))?;
+        added_entries.into_iter().try_for_each(|(key, header)| self.add_index_entry(key, &header, &document_key))?;
         for (version, sign) in [(previous, -1), (document, 1)] {
             version.inspect(|version| self.statement.record_row_change(&document_key, version.as_bytes(), sign));
         }
@@ -168,7 +173,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
     fn owns_entry(&self, index: &Index<'_>, key: &[u8], document_key: &[u8]) -> Result<bool> {
         Ok(!index.is_unique
             || self.statement.borrow_metadata().borrow_owner().index_check.is_none()
-            || self.statement.keyspace.get(key)?.as_deref() == Some(document_key))
+            || self.statement.keyspace.get(key)?.as_deref().map(get_document_key) == Some(document_key))
     }
 
     fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {
@@ -177,9 +182,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         self.statement.keyspace.delete(key)
     }
 
-    fn add_index_entry(&self, key: Bytes, document_key: &Bytes) -> Result<()> {
+    fn add_index_entry(&self, key: Bytes, header: &[u8], document_key: &[u8]) -> Result<()> {
         self.statement.record_row_change(&key, document_key, 1);
-        self.statement.keyspace.put_index_entry(key, copy_or_share(document_key))
+        self.statement.keyspace.put_index_entry(key, encode_value(header, document_key))
     }
 
     fn check_document(&self, document: Document<'_>, previous: Option<Document<'_>>) -> Result<()> {
@@ -307,7 +312,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         let memory = &mut environment.create_reservation();
         for key in environment.encode_stored_keys(|| self.generate_keys(index, Some(document), document_key, memory))? {
             budget.charge_write(key.len());
-            if self.statement.keyspace.get(&key)?.as_deref() != Some(document_key) {
+            if self.statement.keyspace.get(&key)?.as_deref().map(get_document_key) != Some(document_key) {
                 return Ok(false);
             }
         }
@@ -324,23 +329,31 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         violating_keys: &mut Vec<Bytes>,
     ) -> Result<()> {
         let memory = &mut self.statement.environment.create_reservation();
+        let header = index.build_entry_header(self.collection.get_primary_index(), document);
         let result = self.generate_keys(index, Some(document), &document_key, memory).and_then(|keys| {
             keys.iter().try_for_each(|key| {
                 if let Err(error) = self.check_new_key(index, key, document) {
-                    violating_keys.extend(self.statement.keyspace.get(key)?);
+                    let value = self.statement.keyspace.get(key)?;
+                    violating_keys.extend(value.map(|value| value.slice_ref(get_document_key(&value))));
                     return Err(error);
                 }
                 budget.charge_write(key.len() + document_key.len());
-                self.add_index_entry(Bytes::copy_from_slice(key), &document_key)
+                self.add_index_entry(Bytes::copy_from_slice(key), &header, &document_key)
             })
         });
         result.inspect_err(|_| violating_keys.push(document_key))
     }
 }
 
-fn has_same_indexed_fields(index: &Index<'_>, previous: Document<'_>, document: Document<'_>) -> bool {
+fn has_same_entries(
+    (primary, index): (&Index<'_>, &Index<'_>),
+    previous: Document<'_>,
+    document: Document<'_>,
+) -> bool {
     let is_unchanged = |path: &[u8]| previous.get(split_path(path).0) == document.get(split_path(path).0);
     index.partial_filter.is_none() && index.has_unchanged_paths(is_unchanged)
+        // A replacement can change the type of `_id`, and the order of the fields.
+        && index.build_entry_header(primary, previous) == index.build_entry_header(primary, document)
 }
 
 /// Refuses an `_id` that a filter would mistake for an operator.

@@ -97,7 +97,7 @@ fn read_only_the_necessary_rows() {
 fn skip_repeated_values_in_distinct() {
     let mut database = create_checkins();
     assert_eq!(database.run_command("{distinct: 'checkins', key: 'habit'}").get_array("values").unwrap().len(), 10);
-    assert_eq!(database.keyspace.read_count - 1, 20);
+    assert_eq!(database.keyspace.read_count - 1, 10);
     for seed in 0..500 {
         let (mut generator, mut database) = (Generator::new(seed), Database::default());
         generator.generate_documents("<insert_item 6>").iter().for_each(|command| drop(database.send_command(command)));

@@ -69,6 +69,7 @@ fn create_indexed_database() -> Database {
             database.run_command(&format!("{{insert: '{name}', documents: [{document}]}}"));
         }
     }
+    database.keyspace.remove_entry_headers();
     database.context.limits.max_step_bytes = 2000;
     database
 }

@@ -219,7 +219,7 @@ impl<'a> Stage<'a> {
             projection.restrict_output(fields.clone());
         }
         match self {
-            Self::Match(filter) => fields.add_paths(|visit| filter.visit_paths(visit, scope)),
+            Self::Match(filter) => fields.add_filter(filter, scope),
             Self::Transform(Transform::Project(projection)) => {
                 fields.add_paths(|visit| projection.visit_paths(visit, scope))
             }

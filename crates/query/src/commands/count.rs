@@ -5,12 +5,13 @@ use std::collections::btree_map::Entry;
 
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix, measure_heap_bytes};
 use hearthdb_document::path::{validate_field_path, visit_values};
-use hearthdb_document::{CowValue, Document, Result, Value, Writer};
+use hearthdb_document::{CowValue, Document, RequiredFields, Result, Selection, Value, Writer};
 
 use super::iter_options;
 use crate::StatementOutput;
+use crate::index_entry::get_document_key;
 use crate::keyspace::KeyRange;
-use crate::metadata::Index;
+use crate::metadata::{Collection, Index};
 use crate::query::{Query, Source};
 use crate::statement::Statement;
 
@@ -34,7 +35,7 @@ pub(super) fn parse_query(command: Document<'_>) -> Result<Query<'_>> {
 pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
     let query = parse_query(command)?;
     let count = query.with_source(statement, |source| {
-        let selection = query.parse_selection(&source.scope)?;
+        let selection = Selection { required_fields: RequiredFields::NONE, ..query.parse_selection(&source.scope)? };
         if let Some(view) = source.find_view() {
             let mut count = 0;
             let count_document = &mut |_| {
@@ -80,10 +81,14 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
         {
             return visit_distinct_keys(source, index, add_value);
         }
-        source.read_documents(&query.parse_selection(&source.scope)?, &mut |document| {
-            statement.environment.charge_work(document.len() / 16 + path.len())?;
-            visit_values(Document::new(&document).into(), Some(path.as_bytes()), &mut add_value).map(|()| true)
-        })
+        let required_fields = RequiredFields::from_path(path.as_bytes());
+        source.read_documents(
+            &Selection { required_fields, ..query.parse_selection(&source.scope)? },
+            &mut |document| {
+                statement.environment.charge_work(document.len() / 16 + path.len())?;
+                visit_values(Document::new(&document).into(), Some(path.as_bytes()), &mut add_value).map(|()| true)
+            },
+        )
     })?;
     statement.environment.charge_work(100 * values.len() + size_bytes / 8)?;
     // The rest of an element's header and its fixed-size part take at most 22 bytes.
@@ -93,19 +98,25 @@ pub(super) fn list_distinct_values(statement: &Statement<'_>, command: Document<
     Ok(StatementOutput::from_reply(reply))
 }
 
-/// Visits the values of the first field of `index`. It fetches one document per value, and skips the other entries.
+/// Visits the values of the first field of `index`. It reads one entry per value, and skips the others.
 fn visit_distinct_keys(
     source: &Source<'_, '_>,
     index: &Index<'_>,
     mut visit: impl FnMut(Value<'_>) -> Result<()>,
 ) -> Result<()> {
     let (keyspace, field) = (source.statement.keyspace, &index.pattern.fields[0]);
+    let Some(primary) = source.collection.map(Collection::get_primary_index) else { return Ok(()) };
+    let coverage = index.find_coverage(&RequiredFields::from_path(field.path));
     let mut range = KeyRange::from_prefix(index.prefix.clone());
     loop {
         // A missing field has the key of null but no value, so it causes no skip.
         let mut next_start = KeyBuffer::new();
-        let has_more_rows = keyspace.visit_rows(&mut range, false, 1, |key, document_key| {
-            let Some(document) = keyspace.get(&document_key)? else { return Ok(true) };
+        let has_more_rows = keyspace.visit_rows(&mut range, false, 1, |key, value| {
+            let document = match coverage.and_then(|coverage| coverage.rebuild_document(primary, key, &value)) {
+                None => keyspace.get(get_document_key(&value))?,
+                rebuilt => rebuilt,
+            };
+            let Some(document) = document else { return Ok(true) };
             visit_values(Document::new(&document).into(), Some(field.path), &mut |value| {
                 let mut prefix = index.prefix.clone();
                 source.scope.append_key(&mut prefix, value, field.is_descending)?;

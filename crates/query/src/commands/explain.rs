@@ -50,7 +50,8 @@ pub(super) fn explain_selection(
         let range_count = if scan.plan.has_duplicates { scan.plan.ranges.len() } else { 1 };
         statement.environment.check_memory(1024 * range_count)?;
         statement.environment.charge_work(5 * index_count * scan.plan.ranges.len() + 500 * range_count)?;
-        let winning_plan = describe_plan(source.collection, &scan.plan, &selection);
+        let is_covered = scan.find_coverage(source, &selection)?.is_some();
+        let winning_plan = describe_plan(source.collection, &scan.plan, &selection, is_covered);
         let namespace = statement.format_namespace(query.collection_name);
         let planner = build_document! {
             "namespace" => namespace.as_str(),
@@ -74,16 +75,18 @@ pub(super) fn explain_selection(
         reply.append("command", command);
         Ok(StatementOutput::from_reply(reply))
     };
-    query.with_source(statement, |source| {
-        match request.filter(|request| request.stages.is_some() || source.find_view().is_some()) {
-            Some(request) => request.with_pipeline(source, |mut pipeline, source| {
-                let selection = pipeline.optimize(&source.scope)?;
-                describe_scan(source.start_pipeline_scan(&selection, &mut pipeline)?, source, selection)
-            }),
-            None => {
-                let selection = query.parse_selection(&source.scope)?;
-                describe_scan(source.start_scan(&selection)?, source, selection)
-            }
+    query.with_source(statement, |source| match request {
+        Some(request) if request.stages.is_none() && source.find_view().is_none() => {
+            let (selection, _) = request.parse_find(&source.scope)?;
+            describe_scan(source.start_scan(&selection)?, source, selection)
+        }
+        Some(request) => request.with_pipeline(source, |mut pipeline, source| {
+            let selection = pipeline.optimize(&source.scope)?;
+            describe_scan(source.start_pipeline_scan(&selection, &mut pipeline)?, source, selection)
+        }),
+        None => {
+            let selection = query.parse_selection(&source.scope)?;
+            describe_scan(source.start_scan(&selection)?, source, selection)
         }
     })
 }
@@ -107,7 +110,12 @@ fn parse_query(command: Document<'_>) -> Result<(Query<'_>, Option<ReadRequest<'
     Ok((query, None))
 }
 
-fn describe_plan(collection: Option<&Collection<'_>>, plan: &Plan, selection: &Selection<'_>) -> OwnedValue {
+fn describe_plan(
+    collection: Option<&Collection<'_>>,
+    plan: &Plan,
+    selection: &Selection<'_>,
+    is_covered: bool,
+) -> OwnedValue {
     let Some(collection) = collection.filter(|_| !plan.ranges.is_empty()) else {
         return build_document! { "stage" => "EOF" };
     };
@@ -138,6 +146,9 @@ fn describe_plan(collection: Option<&Collection<'_>>, plan: &Plan, selection: &S
         _ if plan.distances.is_some() => build_document! { "stage" => "GEO_NEAR" },
         _ if plan.is_collection_scan => build_document! { "stage" => "COLLSCAN", "direction" => direction },
         ([index], [range]) if index.is_primary && range.end.is_none() => return build_document! { "stage" => "IDHACK" },
+        ([index], _) if is_covered => {
+            build_document! { "stage" => "PROJECTION_COVERED", "inputStage" => describe_index_scan(index).as_value() }
+        }
         ([index], _) => describe_fetch(describe_index_scan(index)),
         _ => {
             let scans: Vec<_> = indexes.into_iter().map(describe_index_scan).collect();

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use hearthdb_document::{
-    Document, DocumentSink, OwnedValue, Pipeline, PipelineStream, Projection, Result, Selection, Value, Writer,
+    Document, DocumentSink, OwnedValue, Pipeline, PipelineStream, Projection, Result, Scope, Selection, Value, Writer,
     detach_document,
 };
 
@@ -181,20 +181,26 @@ impl<'a> ReadRequest<'a> {
         function(pipeline, &Source { collection: metadata.find_collection(name), ..*source })
     }
 
+    #[inline]
+    pub fn parse_find(&self, scope: &Scope<'_>) -> Result<(Selection<'a>, Option<Projection<'a>>)> {
+        let mut selection = self.query.parse_selection(scope)?;
+        let projection = Projection::parse_find(self.projection, scope)?;
+        if let Some(projection) = &projection {
+            selection.required_fields = projection.derive_required_fields(scope)?;
+        }
+        Ok((selection, projection))
+    }
+
     fn run_find(
         &self,
         source: &Source<'_, '_>,
         scan: Option<Box<Scan>>,
         batch: &mut Batch<'_, '_>,
     ) -> Result<Option<Box<Scan>>> {
-        let mut selection = self.query.parse_selection(&source.scope)?;
-        let mut projection = Projection::parse_find(self.projection, &source.scope)?
-            .map(|projection| (projection, Writer::with_capacity(512)));
+        let (selection, projection) = self.parse_find(&source.scope)?;
+        let mut projection = projection.map(|projection| (projection, Writer::with_capacity(512)));
         let mut scan = source.resume_scan(scan, &selection)?;
         let is_resumable = scan.is_resumable();
-        if let (Some((projection, _)), false) = (&projection, is_resumable) {
-            selection.required_fields = projection.derive_required_fields(&source.scope)?;
-        }
         if !batch.is_full() {
             scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
                 let accepts_more = match &mut projection {

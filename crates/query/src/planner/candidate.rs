@@ -22,6 +22,8 @@ pub(super) const BOUND_SELECTIVITY: f64 = 0.3;
 const COMPLEMENT_SELECTIVITY: f64 = 0.45;
 // The cost of a document, relative to reading it in a collection scan.
 pub(super) const FETCH_COST_FACTOR: f64 = 2.0;
+/// Only decides between indexes with equal bounds, because some entries may still need their documents.
+const COVERED_COST_FACTOR: f64 = 0.99;
 const SORT_COST_FACTOR: f64 = 3.0;
 const LIMITED_SORT_COST_FACTOR: f64 = 8.0;
 
@@ -186,6 +188,7 @@ impl Planner<'_, '_> {
         }
         for (applies, factor) in [
             (!index.is_primary, FETCH_COST_FACTOR),
+            (index.find_coverage(&self.selection.required_fields).is_some(), COVERED_COST_FACTOR),
             (index.omits_documents(), BOUND_SELECTIVITY),
             (candidate.order == Order::SortedWithinRanges, SORT_COST_FACTOR),
             (candidate.order == Order::Unsorted, self.get_sort_cost_factor()),

@@ -7,6 +7,7 @@ use hearthdb_document::{Document, Result};
 
 use super::ranges::append_complement;
 use super::{KeyRanges, Order, Plan, Planner};
+use crate::index_entry::get_document_key;
 use crate::keyspace::Keyspace;
 
 /// The rows that each plan reads in its first turn. Each further turn doubles that.
@@ -94,7 +95,11 @@ impl Planner<'_, '_> {
                 if can_stop_early {
                     // Only the chosen plan reports errors of the filter. An interrupt also fails the next read.
                     let is_match = |document: &[u8]| selection.filter.matches_document(Document::new(document), scope);
-                    let document = if is_primary || plan.is_exact { Some(value) } else { keyspace.get(&value)? };
+                    let document = if is_primary || plan.is_exact {
+                        Some(value)
+                    } else {
+                        keyspace.get(get_document_key(&value))?
+                    };
                     trial.match_count += usize::from(
                         document.is_some_and(|document| plan.is_exact || is_match(&document).unwrap_or(false)),
                     );

@@ -116,6 +116,16 @@ impl MemoryKeyspace {
         self.undo_log.iter().any(|(key, _)| ranges.iter().any(|range| range.contains(key)))
     }
 
+    /// Gives the index entries the values of format versions 1 and 2, which are their documents' keys.
+    pub fn remove_entry_headers(&mut self) {
+        for (key, value) in self.rows.clone().into_iter().filter(|(_, value)| value.first() == Some(&0)) {
+            let tag_count = value[1..].iter().position(|tag| tag & 0x80 == 0).map_or(0, |index| index + 1);
+            if self.rows.contains_key(&value[1 + tag_count..]) {
+                self.rows.insert(key, value.slice(1 + tag_count..));
+            }
+        }
+    }
+
     pub fn roll_back_statement(&mut self) {
         self.savepoint = 0;
         self.roll_back_to_savepoint();
