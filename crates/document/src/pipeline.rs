@@ -4,6 +4,7 @@
 //! their input, such as `$group` and `$sort`, hold documents, and they reserve memory for them.
 
 mod densify;
+mod detach;
 mod execution;
 mod fill;
 mod geo_near;
@@ -135,6 +136,10 @@ enum Stage<'a> {
     UnionWith(Box<lookup::Subquery<'a>>),
     Facet(Vec<(&'a [u8], Pipeline<'a>)>),
     Window(Box<window::WindowFields<'a>>),
+    /// Inserted by the optimizer, like `Attach`.
+    Detach(detach::Detach<'a>),
+    /// The names of its `Detach`.
+    Attach(Vec<&'a [u8]>),
 }
 
 /// A stage that turns each document into exactly one.
@@ -157,12 +162,7 @@ struct Context<'a> {
 impl<'a> Pipeline<'a> {
     /// Returns whether no stage keeps state between documents, so that the input can be processed in several runs.
     pub fn is_stateless(&self) -> bool {
-        self.stages.iter().all(|stage| {
-            matches!(
-                stage,
-                Stage::Match(_) | Stage::Transform(_) | Stage::Unwind(_) | Stage::Lookup(_) | Stage::GraphLookup(_)
-            )
-        })
+        self.stages.iter().all(|stage| stage.is_stateless())
     }
 
     /// Returns whether the output depends only on the number of input documents.
@@ -246,6 +246,21 @@ impl<'a> Pipeline<'a> {
             Stage::Transform(transform) => transform.apply(&document, scope),
             _ => Ok(document),
         })
+    }
+}
+
+impl Stage<'_> {
+    fn is_stateless(&self) -> bool {
+        matches!(
+            self,
+            Self::Match(_)
+                | Self::Transform(_)
+                | Self::Unwind(_)
+                | Self::Lookup(_)
+                | Self::GraphLookup(_)
+                | Self::Detach(_)
+                | Self::Attach(_)
+        )
     }
 }
 

@@ -272,6 +272,17 @@ impl<'a> Projection<'a> {
         self.output_fields = fields;
     }
 
+    /// Extends `restrict_output` to the top-level `names`.
+    pub(crate) fn omit_large_fields(&mut self, names: &[&[u8]]) {
+        self.output_fields.remove_names(names);
+    }
+
+    /// Returns the top-level fields that the specification names, but for those that an inclusion computes as a whole.
+    pub(crate) fn iter_names(&self) -> impl Iterator<Item = &'a [u8]> {
+        let is_new = |action: &Action<'_>| self.is_inclusion() && matches!(action, Action::Compute(_));
+        self.root.children.iter().filter(move |child| !is_new(&child.1)).map(|child| child.0)
+    }
+
     /// Visits the paths that an inclusion copies, and those that expressions read. See `Expression::visit_paths`.
     pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>, scope: &Scope<'_>) -> Result<bool> {
         let is_copied =

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::path::strip_ancestor;
+use crate::path::{split_path, strip_ancestor};
 use crate::writer::trim_capacity;
 use crate::{Document, Element, Filter, KeyField, Result, Scope, Value, Writer};
 
 /// Bounds the comparisons per field of a document. With more paths, all fields count as required.
 const MAX_PATH_COUNT: usize = 64;
 /// Removing fields from a smaller document saves less time than it takes.
-const MIN_PRUNED_BYTES: usize = 128;
+pub(crate) const MIN_PRUNED_BYTES: usize = 128;
 
 /// Receives the paths that a specification reads, and returns whether the visit continues.
 pub(crate) type PathVisitor<'v, 'a> = dyn FnMut(&'a [u8]) -> Result<bool> + 'v;
@@ -26,6 +26,10 @@ impl<'a> RequiredFields<'a> {
     #[inline]
     pub fn is_whole_document(&self) -> bool {
         self.0.is_none()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.as_ref().is_some_and(Vec::is_empty)
     }
 
     #[inline]
@@ -61,6 +65,11 @@ impl<'a> RequiredFields<'a> {
             *self = Self::ALL;
         }
         Ok(())
+    }
+
+    /// Removes the paths that start with one of the top-level `names`.
+    pub(crate) fn remove_names(&mut self, names: &[&[u8]]) {
+        self.0.iter_mut().for_each(|paths| paths.retain(|path| !names.contains(&split_path(path).0)));
     }
 
     pub(crate) fn visit_paths(&self, visit: &mut PathVisitor<'_, 'a>) -> Result<bool> {

@@ -36,6 +36,10 @@ impl<'a, T> Sorter<'a, T> {
         self.limit
     }
 
+    pub(crate) fn get_item_count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Returns false if `push` would discard an item with `key`.
     pub fn accepts_key(&self, key: &KeyBuffer) -> bool {
         self.limit > 0 && !(self.has_threshold && *key >= self.entries[self.limit - 1].0)

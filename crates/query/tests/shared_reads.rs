@@ -90,6 +90,61 @@ fn unwind_an_array_beside_a_second_long_one() {
     assert_eq!(results[0].as_document().unwrap().get_i32("times").unwrap(), 99_999);
 }
 
+/// A stage that reads `$$ROOT` needs all fields, so none is detached before it.
+#[test]
+fn return_the_same_results_with_detached_fields() {
+    let mut database = Database::default();
+    let create_document = |id: i32| {
+        let (length, points) =
+            ([0, 3, 40, 300][id as usize % 4], vec![doc! { "x": id % 3, "y": [1, 2] }; id as usize % 5]);
+        let values = Vec::from_iter(id..id + length);
+        doc! { "_id": id, ".": 1, "values": values, "points": points, "note": { "text": "n".repeat(id as usize * 20) } }
+    };
+    database.send_command(&doc! { "insert": "series", "documents": Vec::from_iter((0..12).map(create_document)) });
+    let element = "{$arrayElemAt: ['$values', {$add: ['$index', 17]}]}";
+    let stages = [
+        format!("{{$set: {{read: {element}}}}}"),
+        format!("{{$match: {{$expr: {{$ne: [{element}, 20]}}}}}}"),
+        "{$match: {'points.x': {$ne: 1}}}".to_owned(),
+        "{$set: {values: {$slice: ['$values', 1, 100]}}}".to_owned(),
+        "{$set: {'note.index': '$index'}}".to_owned(),
+        "{$unset: 'points.x'}".to_owned(),
+        "{$unwind: '$points.y'}".to_owned(),
+        "{$lookup: {from: 'series', localField: 'index', foreignField: '_id', as: 'read'}}".to_owned(),
+        "{$lookup: {from: 'series', localField: 'values', foreignField: '_id', as: 'read'}}".to_owned(),
+        "{$sort: {index: -1}}".to_owned(),
+        "{$sort: {values: -1}}".to_owned(),
+        "{$skip: 1}, {$limit: 9}".to_owned(),
+    ];
+    let outputs = [
+        format!("{{$group: {{_id: 0, all: {{$push: {{element: {element}, read: '$read', note: '$note'}}}}}}}}"),
+        format!("{{$project: {{points: 1, read: 1, 'note.text': 1, values: {element}}}}}"),
+        "{$project: {index: 1, values: 1, text: '$note.text'}}".to_owned(),
+    ];
+    for (number, output) in (0..stages.len().pow(3)).zip(outputs.iter().chain(&outputs[..2]).cycle()) {
+        let chosen = [0, 1, 2].map(|digit| &stages[number / stages.len().pow(digit) % stages.len()][..]).join(", ");
+        let [actual, expected] = ["", "{$match: {$expr: {$ne: ['$$ROOT', 0]}}},"].map(|barrier| {
+            let unwind = "{$unwind: {path: '$points', includeArrayIndex: 'index'}}";
+            let stages = format!("{unwind}, {chosen}, {{$skip: 0}}, {barrier} {output}");
+            doc! { "results": aggregate_documents(&mut database, "series", &stages) }.to_vec().unwrap()
+        });
+        assert!(actual == expected, "{chosen}, {output}");
+    }
+}
+
+/// Copying the second array for each element would move 100 GB, and a sort would exceed the memory limit.
+#[test]
+fn read_a_second_long_array_after_stages_that_copy_their_input() {
+    let mut database = Database::default();
+    let series = doc! { "times": vec![vec![1]; 50_000], "values": vec![1i64; 150_000] };
+    database.send_command(&doc! { "insert": "series", "documents": [series] });
+    let stages = "{$unwind: {path: '$times', includeArrayIndex: 'index'}}, {$unwind: '$times'}, {$sort: {index: -1}}, \
+        {$lookup: {from: 'others', localField: 'times', foreignField: '_id', as: 'others'}}, \
+        {$set: {first: {$arrayElemAt: ['$values', '$index']}}}, \
+        {$group: {_id: 0, sum: {$sum: {$add: ['$first', {$last: '$values'}]}}}}";
+    assert_eq!(aggregate_documents(&mut database, "series", stages), [doc! { "_id": 0, "sum": 100_000i64 }.into()]);
+}
+
 /// `time` ascends with the `_id`, of which every tenth is absent, and `hash` does not.
 fn create_entries() -> Database {
     let mut database = Database::default();

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 
 use super::densify::DensifyInput;
+use super::detach::{Detach, DetachedFields};
 use super::group::Groups;
 use super::lookup::JoinStrategy;
 use super::{
@@ -36,6 +37,9 @@ enum State<'s> {
     Window(Sorter<'s, (KeyBuffer, Bytes)>),
     Densify(Box<DensifyInput<'s>>),
     Facets(Vec<Facet<'s>>),
+    /// The latest handle.
+    Detach(usize),
+    Attach(DetachedFields<'s>),
 }
 
 struct Facet<'s> {
@@ -60,6 +64,8 @@ impl<'s> Execution<'s> {
                 Stage::Lookup(_) => State::Join(JoinStrategy::Undecided),
                 Stage::Window(_) => State::Window(Sorter::new(environment, usize::MAX)),
                 Stage::Densify(_) => State::Densify(Box::new(DensifyInput::new(context.scope))),
+                Stage::Detach(_) => State::Detach(0),
+                Stage::Attach(_) => State::Attach(DetachedFields::default()),
                 Stage::Facet(facets) => {
                     let facets = facets.iter().map(|(_, pipeline)| {
                         let execution = Self::new(pipeline, context)?;
@@ -138,6 +144,11 @@ fn push_document<'s>(
             emit(output)?
         }
         (Stage::Unwind(unwind), _) => unwind_document(unwind, Document::new(&document), later_steps, context, sink)?,
+        (Stage::Detach(detach), State::Detach(handle)) => {
+            *handle += 1;
+            detach_fields((detach, *handle), document, later_steps, context, sink)?
+        }
+        (_, State::Attach(fields)) => attach_fields(fields, document, later_steps, context, sink)?,
         (stage, State::Count(count)) => {
             *count += 1;
             match *stage {
@@ -151,6 +162,57 @@ fn push_document<'s>(
     };
     step.is_closed = !accepts_more;
     Ok(accepts_more)
+}
+
+/// Gives the large fields of `document` to each `Attach` of the segment, which keeps them while a sort holds their outputs.
+#[inline(never)]
+fn detach_fields<'s>(
+    (detach, handle): (&Detach<'_>, usize),
+    document: Bytes,
+    later_steps: &mut [Step<'s>],
+    context: Context<'s>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<bool> {
+    let Some([remainder, large_fields]) = detach.split_document(Document::new(&document), handle, context.scope)?
+    else {
+        return push_document(later_steps, document, context, sink);
+    };
+    drop(document);
+    let count_sorted =
+        |step: &Step<'_>| if let State::Sort(sorter) = &step.state { sorter.get_item_count() } else { 0 };
+    let initial_counts: Vec<_> = later_steps[..detach.stage_count].iter().map(count_sorted).collect();
+    for step in &mut later_steps[..detach.stage_count] {
+        if let State::Attach(fields) = &mut step.state {
+            fields.insert_fields(handle, large_fields.clone(), context.scope)?;
+        }
+    }
+    drop(large_fields);
+    let accepts_more = push_document(later_steps, remainder, context, sink)?;
+    for (step, _) in later_steps.iter_mut().zip(initial_counts).take_while(|(step, count)| count_sorted(step) == *count)
+    {
+        if let State::Attach(fields) = &mut step.state {
+            fields.remove_fields(handle);
+        }
+    }
+    Ok(accepts_more)
+}
+
+#[inline(never)]
+fn attach_fields<'s>(
+    fields: &mut DetachedFields<'s>,
+    document: Bytes,
+    later_steps: &mut [Step<'s>],
+    context: Context<'s>,
+    sink: &mut DocumentSink<'_>,
+) -> Result<bool> {
+    let scope = context.scope;
+    // A `$match` would emit its input, which must not have the fields.
+    if let [Step { stage: Stage::Match(filter), .. }, remaining_steps @ ..] = later_steps {
+        let is_match = |input: Bytes| filter.matches_document(Document::new(&input), scope);
+        return Ok(!fields.run_with_fields(document.clone(), scope, is_match)?
+            || push_document(remaining_steps, document, context, sink)?);
+    }
+    fields.run_with_fields(document, scope, |input| push_document(later_steps, input, context, sink))
 }
 
 /// A `$sort` copies each document that is among the first so far, which can be every output of `unwind`. So before a sort
@@ -220,6 +282,8 @@ fn discard_failed_input(
             Stage::Transform(Transform::Project(_) | Transform::Prune(_))
             | Stage::Sort(_)
             | Stage::Unwind(_)
+            | Stage::Detach(_)
+            | Stage::Attach(_)
             | Stage::Lookup(_) => continue,
             _ => break,
         };
@@ -236,7 +300,7 @@ fn discard_failed_input(
             (Stage::Skip(skipped_count), State::Count(count)) if count < skipped_count => {
                 return Ok(Some(count_skipped_document(&mut later_steps[..=index])));
             }
-            (Stage::Transform(_) | Stage::Lookup(_) | Stage::Skip(_) | Stage::Limit(_), _) => {}
+            (Stage::Transform(_) | Stage::Lookup(_) | Stage::Attach(_) | Stage::Skip(_) | Stage::Limit(_), _) => {}
             (Stage::Match(filter), _) if evaluate_condition(filter, index)? == Some(true) => {}
             _ => break,
         }

@@ -73,7 +73,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Returns the number of documents that the stages from `index` on accept at most.
-    fn compute_demand(&self, index: usize) -> usize {
+    pub(super) fn compute_demand(&self, index: usize) -> usize {
         self.stages[index..].iter().rfold(usize::MAX, |demand, stage| stage.compute_input_demand(demand))
     }
 
@@ -149,6 +149,7 @@ impl<'a> Pipeline<'a> {
                 self.stages.insert(index, Stage::Transform(Transform::Prune(fields.clone())));
             }
         }
+        self.detach_large_fields(scope)?;
         Ok(fields)
     }
 }
@@ -163,7 +164,7 @@ impl<'a> Stage<'a> {
         match *self {
             Self::Limit(count) => count.min(demand),
             Self::Skip(count) => count.saturating_add(demand),
-            Self::Transform(_) | Self::Lookup(_) | Self::GraphLookup(_) => demand,
+            Self::Transform(_) | Self::Lookup(_) | Self::GraphLookup(_) | Self::Attach(_) => demand,
             _ => usize::MAX,
         }
     }
@@ -177,6 +178,8 @@ impl<'a> Stage<'a> {
             Self::Unwind(unwind) => {
                 !are_overlapping(unwind.path, path) && unwind.index_path.is_none_or(|other| split_path(other).0 != name)
             }
+            Self::Attach(names) => !names.contains(&name),
+            Self::Detach(detach) => !detach.names.contains(&name),
             Self::Lookup(lookup) => split_path(lookup.output_path).0 != name,
             Self::GraphLookup(lookup) => split_path(lookup.output_path).0 != name,
             _ => matches!(self, Self::Sort(_) | Self::Match(_) | Self::Transform(Transform::Prune(_))),
@@ -205,15 +208,18 @@ impl<'a> Stage<'a> {
         }
     }
 
-    /// Replaces `fields` of the stage's output with the fields of its input that determine them.
-    fn derive_input_fields(&mut self, fields: &mut RequiredFields<'a>, scope: &Scope<'_>) -> Result<()> {
-        scope.environment.charge_work(200)?;
-        let builds_new_documents = match self {
+    pub(super) fn builds_new_documents(&self) -> bool {
+        match self {
             Self::Transform(Transform::Project(projection)) => projection.is_inclusion(),
             Self::Transform(Transform::ReplaceRoot(_)) | Self::Count(_) | Self::Group(_) | Self::Facet(_) => true,
             _ => false,
-        };
-        if builds_new_documents {
+        }
+    }
+
+    /// Replaces `fields` of the stage's output with the fields of its input that determine them.
+    fn derive_input_fields(&mut self, fields: &mut RequiredFields<'a>, scope: &Scope<'_>) -> Result<()> {
+        scope.environment.charge_work(200)?;
+        if self.builds_new_documents() {
             *fields = RequiredFields::NONE;
         } else if let Self::Transform(Transform::Project(projection)) = self {
             projection.restrict_output(fields.clone());
@@ -250,6 +256,7 @@ impl<'a> Stage<'a> {
             | Self::Limit(_)
             | Self::Sample(_)
             | Self::Count(_) => Ok(()),
+            Self::Detach(_) | Self::Attach(_) => unreachable!("a pipeline is optimized only once"),
         }
     }
 }

@@ -37,8 +37,8 @@ impl Pipeline<'_> {
             Stage::UnionWith(subquery) => {
                 !is_view(subquery.collection_name) && subquery.pipeline.is_streamable(is_view)
             }
-            Stage::Skip(_) | Stage::Limit(_) | Stage::GraphLookup(_) => true,
-            _ => matches!(stage, Stage::Match(_) | Stage::Transform(_) | Stage::Unwind(_) | Stage::Lookup(_)),
+            Stage::Skip(_) | Stage::Limit(_) => true,
+            _ => stage.is_stateless(),
         })
     }
 }
