@@ -9,8 +9,8 @@ use crate::Value;
 /// The absolute value of a finite decimal: `coefficient * 10^exponent`.
 #[derive(Clone, Copy)]
 pub(crate) struct Magnitude {
-    coefficient: u128,
-    exponent: i32,
+    pub coefficient: u128,
+    pub exponent: i32,
 }
 
 const DIGIT_COUNT: u32 = 34;
@@ -30,6 +30,12 @@ impl Magnitude {
         let is_canonical = (bits >> 125) & 3 != 3 && coefficient < 10u128.pow(DIGIT_COUNT);
         let exponent = ((bits >> 113) & 0x3FFF) as i32 - EXPONENT_BIAS;
         Some(Self { coefficient: if is_canonical { coefficient } else { 0 }, exponent })
+    }
+
+    /// The inverse of `decode`.
+    pub fn encode(self, is_negative: bool) -> [u8; 16] {
+        ((u128::from(is_negative) << 127) | (((self.exponent + EXPONENT_BIAS) as u128) << 113) | self.coefficient)
+            .to_le_bytes()
     }
 
     /// Rounds a double to 34 digits. Returns `None` for NaN and the infinities.
@@ -139,7 +145,8 @@ pub(crate) fn to_value(number: Decimal128) -> Value<'static> {
     } else if number.is_infinite() {
         sign | (0x78 << 120)
     } else {
-        sign | (((number.exponent() + EXPONENT_BIAS) as u128) << 113) | number.coefficient().unsigned_abs()
+        let magnitude = Magnitude { coefficient: number.coefficient().unsigned_abs(), exponent: number.exponent() };
+        return Value::Decimal(magnitude.encode(number.is_signed()));
     };
     Value::Decimal(bits.to_le_bytes())
 }

@@ -1,5 +1,7 @@
 //! Powers, logarithms and trigonometry on decimals. They are computed with 60 digits, and then rounded to 34.
 
+mod fixed_point;
+
 use dec::{Context, Decimal};
 
 use super::operator::Call;
@@ -15,6 +17,7 @@ const MAX_ANGLE: f64 = 1e20;
 /// Enough for each series to converge to `PRECISION` digits.
 const TERM_COUNT: i32 = 44;
 const FUNCTION_WORK_NS: usize = 250_000;
+const FIXED_POINT_WORK_NS: usize = 2_000;
 
 struct Calculator(NumberContext);
 
@@ -124,6 +127,12 @@ impl Calculator {
 
 /// Applies the operator to its numeric operands, which are within its domain.
 pub(super) fn apply_decimal_function(call: &Call<'_>) -> Result<OwnedValue> {
+    call.scope.environment.charge_work(FIXED_POINT_WORK_NS)?;
+    if let Value::Decimal(operand) = call.get(0)
+        && let Some(result) = fixed_point::compute_function(call.name, operand)
+    {
+        return Ok(Value::Decimal(result).into());
+    }
     call.scope.environment.charge_work(FUNCTION_WORK_NS)?;
     let mut calculator = Calculator::new(PRECISION);
     let [first, second] = [0, 1].map(|index| {
@@ -142,4 +151,39 @@ pub(super) fn apply_decimal_function(call: &Call<'_>) -> Result<OwnedValue> {
     }
     let value: Value<'static> = decimal::to_value(rounded);
     Ok(value.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn compute_the_same_results_in_fixed_point_arithmetic() {
+        let (random, mut result_count) = (&mut StdRng::seed_from_u64(1), 0);
+        let near_cases = ["1", "4", "100", "1.000001", "0.9999999999", "3.141592", "1.5707963", "6.283185307179586"];
+        let random_cases = (0..1000).map(|_| {
+            let coefficient = random.random::<u128>() >> random.random_range(16..128);
+            format!("{coefficient}E{}", random.random_range(-11..11) - coefficient.max(1).ilog10() as i32)
+        });
+        for text in random_cases.chain(near_cases.map(String::from)) {
+            let signed_names = ["$exp", "$sin", "$cos", "$tan"].map(|name| [(name, ""), (name, "-")]);
+            for (name, sign) in
+                ["$sqrt", "$ln", "$log10"].map(|name| (name, "")).iter().chain(signed_names.as_flattened())
+            {
+                let (text, mut calculator) = (format!("{sign}{text}"), Calculator::new(PRECISION));
+                let Value::Decimal(operand) = decimal::to_value(decimal::parse_decimal(&text).unwrap()) else {
+                    panic!()
+                };
+                let Some(actual) = fixed_point::compute_function(name, operand) else { continue };
+                let number = calculator.parse_number(&text);
+                let expected = decimal::parse_decimal(&calculator.compute_function(name, number, 0.into()).to_string());
+                assert_eq!(Value::Decimal(actual), decimal::to_value(expected.unwrap()), "{name} of {text}");
+                result_count += 1;
+            }
+        }
+        assert!(result_count > 7000, "result_count={result_count}");
+    }
 }
