@@ -21,14 +21,19 @@ mod strings;
 use smallvec::SmallVec;
 
 use crate::filter::{try_all, try_any};
-use crate::path::follow_path;
-use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
+use crate::path::split_path;
+use crate::{
+    ArrayBuilder, Comparison, CowValue, Document, Element, OwnedValue, Result, Scope, Value, Variable, Writer,
+};
 pub use analysis::FieldComparison;
 pub(crate) use array_offsets::{ArrayOffsets, RepeatedBytes};
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};
 pub use parser::{VariableDefinitions, parse_named_arguments};
+
+/// A search for a field is accounted for by the document's size only after this many fields.
+const SHORT_SEARCH_LENGTH: usize = 32;
 
 #[derive(Clone)]
 pub struct Expression<'a>(Node<'a>);
@@ -256,6 +261,7 @@ fn call_operator(
         payload_bytes += match value.as_value() {
             // Decimal arithmetic takes about as long as processing this many bytes.
             Value::Decimal(_) => 1000,
+            Value::Array(_) if values.is_empty() && matches!(operator.signature, Signature::ArrayAccess(..)) => 20,
             value => 20 + value.get_payload_bytes(),
         };
         values.push(value);
@@ -271,13 +277,22 @@ fn call_operator(
 
 /// Returns the value at `path`. A path through an array yields the array of the values in its documents.
 #[inline]
-fn select_path<'v>(value: Value<'v>, path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
-    scope.environment.charge_work(20 + value.get_payload_bytes() / 32 + path.len() / 2)?;
-    match value.as_document().map_or((value, Some(path)), |document| follow_path(document, path)) {
-        (value, None) => Ok(value.into()),
-        (Value::Array(array), Some(path)) => select_from_elements(array, path, scope),
-        _ => Ok(CowValue::MISSING),
+fn select_path<'v>(mut value: Value<'v>, mut path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
+    scope.environment.charge_work(20 + path.len() / 2)?;
+    while let Value::Document(document) = value {
+        let (name, remaining_path) = split_path(path);
+        let (mut elements, search_ns) = (document.iter_elements(), document.as_bytes().len() / 32);
+        // A document with long arrays usually has few fields, and a loop over an array may search it for each element.
+        scope.environment.charge_work(search_ns.min(4 * SHORT_SEARCH_LENGTH))?;
+        let element = match elements.by_ref().take(SHORT_SEARCH_LENGTH).find(|element| element.name == name) {
+            None => scope.environment.charge_work(search_ns).map(|()| elements.find(|element| element.name == name))?,
+            element => element,
+        };
+        value = element.map_or(Value::Missing, Element::get_value);
+        let Some(remaining_path) = remaining_path else { return Ok(value.into()) };
+        path = remaining_path;
     }
+    value.as_array().map_or(Ok(CowValue::MISSING), |array| select_from_elements(array, path, scope))
 }
 
 fn select_from_elements(array: Document<'_>, path: &[u8], scope: &Scope<'_>) -> Result<OwnedValue> {

@@ -16,7 +16,7 @@ use crate::reader::iter_elements;
 use crate::{CowValue, Document, Element, Environment, Result, Value};
 
 /// The offset of every `STRIDE`th element is recorded.
-const STRIDE: usize = 16;
+const STRIDE: usize = 4;
 const MIN_INDEXED_BYTES: usize = 512;
 const MAX_ARRAY_COUNT: usize = 16;
 
@@ -94,7 +94,8 @@ impl<'a> Call<'a> {
         if arrays.len() == MAX_ARRAY_COUNT {
             return Ok(None);
         }
-        self.scope.environment.check_memory(size_bytes / 8)?;
+        self.scope.environment.check_memory(size_bytes / 2)?;
+        self.scope.environment.charge_work(size_bytes / 2)?;
         arrays.push(IndexedArray::new(array, position));
         Ok(arrays.last().map(read))
     }
@@ -102,7 +103,9 @@ impl<'a> Call<'a> {
     /// `array` must be the first operand.
     pub(super) fn count_elements(&self, array: Document<'_>) -> Result<usize> {
         let count = self.read_offsets(array, |indexed| indexed.element_count)?;
-        Ok(count.unwrap_or_else(|| array.iter_elements().count()))
+        let count_all =
+            || self.scope.environment.charge_work(array.as_bytes().len() / 2).map(|()| array.iter_elements().count());
+        count.map_or_else(count_all, Ok)
     }
 
     /// Returns the elements from `index` on. `array` must be the first operand.
@@ -117,6 +120,7 @@ impl<'a> Call<'a> {
         };
         let position = if index < STRIDE { None } else { self.read_offsets(array, find_position)? };
         let (offset, skipped_count) = position.unwrap_or((0, index));
+        self.scope.environment.charge_work((bytes.len() / 2).min(skipped_count.saturating_mul(5)))?;
         Ok(iter_elements(&bytes[offset..]).skip(skipped_count).map(Element::get_value))
     }
 }

@@ -10,11 +10,15 @@ use crate::{CowValue, Document, OwnedValue, Result, Value};
 const SELECTION: Signature = Signature::Named(&["input", "n"], 2);
 
 pub(super) const OPERATORS: &[Operator] = &[
-    Operator::new("$size", UNARY, |call| Ok(call.count_elements(call.get_array(0, 17124)?)?.into())),
+    Operator::new("$size", Signature::ArrayAccess(1, 1), |call| {
+        Ok(call.count_elements(call.get_array(0, 17124)?)?.into())
+    }),
     Operator::new("$isArray", UNARY, |call| Ok(call.get(0).as_array().is_some().into())),
-    Operator::new("$arrayElemAt", BINARY, |call| select_element(call, || call.get_int32(1, 28690, 28691))),
-    Operator::new("$first", UNARY, |call| select_element(call, || Ok(0))),
-    Operator::new("$last", UNARY, |call| select_element(call, || Ok(-1))),
+    Operator::new("$arrayElemAt", Signature::ArrayAccess(2, 2), |call| {
+        select_element(call, || call.get_int32(1, 28690, 28691))
+    }),
+    Operator::new("$first", Signature::ArrayAccess(1, 1), |call| select_element(call, || Ok(0))),
+    Operator::new("$last", Signature::ArrayAccess(1, 1), |call| select_element(call, || Ok(-1))),
     Operator::new("$in", BINARY, |call| {
         let elements = call.get_array(1, 40081)?.iter_values();
         Ok(try_any(elements, |element| Ok(call.scope.compare_values(element, call.get(0))?.is_eq()))?.into())
@@ -25,7 +29,7 @@ pub(super) const OPERATORS: &[Operator] = &[
         arrays.map_or(Ok(CowValue::NULL), |arrays| call.build_array(arrays.into_iter().flat_map(Document::iter_values)))
     }),
     Operator::new("$reverseArray", UNARY, reverse_array),
-    Operator::new("$slice", Signature::Positional(2, 3), slice_elements),
+    Operator::new("$slice", Signature::ArrayAccess(2, 3), slice_elements),
     Operator::new("$range", Signature::Positional(2, 3), generate_range),
     Operator::new("$zip", Signature::Named(&["inputs", "useLongestLength", "defaults"], 1), zip_arrays),
     Operator::new("$sortArray", Signature::Named(&["input", "sortBy"], 2), |call| {
@@ -65,7 +69,7 @@ fn select_element(call: &Call<'_>, get_index: impl FnOnce() -> Result<i64>) -> R
     let (array, index) = (call.get_array(0, 28689)?, get_index()?);
     let index = if index < 0 { index + call.count_elements(array)? as i64 } else { index };
     let Ok(index) = usize::try_from(index) else { return Ok(CowValue::MISSING) };
-    Ok(call.iter_elements_from(array, index)?.next().map_or(CowValue::MISSING, Value::to_owned_value))
+    call.scope.environment.convert_to_owned(call.iter_elements_from(array, index)?.next().unwrap_or_default().into())
 }
 
 fn reverse_array(call: &Call<'_>) -> Result<OwnedValue> {

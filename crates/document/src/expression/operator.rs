@@ -13,6 +13,8 @@ pub(super) struct Operator {
 pub(super) enum Signature {
     /// The minimum and the maximum number of operands.
     Positional(usize, usize),
+    /// Like `Positional`. The operator reads its first operand by `count_elements` and `iter_elements_from`, which account for that.
+    ArrayAccess(usize, usize),
     /// Any number of operands, which are evaluated up to the first that is null.
     UntilNull,
     /// The argument names, and how many of the first are required.

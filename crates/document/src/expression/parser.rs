@@ -260,7 +260,7 @@ impl<'a> Node<'a> {
         };
         let has_names = operand.as_document().is_some_and(|document| !document.starts_with_operator());
         let operands = match operator.signature {
-            Signature::Positional(minimum, maximum) => {
+            Signature::Positional(minimum, maximum) | Signature::ArrayAccess(minimum, maximum) => {
                 Self::parse_positional(name, operand, (minimum, maximum), scope)?
             }
             Signature::UntilNull => Self::parse_all(operand.iter_flattened(), scope)?,
