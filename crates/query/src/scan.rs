@@ -54,10 +54,10 @@ impl Scan {
     pub fn new(plan: Plan, selection: &Selection<'_>) -> Self {
         Self {
             examined_key_count: plan.text.as_ref().map_or(0, |text| text.examined_key_count),
+            examined_document_count: plan.text.as_ref().map_or(0, |text| text.examined_document_count),
             plan,
             needs_documents: true,
             is_resumed: false,
-            examined_document_count: 0,
             stream_position: None,
             distinct_field_count: 0,
             replaces_repetitions: false,

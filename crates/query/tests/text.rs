@@ -8,8 +8,8 @@ use support::{Database, Server, parse_document};
 
 fn create_entries() -> Database {
     let mut database = Database::default();
-    database.run_command("{createIndexes: 'entries', indexes: [{key: {text: 'text'}}]}");
-    let entries = (0..1000).map(|id| doc! { "_id": id, "text": format!("A morning walk, topic{} {}", id / 2, "and rain ".repeat(id as usize % 7)) });
+    database.run_command("{createIndexes: 'entries', indexes: [{key: {text: 'text'}}, {key: {time: 1}}]}");
+    let entries = (0..1000).map(|id| doc! { "_id": id, "time": id * 37 % 1000, "text": format!("A morning walk, topic{} {}", id / 2, "and rain ".repeat(id as usize % 7)) });
     database.send_command(&doc! { "insert": "entries", "documents": entries.collect::<Vec<_>>() });
     database
 }
@@ -24,11 +24,41 @@ fn read_only_the_entries_of_the_terms_and_the_results() {
         ("walking", ranked, 5, 10),
         ("walking topic7", ranked, 5, 1007),
         ("topic7 topic8 -topic8", "", 2, 8),
+        ("walking -topic7", ranked, 5, 12),
+        ("walking", "sort: {_id: -1}, limit: 5", 5, 1005),
+        ("walking", "sort: {time: -1}, limit: 5", 5, 1010),
+        ("\"and rain\"", ranked, 5, 867),
     ] {
         let reply = database
             .run_command(&format!("{{find: 'entries', filter: {{$text: {{$search: '{search}'}}}}, {options}}}"));
         let actual = (reply.get_array("results").unwrap().len(), database.keyspace.read_count - 1);
         assert_eq!(actual, (result_count, read_count), "{search}");
+    }
+}
+
+#[test]
+fn return_the_first_results_of_the_unlimited_search() {
+    let mut database = create_entries();
+    let searches = ["walk", "rain", "topic7 topic9", "rain -topic3", "rain morning -topic3", "-rain"];
+    let phrases =
+        ["and rain", "topic7", "walk, topic1", "walk, topic12", "morning rain"].map(|text| format!("\"{text}\""));
+    for search in searches.into_iter().chain(phrases.iter().map(String::as_str)).chain(["walk -\"rain and\""]) {
+        for sort in ["score: {$meta: 'textScore'}", "time: 1", "time: -1", "_id: 1", "_id: -1"] {
+            for condition in ["", "_id: {$mod: [3, 0]}"] {
+                let mut find_results = |paging: &str| {
+                    let filter = format!("$text: {{$search: '{search}'}}, {condition}");
+                    let options = format!("projection: {{score: {{$meta: 'textScore'}}}}, sort: {{{sort}}}, {paging}");
+                    let reply = database.run_command(&format!("{{find: 'entries', filter: {{{filter}}}, {options}}}"));
+                    reply.get_array("results").unwrap().clone()
+                };
+                let all_results = find_results("batchSize: 1000");
+                for (skip, limit) in [(0, 1), (2, 20), (0, 300)] {
+                    let expected: Vec<_> = all_results.iter().skip(skip).take(limit).cloned().collect();
+                    let actual = find_results(&format!("skip: {skip}, limit: {limit}"));
+                    assert!(actual == expected, "search={search} sort={sort} condition={condition} limit={limit}");
+                }
+            }
+        }
     }
 }
 

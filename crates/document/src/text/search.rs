@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use memchr::memmem::Finder;
+use smallvec::SmallVec;
+
 use super::TextIndex;
 use super::language::Language;
 use super::tokenizer::{Sensitivity, Tokenizer};
@@ -88,7 +91,7 @@ pub struct TextSearch {
     /// The terms with their case or diacritics, each with whether it is negated. Empty unless the query is sensitive.
     exact_terms: BTreeSet<(Box<str>, bool)>,
     /// Folded, each with whether it is negated.
-    phrases: Vec<(Box<str>, bool)>,
+    phrases: Vec<(Finder<'static>, bool)>,
     sensitivity: Sensitivity,
     language: Language,
 }
@@ -116,8 +119,9 @@ impl TextSearch {
                 })?;
             }
         }
-        let fold_phrase =
-            |(phrase, is_negated)| Ok((tokenizer.fold_text(phrase, language, environment)?.into(), is_negated));
+        let fold_phrase = |(phrase, is_negated)| {
+            Ok((Finder::new(tokenizer.fold_text(phrase, language, environment)?).into_owned(), is_negated))
+        };
         let phrases = phrases.into_iter().map(fold_phrase).collect::<Result<_>>()?;
         Ok(Self { terms, excluded_terms, exact_terms, phrases, sensitivity, language })
     }
@@ -129,10 +133,8 @@ impl TextSearch {
 
     pub fn get_memory_bytes(&self) -> usize {
         let terms = self.terms.iter().chain(&self.excluded_terms);
-        terms
-            .chain(self.exact_terms.iter().chain(&self.phrases).map(|entry| &entry.0))
-            .map(|term| 48 + term.len())
-            .sum()
+        let term_bytes = terms.chain(self.exact_terms.iter().map(|entry| &entry.0)).map(|term| 48 + term.len());
+        term_bytes.chain(self.phrases.iter().map(|phrase| size_of_val(phrase) + phrase.0.needle().len())).sum()
     }
 
     /// Tests a document that the `terms` and the `excluded_terms` select.
@@ -146,14 +148,14 @@ impl TextSearch {
             return Ok(true);
         }
         let mut tokenizer = Tokenizer::new(self.sensitivity);
-        let mut has_phrases = vec![false; self.phrases.len()];
+        let mut has_phrases = SmallVec::<[bool; 8]>::from_elem(false, self.phrases.len());
         let (mut has_term, mut has_excluded_term) = (self.exact_terms.is_empty(), false);
         index.visit_strings(document, environment, &mut |text, language, _| {
             if !self.phrases.is_empty() {
                 let folded = tokenizer.fold_text(text, self.language, environment)?;
                 for ((phrase, _), has_phrase) in self.phrases.iter().zip(&mut has_phrases) {
-                    environment.charge_work(40 + (folded.len() + phrase.len()) / 4)?;
-                    *has_phrase = *has_phrase || memchr::memmem::find(folded.as_bytes(), phrase.as_bytes()).is_some();
+                    environment.charge_work(40 + (folded.len() + phrase.needle().len()) / 4)?;
+                    *has_phrase = *has_phrase || phrase.find(folded).is_some();
                 }
             }
             if self.exact_terms.is_empty() {

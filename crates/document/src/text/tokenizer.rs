@@ -79,6 +79,7 @@ pub(super) struct Tokenizer {
     sensitivity: Sensitivity,
     lowercase: String,
     folded: String,
+    ascii_lowercase: Vec<u8>,
 }
 
 impl Tokenizer {
@@ -92,7 +93,13 @@ impl Tokenizer {
         text: &'t str,
         language: Language,
         environment: &Environment<'_>,
-    ) -> Result<&'t str> {
+    ) -> Result<&'t [u8]> {
+        if text.is_ascii() && !language.is_turkish() && !self.sensitivity.to_case {
+            environment.prepare_copy(text.len())?;
+            self.ascii_lowercase.clear();
+            self.ascii_lowercase.extend(text.as_bytes().iter().map(u8::to_ascii_lowercase));
+            return Ok(&self.ascii_lowercase);
+        }
         charge_folding(text, environment)?;
         let mut text = text;
         if !self.sensitivity.to_case {
@@ -105,7 +112,7 @@ impl Tokenizer {
             append_without_diacritics(&mut self.folded, text);
             text = &self.folded;
         }
-        Ok(text)
+        Ok(text.as_bytes())
     }
 
     /// Visits the term of each word that is no stop word.

@@ -1,23 +1,21 @@
 //! Plans a filter with `$text`: reads the entries of its terms, and makes each candidate document one range.
 
-use std::cmp::Ordering;
+mod candidates;
+
 use std::sync::Arc;
 
+use candidates::Candidates;
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::{
     Comparison, Document, Filter, Predicate, Result, Scope, Selection, TEXT_SCORE_PATH, TextIndex, TextQuery,
-    TextScore, TextSearch, measure_key_comparison, to_text,
+    TextScore, TextSearch, to_text,
 };
 
 use super::{Hint, Order, Plan, Planner};
 use crate::keyspace::{KeyRange, Keyspace};
 use crate::metadata::{Collection, Index};
-use crate::text_index::{decode_score, encode_term};
 
 const NO_QUERY_EXECUTION_PLANS: i32 = 291;
-
-/// A document's key and its score.
-type Candidate = (KeyBuffer, f64);
 
 #[derive(Debug)]
 pub(crate) struct TextPlan {
@@ -29,6 +27,7 @@ pub(crate) struct TextPlan {
     first_range_index: usize,
     scores: Vec<f64>,
     pub examined_key_count: usize,
+    pub examined_document_count: usize,
 }
 
 impl TextPlan {
@@ -65,36 +64,60 @@ impl Planner<'_, '_> {
         self.plan_other_branches(&selection.filter, &mut conjuncts, &mut plan)?;
         let prefix = self.encode_leading_fields(index, &conjuncts)?;
         let search = TextSearch::new(query, definition, scope.environment)?;
-        plan.is_exact = search.is_exact() && !plan.has_duplicates && conjuncts.len() == 1 + index.pattern.fields.len();
+        let has_only_search = !plan.has_duplicates && conjuncts.len() == 1 + index.pattern.fields.len();
+        plan.is_exact = search.is_exact() && has_only_search;
         let is_ranked =
             matches!(selection.sort.fields[..], [field] if field.path == TEXT_SCORE_PATH) && !plan.has_duplicates;
         plan.order = if is_ranked || selection.sort.fields.is_empty() { Order::Sorted } else { Order::Unsorted };
-        let needed_count =
-            if plan.reads_only_results() { selection.skip.saturating_add(selection.limit) } else { usize::MAX };
-        // The entries of one term are in the order of their scores.
-        let max_count =
-            if search.terms.len() == 1 && search.excluded_terms.is_empty() { needed_count } else { usize::MAX };
-        let (mut candidates, examined_key_count) = self.read_candidates(keyspace, &prefix, &search, max_count)?;
-        // Without a ranking, the order of the keys makes the documents' reads sequential.
-        let compare = |left: &Candidate, right: &Candidate| {
-            if is_ranked { right.1.total_cmp(&left.1) } else { Ordering::Equal }.then_with(|| left.0.cmp(&right.0))
-        };
-        if needed_count < candidates.len() {
-            scope
-                .environment
-                .charge_work(candidates.iter().map(|candidate| 2 * measure_key_comparison(&candidate.0)).sum())?;
-            candidates.select_nth_unstable_by(needed_count, compare);
-            candidates.truncate(needed_count);
+        let result_count = selection.skip.saturating_add(selection.limit);
+        let needed_count = if plan.reads_only_results() { result_count } else { usize::MAX };
+        let mut candidates = Candidates::read(keyspace, &prefix, &search, needed_count, scope)?;
+        let has_surplus = result_count < candidates.get_count();
+        if has_surplus && is_ranked && has_only_search && !plan.is_exact {
+            let is_match =
+                |document: &[u8]| search.matches_document(Document::new(document), definition, scope.environment);
+            candidates.select_best_matches(result_count, is_match)?;
+        } else if has_surplus
+            && !plan.has_duplicates
+            && let Some(sort_plan) = self.find_sort_plan()?
+            && candidates.sort_by_index(sort_plan, if plan.is_exact { result_count } else { usize::MAX })?
+        {
+            plan.order = Order::Sorted;
+        } else if !(plan.reads_only_results() && !has_surplus && !is_ranked && selection.required_fields.is_empty()) {
+            // Without a ranking, the order of the keys makes the documents' reads sequential. A count needs no order.
+            candidates.sort_and_truncate(is_ranked, needed_count)?;
         }
-        scope.environment.sort_items(&mut candidates, |candidate| measure_key_comparison(&candidate.0), compare)?;
-        let (first_range_index, scores) =
-            (plan.ranges.len(), candidates.iter().rev().map(|candidate| candidate.1).collect());
-        scope.environment.retain_memory((size_of::<KeyRange>() + size_of::<f64>()) * candidates.len())?;
-        plan.ranges.extend(candidates.into_iter().rev().map(|(start, _)| KeyRange { start, end: None }));
+        scope.environment.retain_memory((size_of::<KeyRange>() + size_of::<f64>()) * candidates.get_count())?;
+        let (first_range_index, mut scores) = (plan.ranges.len(), Vec::with_capacity(candidates.get_count()));
+        plan.ranges.reserve_exact(candidates.get_count());
+        for (start, score) in candidates.iter_reversed() {
+            scope.environment.retain_memory(measure_heap_bytes(&start))?;
+            plan.ranges.push(KeyRange { start, end: None });
+            scores.push(score);
+        }
+        let Candidates { examined_key_count, examined_document_count, .. } = candidates;
         let (index_id, definition) = (index.id, definition.clone());
-        plan.text =
-            Some(Arc::new(TextPlan { index_id, search, definition, first_range_index, scores, examined_key_count }));
+        plan.text = Some(Arc::new(TextPlan {
+            index_id,
+            search,
+            definition,
+            first_range_index,
+            scores,
+            examined_key_count,
+            examined_document_count,
+        }));
         Ok(plan)
+    }
+
+    /// Returns a plan that reads one entry of each document from an index, in the order of the sort.
+    fn find_sort_plan(&self) -> Result<Option<Plan>> {
+        let sort = &self.selection.sort;
+        if sort.fields.is_empty() || sort.fields.iter().any(|field| field.path == TEXT_SCORE_PATH) {
+            return Ok(None);
+        }
+        let selection = &Selection { sort: sort.clone(), limit: 1, ..Selection::from_filter(Filter::default()) };
+        let plan = Planner { selection, keyspace: None, ..*self }.compare_indexes(&selection.filter)?;
+        Ok(Some(plan).filter(|plan| plan.order == Order::Sorted && !plan.has_duplicates))
     }
 
     /// Adds to `plan` the ranges of the branches without `$text` of every `$or` around it, and to `conjuncts` the
@@ -163,49 +186,5 @@ impl Planner<'_, '_> {
             index_scope.append_key(&mut prefix, value, field.is_descending)?;
         }
         Ok(prefix)
-    }
-
-    /// Returns the documents that the terms select, from at most `max_count` entries, and the number of entries.
-    #[expect(
-        clippy::disallowed_types,
-        reason = "clients choose the keys, so the hash is seeded; the map is never iterated"
-    )]
-    fn read_candidates(
-        &self,
-        keyspace: &Keyspace<'_>,
-        prefix: &[u8],
-        search: &TextSearch,
-        max_count: usize,
-    ) -> Result<(Vec<Candidate>, usize)> {
-        let (environment, mut entry_count) = (self.scope.environment, 0);
-        let (mut candidates, mut indexes) =
-            (Vec::<Candidate>::new(), std::collections::HashMap::<KeyBuffer, usize>::new());
-        let terms =
-            search.terms.iter().map(|term| (term, false)).chain(search.excluded_terms.iter().map(|term| (term, true)));
-        let has_one_term = search.terms.len() + search.excluded_terms.len() == 1;
-        for (term, is_excluded) in terms {
-            if is_excluded && candidates.is_empty() {
-                break;
-            }
-            let mut range = KeyRange::from_prefix(encode_term(prefix, term, self.scope)?);
-            let term_bytes = range.start.len();
-            keyspace.visit_rows(&mut range, false, max_count, |key, document_key| {
-                environment.charge_work(60 + document_key.len())?;
-                entry_count += 1;
-                // A score is positive, so this marks an excluded document.
-                let score = if is_excluded { f64::NEG_INFINITY } else { decode_score(key, term_bytes) };
-                let document_key = KeyBuffer::from_slice(&document_key);
-                if let Some(&index) = indexes.get(&document_key) {
-                    candidates[index].1 += score;
-                } else if !is_excluded {
-                    environment.retain_memory(3 * size_of::<Candidate>() + 2 * measure_heap_bytes(&document_key))?;
-                    indexes.extend((!has_one_term).then(|| (document_key.clone(), candidates.len())));
-                    candidates.push((document_key, score));
-                }
-                Ok(entry_count < max_count)
-            })?;
-        }
-        candidates.retain(|candidate| candidate.1 > 0.0);
-        Ok((candidates, entry_count))
     }
 }

@@ -1,0 +1,207 @@
+//! The documents that the terms of a search select, and ways to choose the first few without fetching all of them.
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+
+use hashbrown::hash_table::Entry;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use hearthdb_document::key_encoding::KeyBuffer;
+use hearthdb_document::{Result, Scope, TextSearch, measure_key_comparison};
+
+use crate::index_entry::get_document_key;
+use crate::keyspace::{KeyRange, Keyspace};
+use crate::planner::Plan;
+use crate::text_index::{decode_score, encode_term};
+
+/// A fetch in random order takes about as long as this many in the order of the keys, or as reading this many index entries.
+const RANDOM_FETCH_COST: usize = 6;
+/// Marks a document with an excluded term. A score is positive.
+const EXCLUDED_SCORE: f64 = f64::NEG_INFINITY;
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    /// The document's key is this part of `Candidates::keys`.
+    key_start: usize,
+    key_end: usize,
+    score: f64,
+}
+
+impl Candidate {
+    #[inline]
+    fn get_key<'a>(&self, keys: &'a [u8]) -> &'a [u8] {
+        &keys[self.key_start..self.key_end]
+    }
+}
+
+pub(super) struct Candidates<'a, 'k> {
+    keyspace: &'a Keyspace<'k>,
+    scope: &'a Scope<'a>,
+    keys: Vec<u8>,
+    items: Vec<Candidate>,
+    pub examined_key_count: usize,
+    pub examined_document_count: usize,
+}
+
+/// Finds a candidate's index by its key. Clients choose the keys, so the hash is seeded. The table is never iterated.
+#[derive(Default)]
+struct CandidateTable {
+    indexes: HashTable<(u64, usize)>,
+    hasher: DefaultHashBuilder,
+}
+
+impl CandidateTable {
+    /// Returns the index of the candidate with `key`. If there is none, records `new_index` as that.
+    #[inline]
+    fn find_index(&mut self, candidates: &Candidates<'_, '_>, key: &[u8], new_index: Option<usize>) -> Option<usize> {
+        let hash = self.hasher.hash_one(key);
+        let has_key =
+            |&(other, index): &(u64, usize)| other == hash && candidates.items[index].get_key(&candidates.keys) == key;
+        match self.indexes.entry(hash, has_key, |entry| entry.0) {
+            Entry::Occupied(entry) => Some(entry.get().1),
+            Entry::Vacant(entry) => new_index.map(|index| entry.insert((hash, index))).and(None),
+        }
+    }
+}
+
+impl<'a, 'k> Candidates<'a, 'k> {
+    /// Reads at least the `needed_count` candidates with the highest scores. `prefix` ends with the fields before the text.
+    pub fn read(
+        keyspace: &'a Keyspace<'k>,
+        prefix: &[u8],
+        search: &TextSearch,
+        needed_count: usize,
+        scope: &'a Scope<'a>,
+    ) -> Result<Self> {
+        let mut candidates = Self {
+            keyspace,
+            scope,
+            keys: Vec::new(),
+            items: Vec::new(),
+            examined_key_count: 0,
+            examined_document_count: 0,
+        };
+        let mut table = (search.terms.len() + search.excluded_terms.len() > 1).then(CandidateTable::default);
+        let excluded_terms = search.excluded_terms.iter().filter(|_| !search.terms.is_empty());
+        // The entries of one term are in the order of their scores, so they can end early if the exclusions are known.
+        let max_count = if search.terms.len() == 1 { needed_count } else { usize::MAX };
+        let mut count = 0;
+        for (term, is_excluded) in
+            excluded_terms.map(|term| (term, true)).chain(search.terms.iter().map(|term| (term, false)))
+        {
+            let mut range = KeyRange::from_prefix(encode_term(prefix, term, scope)?);
+            let term_bytes = range.start.len();
+            keyspace.visit_rows(
+                &mut range,
+                false,
+                if is_excluded { usize::MAX } else { max_count },
+                |key, document_key| {
+                    scope.environment.charge_work(30 + document_key.len())?;
+                    candidates.examined_key_count += 1;
+                    let score = if is_excluded { EXCLUDED_SCORE } else { decode_score(key, term_bytes) };
+                    let new_index = Some(candidates.items.len());
+                    match table.as_mut().and_then(|table| table.find_index(&candidates, &document_key, new_index)) {
+                        Some(index) => candidates.items[index].score += score,
+                        None => {
+                            scope.environment.retain_memory(4 * size_of::<Candidate>() + document_key.len())?;
+                            let key_start = candidates.keys.len();
+                            candidates.keys.extend_from_slice(&document_key);
+                            candidates.items.push(Candidate { key_start, key_end: candidates.keys.len(), score });
+                            count += usize::from(!is_excluded);
+                        }
+                    }
+                    Ok(count < max_count)
+                },
+            )?;
+        }
+        candidates.items.retain(|candidate| candidate.score > 0.0);
+        Ok(candidates)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns the keys and the scores in the reverse order.
+    pub fn iter_reversed(&self) -> impl Iterator<Item = (KeyBuffer, f64)> {
+        self.items.iter().rev().map(|candidate| (KeyBuffer::from_slice(candidate.get_key(&self.keys)), candidate.score))
+    }
+
+    /// Keeps the first `count` candidates in the order of their keys, or with `is_ranked` of their descending scores.
+    pub fn sort_and_truncate(&mut self, is_ranked: bool, count: usize) -> Result<()> {
+        let (keys, environment) = (&self.keys, self.scope.environment);
+        let compare = |left: &Candidate, right: &Candidate| {
+            let ordering = if is_ranked { right.score.total_cmp(&left.score) } else { Ordering::Equal };
+            ordering.then_with(|| left.get_key(keys).cmp(right.get_key(keys)))
+        };
+        let measure_comparison = |candidate: &Candidate| measure_key_comparison(candidate.get_key(keys));
+        if count < self.items.len() {
+            environment.charge_work(2 * self.items.iter().map(measure_comparison).sum::<usize>())?;
+            self.items.select_nth_unstable_by(count, compare);
+            self.items.truncate(count);
+        }
+        environment.sort_items(&mut self.items, measure_comparison, compare)
+    }
+
+    /// Keeps the first `count` candidates in the order of `plan`, which reads each document once from an index.
+    /// Returns false, and changes nothing, if that would take longer than fetching all candidates.
+    pub fn sort_by_index(&mut self, mut plan: Plan, count: usize) -> Result<bool> {
+        if plan.is_collection_scan {
+            self.sort_and_truncate(false, usize::MAX)?;
+            if plan.is_reverse {
+                self.items.reverse();
+            }
+            self.items.truncate(count);
+            return Ok(true);
+        }
+        let (environment, mut table) = (self.scope.environment, CandidateTable::default());
+        for (index, candidate) in self.items.iter().enumerate() {
+            environment.charge_work(30 + candidate.get_key(&self.keys).len())?;
+            table.find_index(self, candidate.get_key(&self.keys), Some(index));
+        }
+        let (count, max_entry_count) = (count.min(self.items.len()), RANDOM_FETCH_COST / 2 * self.items.len());
+        let (mut sorted, mut entry_count) = (Vec::new(), 0);
+        while let Some(mut range) = plan.ranges.pop().filter(|_| sorted.len() < count && entry_count < max_entry_count)
+        {
+            self.keyspace.visit_rows(&mut range, plan.is_reverse, count, |_, value| {
+                environment.charge_work(30 + value.len())?;
+                entry_count += 1;
+                sorted.extend(table.find_index(self, get_document_key(&value), None).map(|index| self.items[index]));
+                Ok(sorted.len() < count && entry_count < max_entry_count)
+            })?;
+        }
+        self.examined_key_count += entry_count;
+        let is_complete = sorted.len() == count;
+        if is_complete {
+            self.items = sorted;
+        }
+        Ok(is_complete)
+    }
+
+    /// Keeps the `count` candidates with the highest scores whose documents `is_match` accepts. It fetches them in the order of
+    /// their scores, until matches prove so rare that fetching all others in the order of their keys is faster.
+    pub fn select_best_matches(&mut self, count: usize, is_match: impl Fn(&[u8]) -> Result<bool>) -> Result<()> {
+        let (keyspace, mut matches) = (self.keyspace, Vec::new());
+        let test_candidate = |key: &[u8]| keyspace.get(key)?.map_or(Ok(false), |document| is_match(&document));
+        self.sort_and_truncate(true, usize::MAX)?;
+        let mut fetch_count = 0usize;
+        while matches.len() < count && fetch_count < self.items.len() {
+            let expected_count = (count - matches.len()).saturating_mul(fetch_count + 1) / (matches.len() + 1);
+            if expected_count > (self.items.len() - fetch_count) / RANDOM_FETCH_COST && fetch_count >= count.min(16) {
+                break;
+            }
+            let candidate = self.items[fetch_count];
+            matches.extend(test_candidate(candidate.get_key(&self.keys))?.then_some(candidate));
+            fetch_count += 1;
+        }
+        self.examined_document_count = if matches.len() < count { self.items.len() } else { fetch_count };
+        if matches.len() < count {
+            self.items.drain(..fetch_count);
+            self.sort_and_truncate(false, usize::MAX)?;
+            for candidate in &self.items {
+                matches.extend(test_candidate(candidate.get_key(&self.keys))?.then_some(*candidate));
+            }
+        }
+        self.items = matches;
+        self.sort_and_truncate(true, count)
+    }
+}
