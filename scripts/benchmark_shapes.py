@@ -310,22 +310,32 @@ def format_samples(samples_ms: list[float]) -> str:
     return f"{median_ms:,.{digits}f} ({min(samples_ms):,.{digits}f}-{max(samples_ms):,.{digits}f})"
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_system_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--mongod", type=Path, required=True, help="the path of MongoDB's server")
-    parser.add_argument("--groups", nargs="+", choices=list(GROUPS), default=list(GROUPS))
-    parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8", help="run this script on other CPUs, with taskset")
     parser.add_argument("--mongodb-port", type=int, default=28200, help="the first of three ports")
     parser.add_argument("--cluster-arguments", default="", help="for example '--base-port 12000'")
-    arguments = parser.parse_args()
+
+
+@contextlib.contextmanager
+def run_systems(arguments: argparse.Namespace) -> Iterator[list[System]]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with contextlib.ExitStack() as cleanup:
         systems = []
         for name, run_servers in (("HearthDB", run_hearthdb), ("MongoDB", run_mongodb)):
             uri = cleanup.enter_context(run_servers(arguments))
             systems.append(System(name, uri, cleanup.enter_context(MongoClient(uri, **CLIENT_OPTIONS))))
+        yield systems
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--groups", nargs="+", choices=list(GROUPS), default=list(GROUPS))
+    parser.add_argument("--runs", type=int, default=3)
+    add_system_arguments(parser)
+    arguments = parser.parse_args()
+    with run_systems(arguments) as systems:
         print("| Shape | HearthDB, ms: median (range) | MongoDB, ms | Ratio |\n| --- | --- | --- | --- |")
         for group in arguments.groups:
             for system in systems * arguments.runs:
