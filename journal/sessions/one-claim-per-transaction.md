@@ -84,5 +84,9 @@ Only the chosen ones were built.
   also with synchronous PyMongo.
 - A new voter's copy can miss a claim that was granted by a store which both joined and left the shard between two of its maps.
 - While a partition has no majority, each first statement and each commit of its sessions takes 400 ms longer.
-- Seed 128 of the simulator, at commit 60a8cac, commits a read-only transaction after a second front has claimed it too. The commit took
-  408 ms, which suggests that substitutes answered its verification. That was not traced.
+- Seed 128 of the simulator, at commit 60a8cac, commits a read-only transaction after a second front has claimed it too. We guessed that
+  substitutes had answered its verification. The trace showed a skipped round instead: the first front was cut off from its own region's
+  stores, and committed on a database of another region after 400 ms. The second front named another database, so it asked only its own
+  region. That is the listed known issue. Relaying the verification through the home region would cover this seed, but not a region that is
+  split between its two fronts; only refusing every commit of such a front would, and that ends its service for other regions' databases.
+  So it stays open. Fronts now count these commits, and the simulator accepts a split commit only while that counter rises.

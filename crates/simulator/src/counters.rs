@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
+const UNVERIFIED_COMMITS: &str = "hearthdb_front_unverified_commits_total";
 /// A set of seeds that leaves one of these at zero has missed a code path.
 pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_background_statements_total",
@@ -20,6 +21,7 @@ pub const COVERAGE_COUNTERS: &[&str] = &[
 #[derive(Clone, Default)]
 pub struct Counters {
     divergence_count: Arc<AtomicU64>,
+    unverified_commit_count: Arc<AtomicU64>,
     coverage_counts: [Arc<AtomicU64>; COVERAGE_COUNTERS.len()],
 }
 
@@ -27,6 +29,10 @@ impl Counters {
     /// Returns whether a replica has found a conflict at a committed index since the last call.
     pub fn take_divergence(&self) -> bool {
         self.divergence_count.swap(0, Ordering::Relaxed) > 0
+    }
+
+    pub fn get_unverified_commit_count(&self) -> u64 {
+        self.unverified_commit_count.load(Ordering::Relaxed)
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = (String, u64)> {
@@ -40,6 +46,7 @@ impl Recorder for Counters {
         match COVERAGE_COUNTERS.iter().position(|name| *name == key.name()) {
             Some(index) => Counter::from_arc(self.coverage_counts[index].clone()),
             None if key.name() == DIVERGENCES => Counter::from_arc(self.divergence_count.clone()),
+            None if key.name() == UNVERIFIED_COMMITS => Counter::from_arc(self.unverified_commit_count.clone()),
             None => Counter::noop(),
         }
     }

@@ -35,7 +35,7 @@ pub struct World {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
-    counters: Counters,
+    pub counters: Counters,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }

@@ -316,7 +316,12 @@ impl<T> SessionCoordinator<T> {
             let verification = self.build_verification(claim, environment.now, deadline);
             self.registry.start_registration(environment.context, environment.router, verification)
         });
-        self.poll_claim(environment, id, transaction, false)
+        let is_confirmed = self.registry.find_registration(id).is_some_and(Registration::is_confirmed_everywhere);
+        let decision = self.poll_claim(environment, id, transaction, false);
+        if matches!(decision, Decision::Proceed(())) && !is_confirmed {
+            metrics::counter!("hearthdb_front_unverified_commits_total").increment(1);
+        }
+        decision
     }
 
     /// Called before the client learns that a statement of the transaction `number` has failed. `state` starts as that
