@@ -140,6 +140,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Measurements of release 0.1.0](performance/measurements-0.1.0.md): every run, with the worse ones.
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
+- [One region on 3 to 24 separate stores](performance/scaling-out.md): which costs grow with the number of machines.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
 - [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md): alternating runs of both versions.

@@ -11,6 +11,7 @@ use crate::statements::{Statements, build_find_by_id};
 use crate::target::ClusterFile;
 use anyhow::{Context, ensure};
 use bson::rawdoc;
+use futures_util::future::try_join_all;
 use hearthdb_client::{Client, Session, reply::get_integer};
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -73,8 +74,7 @@ pub async fn create_tasks<'a>(context: &'a ThreadContext<'a>) -> anyhow::Result<
     let moving_count = count_moving_databases(arguments, run.table.dataset.database_count);
     let task_count = (moves_per_minute as usize * MAX_MEAN_MOVE_SECONDS / 60).max(MIN_TASK_COUNT).min(moving_count);
     let move_interval = Duration::from_secs(60) / moves_per_minute;
-    let mut tasks: Vec<Task> = Vec::new();
-    for task_index in context.list_task_indexes(task_count) {
+    let create_task = async |task_index: usize| {
         let databases = (task_index..moving_count).step_by(task_count).map(|offset| {
             // Using the model includes the database in the final reconciliation.
             let mut lease = run.table.try_lease(run.steady_database_count + offset).expect("one task owns each index");
@@ -85,9 +85,10 @@ pub async fn create_tasks<'a>(context: &'a ThreadContext<'a>) -> anyhow::Result<
         let mut other = RegionSession { region: other_region, session: other_client.start_session() };
         other.session.acquire_connection().await?;
         let offsets = (task_index as u32..).step_by(task_count).map(move |move_index| move_interval * move_index);
-        tasks.push(Box::pin(run_moves(context, databases.collect(), offsets, home, other)));
-    }
-    Ok(tasks)
+        anyhow::Ok(Box::pin(run_moves(context, databases.collect(), offsets, home, other)) as Task)
+    };
+    // Each connection to the other region takes several round trips to open.
+    try_join_all(context.list_task_indexes(task_count).map(create_task)).await
 }
 
 async fn send_move(session: &mut Session, database: &str, region: &str) -> Result<()> {
