@@ -186,7 +186,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("rates", type=int, nargs="+", help="transactions per second and region; 0 is a closed loop")
     run.add_argument("--seconds", type=int, default=60)
     run.add_argument("--warmup-seconds", type=int, default=3)
-    run.add_argument("--setup-seconds", type=int, default=8, help="the time for opening the connections")
+    run.add_argument("--setup-seconds", type=int, default=15, help="the time for opening the connections")
     run.add_argument("--max-misses", type=int, default=2, help="end after this many successive p99 above 25 ms")
     run.add_argument("--moves-per-minute", type=int, help="per region, to the next region of the list and back")
     run.add_argument("--kill", metavar="NODE", help="a node to kill, such as us-east-store-0")

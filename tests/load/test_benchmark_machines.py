@@ -43,7 +43,7 @@ def test_merge_the_figures_of_all_machines(tmp_path: Path) -> None:
         try:
             run_step(tmp_path, "start")
             run_step(tmp_path, "load --databases 40 --idle-databases 10 --moving-databases 2 --moving-database-kb 64")
-            options = "--seconds 3 --warmup-seconds 0 --moves-per-minute 120 --kill us-east-store-2 --kill-at-seconds 1"
+            options = "--seconds 3 --setup-seconds 8 --moves-per-minute 120 --kill us-east-store-2 --kill-at-seconds 1"
             run_step(tmp_path, f"run 100 {options} --output-file results.jsonl")
             run_step(tmp_path, "verify")
         finally:
