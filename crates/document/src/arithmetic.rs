@@ -65,6 +65,7 @@ pub(crate) struct Summation {
 
 impl Summation {
     /// Ignores a value that is not a number.
+    #[inline]
     pub fn add_value(&mut self, value: Value<'_>) {
         match value {
             Value::Int32(number) => self.integer_total += i128::from(number),

@@ -105,9 +105,14 @@ impl Node<'_> {
         match self {
             Self::Constant(value) => scope.environment.charge_work(3).map(|()| CowValue::Borrowed(*value)),
             Self::Field(path) => select_path(root.into(), path, scope),
+            Self::Variable { name, path: None } => Ok(scope.find_variable(name)?.unwrap_or_default().into()),
             _ => {
                 scope.environment.charge_work(25)?;
-                let value = scope.environment.run_scoped(|| self.evaluate_operator(root, scope))?;
+                // Most nodes are calls, which need less of the stack than `evaluate_operator` prepares.
+                let value = scope.environment.run_scoped(|| match self {
+                    Self::Call(operator, operands) => call_operator(operator, operands, root, scope),
+                    _ => self.evaluate_operator(root, scope),
+                })?;
                 if value.get_heap_bytes() > 0 {
                     scope.environment.check_computed_value(value.as_value())?;
                 }
@@ -122,13 +127,14 @@ impl Node<'_> {
 
     fn evaluate_operator<'v>(&'v self, root: Document<'v>, scope: &Scope<'v>) -> Result<CowValue<'v>> {
         match self {
-            Self::Constant(_) | Self::Field(_) => self.evaluate_transient(root, scope),
+            Self::Constant(_) | Self::Field(_) | Self::Variable { path: None, .. } | Self::Call(..) => {
+                self.evaluate_transient(root, scope)
+            }
             Self::Absent | Self::Fallback(_) => Ok(CowValue::MISSING),
             Self::Root => Ok(root.into()),
             Self::Now => Ok(Value::Date(scope.environment.now_ms).into()),
-            Self::Variable { name, path } => {
-                let value = scope.find_variable(name)?.unwrap_or_default();
-                path.map_or(Ok(value.into()), |path| select_path(value, path, scope))
+            Self::Variable { name, path: Some(path) } => {
+                select_path(scope.find_variable(name)?.unwrap_or_default(), path, scope)
             }
             Self::Object(fields) => {
                 let (mut writer, mut memory) = (Writer::default(), scope.environment.create_reservation());
@@ -145,7 +151,6 @@ impl Node<'_> {
             Self::Array(elements) => {
                 build_array(elements, scope, |element| element.evaluate_transient(root, scope).map(Some))
             }
-            Self::Call(operator, operands) => call_operator(operator, operands, root, scope),
             Self::Compare(comparison, operands) => {
                 let (left, right) = (operands[0].evaluate(root, scope)?, operands[1].evaluate(root, scope)?);
                 Ok(comparison.accepts_ordering(scope.compare_values(left.as_value(), right.as_value())?).into())
@@ -170,9 +175,12 @@ impl Node<'_> {
                 body.evaluate_with(&definitions.evaluate_retained(root, scope)?, root, scope)
             }
             Self::Map(name, operands) => operands[0].with_input_array(("$map", 16883), root, scope, |array, scope| {
-                build_array(array.iter_values(), scope, |element| {
-                    operands[1].evaluate_with(&[(name, element.into())], root, scope).map(Some)
-                })
+                let mut results = ArrayBuilder::new(scope.environment);
+                for element in array.iter_values() {
+                    let variables = [(*name, element.into())];
+                    results.push_computed(&operands[1].evaluate_transient(root, &scope.with_variables(&variables))?)?;
+                }
+                Ok(results.into_value())
             }),
             Self::Filter(name, operands) => {
                 operands[0].with_input_array(("$filter", 28651), root, scope, |array, scope| {
@@ -238,9 +246,7 @@ fn build_array<'v, T>(
     for item in items {
         scope.environment.charge_work(5)?;
         if let Some(element) = compute_element(item)? {
-            let mut memory = scope.environment.create_reservation();
-            memory.grow(element.get_heap_bytes())?;
-            array.push(element.as_value())?;
+            array.push_computed(&element)?;
         }
     }
     Ok(array.into_value())
@@ -256,7 +262,8 @@ fn call_operator(
     let mut values: SmallVec<[CowValue<'_>; 4]> = SmallVec::new();
     let mut payload_bytes = 0;
     for operand in operands {
-        let value = operand.evaluate(root, scope)?;
+        values.push(operand.evaluate(root, scope)?);
+        let value = &values[values.len() - 1];
         let is_last = matches!(operator.signature, Signature::UntilNull) && value.as_value().is_nullish();
         payload_bytes += match value.as_value() {
             // Decimal arithmetic takes about as long as processing this many bytes.
@@ -264,7 +271,6 @@ fn call_operator(
             Value::Array(_) if values.is_empty() && matches!(operator.signature, Signature::ArrayAccess(..)) => 20,
             value => 20 + value.get_payload_bytes(),
         };
-        values.push(value);
         if is_last {
             break;
         }

@@ -176,6 +176,14 @@ impl<'a> ArrayBuilder<'a> {
         Ok(())
     }
 
+    /// Also accounts for the memory of `value` itself.
+    #[inline]
+    pub fn push_computed(&mut self, value: &CowValue<'_>) -> Result<()> {
+        let mut memory = self.environment.create_reservation();
+        memory.grow(value.get_heap_bytes())?;
+        self.push(value.as_value())
+    }
+
     pub fn into_value(self) -> OwnedValue {
         self.array.into_value()
     }

@@ -112,7 +112,11 @@ impl<'a> Document<'a> {
         // Each further level takes at least 7 bytes, so small documents need no traversal.
         self.0.len() >= 5 + 7 * max_depth
             && (max_depth == 0
-                || self.iter_values().filter_map(Value::as_container).any(|child| child.exceeds_depth(max_depth - 1)))
+                || self
+                    .iter_elements()
+                    .filter(|element| matches!(element.bytes[0], 0x03 | 0x04))
+                    .filter_map(|element| element.get_value().as_container())
+                    .any(|child| child.exceeds_depth(max_depth - 1)))
     }
 }
 

@@ -45,7 +45,10 @@ impl Writer {
     #[inline]
     fn write_header(&mut self, element_type: u8, name: &[u8]) {
         self.bytes.push(element_type);
-        self.bytes.extend_from_slice(name);
+        match *name {
+            [byte] => self.bytes.push(byte),
+            _ => self.bytes.extend_from_slice(name),
+        }
         self.bytes.push(0);
     }
 
@@ -151,6 +154,14 @@ impl ArrayWriter {
     #[inline]
     pub fn push(&mut self, value: Value<'_>) {
         self.writer.append(IndexName::new(self.element_count), value.replace_missing(Value::Null));
+        self.element_count += 1;
+    }
+
+    /// Appends the value of `element` without decoding it.
+    #[inline]
+    pub(crate) fn push_element(&mut self, element: Element<'_>) {
+        self.writer.write_header(element.bytes[0], IndexName::new(self.element_count).as_ref());
+        self.writer.bytes.extend_from_slice(&element.bytes[element.name.len() + 2..]);
         self.element_count += 1;
     }
 

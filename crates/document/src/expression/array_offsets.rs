@@ -13,7 +13,7 @@ use std::ops::Range;
 use super::Node;
 use super::operator::Call;
 use crate::reader::iter_elements;
-use crate::{CowValue, Document, Element, Environment, Result, Value};
+use crate::{CowValue, Document, Element, Environment, Result};
 
 /// The offset of every `STRIDE`th element is recorded.
 const STRIDE: usize = 4;
@@ -113,7 +113,7 @@ impl<'a> Call<'a> {
         &self,
         array: Document<'a>,
         index: usize,
-    ) -> Result<impl Iterator<Item = Value<'a>> + use<'a>> {
+    ) -> Result<impl Iterator<Item = Element<'a>> + use<'a>> {
         let bytes = array.get_element_bytes();
         let find_position = |indexed: &IndexedArray| {
             (indexed.offsets.get(index / STRIDE).map_or(bytes.len(), |&offset| offset as usize), index % STRIDE)
@@ -121,6 +121,6 @@ impl<'a> Call<'a> {
         let position = if index < STRIDE { None } else { self.read_offsets(array, find_position)? };
         let (offset, skipped_count) = position.unwrap_or((0, index));
         self.scope.environment.charge_work((bytes.len() / 2).min(skipped_count.saturating_mul(5)))?;
-        Ok(iter_elements(&bytes[offset..]).skip(skipped_count).map(Element::get_value))
+        Ok(iter_elements(&bytes[offset..]).skip(skipped_count))
     }
 }

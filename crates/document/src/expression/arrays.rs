@@ -5,7 +5,7 @@ use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
 use crate::ValueSet;
 use crate::filter::{try_all, try_any};
 use crate::sorter::ElementOrder;
-use crate::{CowValue, Document, OwnedValue, Result, Value};
+use crate::{ArrayWriter, CowValue, Document, OwnedValue, Result, Value};
 
 const SELECTION: Signature = Signature::Named(&["input", "n"], 2);
 
@@ -69,7 +69,10 @@ fn select_element(call: &Call<'_>, get_index: impl FnOnce() -> Result<i64>) -> R
     let (array, index) = (call.get_array(0, 28689)?, get_index()?);
     let index = if index < 0 { index + call.count_elements(array)? as i64 } else { index };
     let Ok(index) = usize::try_from(index) else { return Ok(CowValue::MISSING) };
-    call.scope.environment.convert_to_owned(call.iter_elements_from(array, index)?.next().unwrap_or_default().into())
+    Ok(call
+        .iter_elements_from(array, index)?
+        .next()
+        .map_or(CowValue::MISSING, |element| element.get_value().to_owned_value()))
 }
 
 fn reverse_array(call: &Call<'_>) -> Result<OwnedValue> {
@@ -111,7 +114,13 @@ fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
         call.check_operand(count > 0, 2, 28729, "positive")?;
     }
     let start = if start < 0 { (start + call.count_elements(array)? as i64).max(0) } else { start };
-    call.build_array(call.iter_elements_from(array, start as usize)?.take(count as usize))
+    let mut elements = ArrayWriter::default();
+    for element in call.iter_elements_from(array, start as usize)?.take(count as usize) {
+        call.scope.environment.check_memory(elements.get_size_bytes() + element.bytes.len() + 8)?;
+        call.scope.environment.charge_work(10 + element.bytes.len() / 8)?;
+        elements.push_element(element);
+    }
+    Ok(elements.into_value())
 }
 
 fn generate_range(call: &Call<'_>) -> Result<OwnedValue> {

@@ -7,7 +7,7 @@ use dec::{Decimal128, Rounding};
 use super::decimal_functions::apply_decimal_function;
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, VARIADIC, propagate_null};
 use crate::accumulator::{AccumulatorState, Function};
-use crate::arithmetic::Arithmetic;
+use crate::arithmetic::{Arithmetic, Summation};
 use crate::percentile::check_method;
 use crate::{CowValue, OwnedValue, Result, Value, decimal};
 
@@ -59,8 +59,8 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$bitNot", UNARY, |call| combine_bits(call, -1, |left, right| left ^ right)),
     Operator::new("$median", Signature::Named(&["input", "method"], 2), compute_percentiles),
     Operator::new("$percentile", Signature::Named(&["input", "method", "p"], 3), compute_percentiles),
-    Operator::new("$sum", VARIADIC, accumulate_operands),
-    Operator::new("$avg", VARIADIC, accumulate_operands),
+    Operator::new("$sum", VARIADIC, |call| Ok(sum_operands(call)?.get_total().into())),
+    Operator::new("$avg", VARIADIC, |call| Ok(sum_operands(call)?.get_mean().into())),
     Operator::new("$min", VARIADIC, accumulate_operands),
     Operator::new("$max", VARIADIC, accumulate_operands),
     Operator::new("$stdDevPop", VARIADIC, accumulate_operands),
@@ -73,6 +73,20 @@ pub(super) fn accumulate_operands(call: &Call<'_>) -> Result<OwnedValue> {
         1 => accumulate_values(call, call.get(0).iter_flattened(), Value::Missing),
         _ => accumulate_values(call, call.iter_values(), Value::Missing),
     }
+}
+
+/// Like `accumulate_operands`, but faster for the short arrays that the body of a loop often sums.
+fn sum_operands(call: &Call<'_>) -> Result<Summation> {
+    let (environment, mut sum) = (call.scope.environment, Summation::default());
+    let mut add_value = |value| {
+        sum.add_value(value);
+        environment.charge_work(if matches!(value, Value::Decimal(_)) { 1000 } else { 10 })
+    };
+    match (call.values.len(), call.get(0)) {
+        (1, Value::Array(array)) => array.iter_values().try_for_each(&mut add_value),
+        _ => call.iter_values().try_for_each(&mut add_value),
+    }?;
+    environment.charge_work(if sum.has_decimal() { 3000 } else { 0 }).map(|()| sum)
 }
 
 pub(super) fn accumulate_values<'v>(
