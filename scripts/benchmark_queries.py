@@ -89,13 +89,19 @@ def list_reads(items: Collection, count: int) -> Operations:
     join = {"$lookup": {"from": "shops", "localField": "shop", "foreignField": "_id", "as": "shops"}}
     yield "`$lookup`", bind_pipeline(items, {"$match": {"rating": {"$lt": 5}}}, join, build_sum({"$size": "$shops"}))
     yield "Skip half, limit", bind_find(items, sort=["time"], skip=count // 2, limit=20)
-    yield "Regular expression with a prefix", bind_find(items, {"reference": {"$regex": "^r000012"}}, sort=["reference"])
+    yield (
+        "Regular expression with a prefix",
+        bind_find(items, {"reference": {"$regex": "^r000012"}}, sort=["reference"]),
+    )
     yield "Multikey equality", lambda: sorted(order["_id"] for order in items.find({"labels": "label99"}))
     yield "Filter on decimals", lambda: items.count_documents({"price": {"$gt": Decimal128("250.10")}})
     yield "Sort on decimals", bind_find(items, sort=["price", "_id"], limit=20)
     covered = bind_find(items, {"reference": first_tenth}, {"_id": 0, "reference": 1}, sort=["reference"])
     yield "Covered projection of a tenth", covered
-    yield "Fetches of a tenth in random order", bind_pipeline(items, {"$match": {"reference": first_tenth}}, build_sum("$rating"))
+    yield (
+        "Fetches of a tenth in random order",
+        bind_pipeline(items, {"$match": {"reference": first_tenth}}, build_sum("$rating")),
+    )
     yield "Flag and selective range", bind_find(items, {"archived": False, "time": latest}, sort=["time"])
     later = {"$or": [{"quantity": {"$gt": 50}}, {"quantity": 50, "_id": {"$gt": count // 2}}]}
     yield "Keyset page", bind_find(items, later, sort=["quantity", "_id"], limit=20)
@@ -135,12 +141,18 @@ def list_array_operations(items: Collection, count: int) -> Operations:
     read_element = {"$arrayElemAt": ["$indexes", "$index"]}
     yield "`$unwind` beside a second array", bind_pipeline(items, unwind, build_sum("$points.x"))
     yield "The same, reading the second", bind_pipeline(items, unwind, build_sum(read_element))
-    yield "The same, after `$set`", bind_pipeline(items, unwind, {"$set": {"index": "$points.x"}}, build_sum(read_element))
+    yield (
+        "The same, after `$set`",
+        bind_pipeline(items, unwind, {"$set": {"index": "$points.x"}}, build_sum(read_element)),
+    )
     join = {"$lookup": {"from": "shops", "localField": "index", "foreignField": "_id", "as": "shops"}}
     joined_sum = build_sum({"$add": [read_element, {"$size": "$shops"}]})
     yield "The same, after `$lookup`", bind_pipeline(items, unwind, join, joined_sum)
     unwind_pairs = {"$unwind": {"path": "$pairs", "includeArrayIndex": "index"}}
-    yield "The same, after a second `$unwind`", bind_pipeline(items, unwind_pairs, {"$unwind": "$pairs"}, build_sum(read_element))
+    yield (
+        "The same, after a second `$unwind`",
+        bind_pipeline(items, unwind_pairs, {"$unwind": "$pairs"}, build_sum(read_element)),
+    )
     for name, body in {
         "$arrayElemAt": {"$arrayElemAt": ["$indexes", "$$this"]},
         "$slice": {"$sum": {"$slice": ["$indexes", "$$this", 7]}},
@@ -151,7 +163,7 @@ def list_array_operations(items: Collection, count: int) -> Operations:
 
 
 def list_searches(items: Collection, count: int) -> Operations:
-    """The entries have 2 KB. Words follow Zipf's law: `word3` to `word5` are in nearly all entries, and `word4000` in 1%."""
+    """The entries have 2 KB. By Zipf's law, nearly all have `word3` to `word5`, and 1% have `word4000`."""
     generator, ranks = random.Random(count), range(1, 5000)
     words, weights = [f"word{rank}" for rank in ranks], [1 / rank for rank in ranks]
     texts = (" ".join(generator.choices(words, weights, k=270)) for _ in range(count // 5))

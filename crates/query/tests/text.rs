@@ -3,6 +3,8 @@
 mod support;
 
 use bson::doc;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use support::grammar::Generator;
 use support::{Database, Server, parse_document};
 
@@ -22,7 +24,7 @@ fn read_only_the_entries_of_the_terms_and_the_results() {
         ("topic7", "", 2, 4),
         ("absent the", "", 0, 0),
         ("walking", ranked, 5, 10),
-        ("walking topic7", ranked, 5, 1007),
+        ("walking topic7", ranked, 5, 167),
         ("topic7 topic8 -topic8", "", 2, 8),
         ("walking -topic7", ranked, 5, 12),
         ("walking", "sort: {_id: -1}, limit: 5", 5, 1005),
@@ -59,6 +61,52 @@ fn return_the_first_results_of_the_unlimited_search() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn return_the_best_complete_scores_of_several_common_terms() {
+    let (mut database, random) = (Database::default(), &mut StdRng::seed_from_u64(1));
+    database.run_command("{createIndexes: 'entries', indexes: [{key: {text: 'text'}}]}");
+    let mut generate_word = || format!("word{} ", random.random_range(0..8) * random.random_range(1..4));
+    let entries =
+        (0..2000).map(|id| doc! { "_id": id, "text": String::from_iter((0..5 + id % 30).map(|_| generate_word())) });
+    database.send_command(&doc! { "insert": "entries", "documents": entries.collect::<Vec<_>>() });
+    for search in ["word0 word6", "word2 word4 word6", "word0 word2 word3 word21", "word0 word6 -word7", "word0 absent"]
+    {
+        let mut find_best = |limit: usize| {
+            let options = format!(
+                "projection: {{score: {{$meta: 'textScore'}}}}, sort: {{score: {{$meta: 'textScore'}}}}, limit: {limit}"
+            );
+            let reply = database
+                .run_command(&format!("{{find: 'entries', filter: {{$text: {{$search: '{search}'}}}}, {options}}}"));
+            reply.get_array("results").unwrap().clone()
+        };
+        let all_results = find_best(0);
+        for limit in [1, 20, 500, 5000] {
+            assert!(find_best(limit).iter().eq(all_results.iter().take(limit)), "search={search} limit={limit}");
+        }
+    }
+}
+
+#[test]
+fn return_each_document_on_one_page_without_a_sort() {
+    let mut database = create_entries();
+    for search in ["rain", "rain walk"] {
+        let mut ids = std::collections::BTreeSet::new();
+        for skip in (0..800).step_by(100) {
+            let filter = format!("{{$text: {{$search: '{search}'}}}}");
+            let reply =
+                database.run_command(&format!("{{find: 'entries', filter: {filter}, skip: {skip}, limit: 100}}"));
+            ids.extend(
+                reply
+                    .get_array("results")
+                    .unwrap()
+                    .iter()
+                    .map(|result| result.as_document().unwrap().get_i32("_id").unwrap()),
+            );
+        }
+        assert_eq!(ids.len(), 800, "{search}");
     }
 }
 

@@ -18,6 +18,20 @@ const RANDOM_FETCH_COST: usize = 6;
 /// Marks a document with an excluded term. A score is positive.
 const EXCLUDED_SCORE: f64 = f64::NEG_INFINITY;
 
+/// With more terms, the best candidates are rarely known before nearly all entries are read.
+const MAX_MERGED_TERM_COUNT: usize = 4;
+/// The first two batches of `Keyspace::visit_rows`.
+const TURN_ENTRY_COUNT: usize = 160;
+
+/// The unread entries of one term.
+struct TermEntries {
+    range: KeyRange,
+    /// The length of the keys' common start.
+    term_bytes: usize,
+    /// No entry has a higher score. It is 0 once all are read.
+    max_score: f64,
+}
+
 #[derive(Clone, Copy)]
 struct Candidate {
     /// The document's key is this part of `Candidates::keys`.
@@ -80,41 +94,109 @@ impl<'a, 'k> Candidates<'a, 'k> {
             examined_key_count: 0,
             examined_document_count: 0,
         };
-        let mut table = (search.terms.len() + search.excluded_terms.len() > 1).then(CandidateTable::default);
-        let excluded_terms = search.excluded_terms.iter().filter(|_| !search.terms.is_empty());
-        // The entries of one term are in the order of their scores, so they can end early if the exclusions are known.
-        let max_count = if search.terms.len() == 1 { needed_count } else { usize::MAX };
-        let mut count = 0;
-        for (term, is_excluded) in
-            excluded_terms.map(|term| (term, true)).chain(search.terms.iter().map(|term| (term, false)))
-        {
-            let mut range = KeyRange::from_prefix(encode_term(prefix, term, scope)?);
-            let term_bytes = range.start.len();
-            keyspace.visit_rows(
-                &mut range,
-                false,
-                if is_excluded { usize::MAX } else { max_count },
-                |key, document_key| {
-                    scope.environment.charge_work(30 + document_key.len())?;
-                    candidates.examined_key_count += 1;
-                    let score = if is_excluded { EXCLUDED_SCORE } else { decode_score(key, term_bytes) };
-                    let new_index = Some(candidates.items.len());
-                    match table.as_mut().and_then(|table| table.find_index(&candidates, &document_key, new_index)) {
-                        Some(index) => candidates.items[index].score += score,
-                        None => {
-                            scope.environment.retain_memory(4 * size_of::<Candidate>() + document_key.len())?;
-                            let key_start = candidates.keys.len();
-                            candidates.keys.extend_from_slice(&document_key);
-                            candidates.items.push(Candidate { key_start, key_end: candidates.keys.len(), score });
-                            count += usize::from(!is_excluded);
-                        }
-                    }
-                    Ok(count < max_count)
-                },
-            )?;
+        let table = &mut (search.terms.len() + search.excluded_terms.len() > 1).then(CandidateTable::default);
+        let open_term = |term: &str| {
+            let range = KeyRange::from_prefix(encode_term(prefix, term, scope)?);
+            Ok(TermEntries { term_bytes: range.start.len(), range, max_score: f64::INFINITY })
+        };
+        for term in search.excluded_terms.iter().filter(|_| !search.terms.is_empty()) {
+            candidates.read_entries(&mut open_term(term)?, usize::MAX, table, |candidate, _, _| {
+                candidate.score = EXCLUDED_SCORE;
+                true
+            })?;
+        }
+        if (2..=MAX_MERGED_TERM_COUNT).contains(&search.terms.len()) && (1..usize::MAX).contains(&needed_count) {
+            let mut terms = search.terms.iter().map(|term| open_term(term)).collect::<Result<Vec<_>>>()?;
+            candidates.merge_terms(&mut terms, needed_count, table)?;
+        } else {
+            // The entries of one term are in the order of their scores.
+            let max_count = if search.terms.len() == 1 { needed_count } else { usize::MAX };
+            for term in &search.terms {
+                candidates.read_entries(&mut open_term(term)?, max_count, table, |candidate, _, score| {
+                    candidate.score += score;
+                    candidate.score > 0.0
+                })?;
+            }
         }
         candidates.items.retain(|candidate| candidate.score > 0.0);
         Ok(candidates)
+    }
+
+    /// Passes the candidate of each entry to `visit`, with its index and the entry's score, until that has counted `max_count`.
+    #[inline]
+    fn read_entries(
+        &mut self,
+        term: &mut TermEntries,
+        max_count: usize,
+        table: &mut Option<CandidateTable>,
+        mut visit: impl FnMut(&mut Candidate, usize, f64) -> bool,
+    ) -> Result<()> {
+        let (keyspace, environment, mut count) = (self.keyspace, self.scope.environment, 0);
+        let has_more_rows = keyspace.visit_rows(&mut term.range, false, max_count, |key, document_key| {
+            environment.charge_work(30 + document_key.len())?;
+            self.examined_key_count += 1;
+            let new_index = self.items.len();
+            let index = table
+                .as_mut()
+                .and_then(|table| table.find_index(self, &document_key, Some(new_index)))
+                .unwrap_or(new_index);
+            if index == new_index {
+                environment.retain_memory(6 * size_of::<Candidate>() + document_key.len())?;
+                let key_start = self.keys.len();
+                self.keys.extend_from_slice(&document_key);
+                self.items.push(Candidate { key_start, key_end: self.keys.len(), score: 0.0 });
+            }
+            term.max_score = decode_score(key, term.term_bytes);
+            count += usize::from(visit(&mut self.items[index], index, term.max_score));
+            Ok(count < max_count)
+        })?;
+        if !has_more_rows {
+            term.max_score = 0.0;
+        }
+        Ok(())
+    }
+
+    /// Reads `terms` in turns, until no unread entry can change the best `count` candidates or their scores. Only a candidate
+    /// whose score is then complete gets one.
+    fn merge_terms(
+        &mut self,
+        terms: &mut [TermEntries],
+        count: usize,
+        table: &mut Option<CandidateTable>,
+    ) -> Result<()> {
+        let (mut term_scores, mut next_check_count) = (Vec::<[f64; MAX_MERGED_TERM_COUNT]>::new(), 0);
+        loop {
+            for (term_index, term) in terms.iter_mut().enumerate().filter(|(_, term)| term.max_score > 0.0) {
+                self.read_entries(term, TURN_ENTRY_COUNT, table, |_, index, score| {
+                    term_scores.resize(term_scores.len().max(index + 1), Default::default());
+                    term_scores[index][term_index] = score;
+                    true
+                })?;
+            }
+            let max_unread_score: f64 = terms.iter().map(|term| term.max_score).sum();
+            if max_unread_score > 0.0 && self.examined_key_count < next_check_count {
+                continue;
+            }
+            next_check_count = self.examined_key_count + self.examined_key_count / 4;
+            self.scope.environment.charge_work(15 * term_scores.len())?;
+            let (mut complete_scores, mut max_incomplete_score) = (Vec::new(), max_unread_score);
+            for (candidate, scores) in self.items.iter_mut().zip(&term_scores).filter(|pair| pair.0.score >= 0.0) {
+                let bounds =
+                    scores.iter().zip(&*terms).map(|(&score, term)| if score > 0.0 { score } else { term.max_score });
+                let (min_score, max_score) = (scores.iter().sum::<f64>(), bounds.sum::<f64>());
+                if min_score == max_score {
+                    candidate.score = min_score;
+                    complete_scores.push(min_score);
+                } else {
+                    max_incomplete_score = max_incomplete_score.max(max_score);
+                }
+            }
+            if max_unread_score == 0.0
+                || complete_scores.iter().filter(|&&score| score > max_incomplete_score).count() >= count
+            {
+                return Ok(());
+            }
+        }
     }
 
     pub fn get_count(&self) -> usize {
