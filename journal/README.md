@@ -52,6 +52,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
 - [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
 - [Shared `$unwind` outputs and read-ahead](queries/large-reads.md): linear time beside a second array, and scans in place of fetches.
+- [Covered queries](queries/covered-queries.md): where the types that a key loses are kept.
+- [Searches, long arrays and decimals](queries/remaining-gaps.md): early termination, detached fields and fixed-point functions, and why GridFS uploads looked slow.
 - [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
 - [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.

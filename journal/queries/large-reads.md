@@ -41,6 +41,8 @@ Milliseconds through PyMongo on 100,000 documents (40 MB), or on one document wi
 
 ## Not done
 
+[Covered queries](covered-queries.md) and [a later entry](remaining-gaps.md) return to all three.
+
 - **Fetches in random order** still take 5 to 7 µs. Covered projections would avoid some, but need the values' types in the index entries.
 - **A search for several common words** reads all their entries: 2.6 ms for two, and 3.5 ms for three, in 4 MB. The profile's largest part
   is the storage scan. Stopping early needs a document's score for each word, which only tokenizing it again would give.
