@@ -2,13 +2,14 @@
 //!
 //! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
 //! and writes once to each connection that has output. `pacing` decides what it does in between.
-//! The replies to a peer are written as soon as its input is handled, so that it works while the others are served.
+//! With few ready peers, the replies to one are written as soon as its input is handled, so that it works meanwhile.
 
 use crate::clock;
 use crate::context::LoopContext;
 use crate::inbox::Command;
 use crate::loop_profile::{LoopProfile, Step};
 use crate::pacing::{Pacer, Pause, read_cpu_wait};
+use crate::peers::MAX_DIRECT_WRITE_COUNT;
 use crate::stream::Token;
 use anyhow::bail;
 use hearthdb_base::Instant;
@@ -39,6 +40,7 @@ pub struct EventLoop {
     input: Vec<u8>,
     short_input: Vec<u8>,
     uses_short_reads: bool,
+    replies_immediately: bool,
     pacer: Pacer,
     profile: LoopProfile,
     is_shutting_down: bool,
@@ -56,6 +58,7 @@ impl EventLoop {
             input: Vec::with_capacity(INPUT_BUFFER_BYTES),
             short_input: Vec::with_capacity(SHORT_READ_BYTES),
             uses_short_reads: false,
+            replies_immediately: false,
             pacer,
             is_shutting_down: false,
         })
@@ -70,11 +73,16 @@ impl EventLoop {
             let start_time = self.profile.start_iteration();
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
+            let mut ready_peer_count =
+                commands.iter().filter(|command| matches!(command, Command::DeliverFrames(_))).count();
             for event in &events {
-                if let Token::Client(index) = event.data.into() {
-                    self.context.clients.prefetch_client(index);
+                match event.data.into() {
+                    Token::Client(index) => self.context.clients.prefetch_client(index),
+                    Token::Peer(_) => ready_peer_count += 1,
+                    Token::Inbox => {}
                 }
             }
+            self.replies_immediately = ready_peer_count <= MAX_DIRECT_WRITE_COUNT;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
             for epoll::Event { data, flags, .. } in events.drain(..) {
                 self.handle_readiness(data.into(), flags);
@@ -166,10 +174,14 @@ impl EventLoop {
             Token::Peer(index) => {
                 self.profile.start_step(Step::SocketRead);
                 self.input.clear();
+                let initial_length = self.context.peers.get_unsent_length(index);
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
-                self.profile.start_step(Step::SocketWrite);
-                self.context.peers.write_connection(index, &self.poller);
+                // Output that precedes the input is no reply, and more of it usually follows in this iteration.
+                if self.replies_immediately && self.context.peers.get_unsent_length(index) > initial_length {
+                    self.profile.start_step(Step::SocketWrite);
+                    self.context.peers.write_connection(index, &self.poller);
+                }
             }
         }
     }
@@ -178,6 +190,11 @@ impl EventLoop {
         match command {
             Command::CompleteJob { job, output } => self.deliver_event(Event::JobCompleted { job, output }),
             Command::DeliverMessage { from, message } => self.deliver_event(Event::Message { from, message: *message }),
+            Command::DeliverFrames(relayed) => {
+                self.profile.start_step(Step::SocketRead);
+                self.context.peers.handle_relayed_frames(relayed);
+                self.deliver_peer_events();
+            }
             // A new connection is read immediately, because epoll does not report input that TLS has buffered.
             Command::AddClient { stream, permit } => {
                 let (index, connection) = self.context.clients.add_client(stream, permit);

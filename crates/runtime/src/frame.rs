@@ -12,7 +12,7 @@ const HEADER_BYTES: usize = 8;
 /// Well above the largest message without segments, such as a region's map. A receiver allocates only for bytes that have arrived.
 const MAX_PAYLOAD_BYTES: usize = 1 << 30;
 
-/// `M` is a `Message` or a reference to one. All variants but the first and `Report` belong to `segmentation`.
+/// `M` is a `Message` or a reference to one. `Start`, `Segment` and `Acknowledgement` belong to `segmentation`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame<'a, M> {
     Message(M),
@@ -32,6 +32,12 @@ pub enum Frame<'a, M> {
     },
     /// See `node_state`.
     Report(Box<hearthdb_protocol::node_report::NodeReport>),
+    /// Encoded `Message` frames for another `worker` of the receiving node. See `peers::relay`.
+    Relay {
+        worker: u8,
+        #[serde(serialize_with = "serialize_bytes")]
+        frames: &'a [u8],
+    },
 }
 
 /// Serde would otherwise serialize a slice one byte at a time.

@@ -16,10 +16,13 @@ fn fuzz_peer_frames() {
     ];
     // The padding supplies the fields of a longer message when a mutation changes a variant.
     let [request, response] = messages;
+    let mut relayed_frame = Vec::new();
+    encode_frame(&Frame::Message(&request), &mut relayed_frame).unwrap();
     let frames = [
         Frame::Message(request),
         Frame::Message(response.clone()),
         Frame::Start { id: 1, envelope: response, payload_lengths: vec![] },
+        Frame::Relay { worker: 1, frames: &relayed_frame },
     ];
     let seeds = frames.map(|frame| [postcard::to_stdvec(&frame).unwrap(), vec![1; 60]].concat());
     run_target(seeds, |payload| {
@@ -34,6 +37,7 @@ fn fuzz_peer_frames() {
                 return reassembly.start_message(id, envelope, payload_lengths).is_ok()
                     | reassembly.add_segment(id, payload).is_ok();
             }
+            Ok(Some(Frame::Relay { mut frames, .. })) => return decode_frame(&mut frames).is_ok(),
             _ => return false,
         };
         let (frame, mut encoded) = (Frame::Message(&message), Vec::new());

@@ -5,7 +5,7 @@
 
 use crate::clients::ClientPermit;
 use crate::handshake::Hello;
-use crate::peers::LinkKey;
+use crate::peers::{LinkKey, RelayedFrames};
 use crate::stream::Stream;
 use hearthdb_base::{Address, JobId, JobOutput, NodeId};
 use hearthdb_protocol::message::Message;
@@ -17,6 +17,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::{io, mem};
 use tokio::sync::oneshot;
 
+/// Relayed frames bypass the flow control of their own connection, so a stalled worker's are dropped above this size.
+const MAX_RELAYED_BYTES: usize = 64 << 20;
+
 pub enum Command {
     CompleteJob {
         job: JobId,
@@ -27,6 +30,7 @@ pub enum Command {
         from: Address,
         message: Box<Message>,
     },
+    DeliverFrames(RelayedFrames),
     AddClient {
         stream: Stream,
         permit: ClientPermit,
@@ -50,8 +54,10 @@ pub enum Command {
 
 #[derive(Default)]
 struct State {
-    /// Bounded by the senders: jobs in flight, connection limits and concurrent HTTP requests.
+    /// Bounded by the senders: jobs in flight, connection limits, concurrent HTTP requests and `MAX_RELAYED_BYTES`.
     commands: Vec<Command>,
+    /// The size of the `DeliverFrames` in `commands`.
+    relayed_bytes: usize,
     is_waiting: bool,
 }
 
@@ -71,6 +77,12 @@ impl Inbox {
     pub fn send_command(&self, command: Command) {
         let was_waiting = {
             let mut state = self.lock_state();
+            if let Command::DeliverFrames(relayed) = &command {
+                if state.relayed_bytes > MAX_RELAYED_BYTES {
+                    return;
+                }
+                state.relayed_bytes += relayed.frames.len() + size_of::<Command>();
+            }
             state.commands.push(command);
             self.has_commands.store(true, Ordering::Relaxed);
             mem::take(&mut state.is_waiting)
@@ -94,7 +106,7 @@ impl Inbox {
     /// Ends the wait, and moves the queued commands to `commands`.
     pub fn take_commands(&self, commands: &mut Vec<Command>) {
         let mut state = self.lock_state();
-        state.is_waiting = false;
+        (state.is_waiting, state.relayed_bytes) = (false, 0);
         self.has_commands.store(false, Ordering::Relaxed);
         commands.append(&mut state.commands);
     }

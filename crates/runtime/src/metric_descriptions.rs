@@ -101,6 +101,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("peer_messages_dropped_total", "Messages that were dropped for lack of an address or of queue space."),
     ("peer_messages_sent_total", "Messages sent to other nodes."),
     ("peer_reads_total", "Reads from connections to other nodes."),
+    ("peer_relayed_writes_total", "Writes that were saved by sending through another worker of the receiving node."),
     ("peer_sent_bytes_total", "Bytes sent to other nodes."),
     ("peer_writes_total", "Writes to connections to other nodes."),
     ("process_cpu_microseconds_total", "The CPU time of the process."),

@@ -11,14 +11,20 @@
 //! or has answered at the node's registered address. A changed address alone closes nothing, because it may be outdated.
 //! A host name or a proxy can lead to another process without a new registration, so a silent connection starts a probe too.
 
+mod relay;
+
+pub use relay::{MAX_DIRECT_WRITE_COUNT, RelayedFrames};
+
 use crate::clock;
 use crate::connector::{Connector, PEER_STALL_TIMEOUT};
 use crate::delivery_queue::DeliveryQueue;
 use crate::frame::{Frame, decode_frame, encode_frame};
 use crate::handshake::{Hello, NodeIdentity};
+use crate::inbox::Command;
 use crate::node_state::NodeState;
 use crate::segmentation::{Reassembly, SendQueue};
 use crate::stream::{Stream, Token};
+use anyhow::Context;
 use hearthdb_base::{Address, Instant, NodeId};
 use hearthdb_protocol::message::{Channel, Message};
 use hearthdb_protocol::node_report::NodeReport;
@@ -91,6 +97,8 @@ struct Connection {
     is_outbound: bool,
     is_front: bool,
     stream: Stream,
+    /// The bytes of `Frame::Message`s that the stream's buffer has received since the last write.
+    message_bytes: usize,
     /// The received part of an incomplete frame.
     partial_frame: Vec<u8>,
     large_messages: SendQueue,
@@ -119,6 +127,7 @@ struct PeerMetrics {
     sent_bytes: Counter,
     writes: Counter,
     reads: Counter,
+    relays: Counter,
     connections: metrics::Gauge,
 }
 
@@ -132,6 +141,7 @@ impl PeerMetrics {
             sent_bytes: counter!("hearthdb_peer_sent_bytes_total", &labels),
             writes: counter!("hearthdb_peer_writes_total", &labels),
             reads: counter!("hearthdb_peer_reads_total", &labels),
+            relays: counter!("hearthdb_peer_relayed_writes_total", &labels),
             connections: metrics::gauge!("hearthdb_peer_connections"),
         }
     }
@@ -216,7 +226,7 @@ impl Peers {
     pub fn send_message(&mut self, to: Address, message: &Message) {
         self.send_changed_report();
         let key = LinkKey { address: to, channel: message.get_channel() };
-        match self.prepare_output(key).map(|(output, large_messages)| large_messages.add_message(message, output)) {
+        match self.queue_message(key, message) {
             Some(Ok(())) => return self.metrics.unreported_message_count += 1,
             Some(Err(error)) => tracing::error!(%error, "cannot send a message"),
             None => {}
@@ -224,16 +234,20 @@ impl Peers {
         self.metrics.dropped_messages.increment(1);
     }
 
-    /// Returns the link's queues and schedules their transmission, or `None` to drop the message.
-    fn prepare_output(&mut self, key: LinkKey) -> Option<(&mut Vec<u8>, &mut SendQueue)> {
+    /// Adds `message` to the link's queues and schedules their transmission. Returns `None` if it is dropped.
+    fn queue_message(&mut self, key: LinkKey, message: &Message) -> Option<anyhow::Result<()>> {
         if self.deliveries.is_isolated_from(key.address.node) {
             return None;
         }
         if let Some(index) = self.links.get(&key).and_then(Link::get_sending_index) {
             self.mark_pending(index);
-            let Connection { stream, large_messages, .. } = &mut self.connections[index];
-            return (stream.get_unsent_length() <= MAX_QUEUED_BYTES)
-                .then(|| (stream.get_output_buffer(), large_messages));
+            let Connection { stream, message_bytes, large_messages, .. } = &mut self.connections[index];
+            let initial_length = stream.get_unsent_length();
+            return (initial_length <= MAX_QUEUED_BYTES).then(|| {
+                large_messages.add_message(message, stream.get_output_buffer())?;
+                *message_bytes += stream.get_unsent_length() - initial_length;
+                Ok(())
+            });
         }
         let entries = self.socket_addresses.get(&key.address.node)?;
         let link = self.links.entry(key).or_default();
@@ -242,7 +256,7 @@ impl Peers {
             self.connector.start_connection(self.local_address.worker, key, addresses, link.failure_count);
         }
         (link.queued_frames.len() <= MAX_QUEUED_BYTES)
-            .then_some((&mut link.queued_frames, &mut link.queued_large_messages))
+            .then(|| link.queued_large_messages.add_message(message, &mut link.queued_frames))
     }
 
     /// Returns whether `remote` is a front whose connection would replace that of a store with the same name.
@@ -295,6 +309,7 @@ impl Peers {
             is_outbound,
             is_front: remote.peer_address.is_empty(),
             stream,
+            message_bytes: 0,
             partial_frame: Vec::new(),
             large_messages: mem::take(&mut link.queued_large_messages),
             window_bytes: if is_latency_critical { SMALL_WINDOW_BYTES } else { LARGE_WINDOW_BYTES },
@@ -374,8 +389,9 @@ impl Peers {
 
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
         self.connections[index].unanswered_write_time = None;
-        let Connection { link, stream, partial_frame, large_messages, window_bytes, reassembly, report, .. } =
-            &mut self.connections[index];
+        let Connection {
+            link, remote, stream, partial_frame, large_messages, window_bytes, reassembly, report, ..
+        } = &mut self.connections[index];
         // The rest of a long frame is received in place, so that it is not copied for every read.
         let is_in_place = partial_frame.len() > MAX_MOVED_FRAME_BYTES;
         let input = if is_in_place {
@@ -400,6 +416,15 @@ impl Peers {
                 }
                 Frame::Report(new_report) => {
                     *report = Some(self.connector.state.accept_report(*new_report)?);
+                    None
+                }
+                Frame::Relay { worker, frames } => {
+                    let inbox = self.connector.inboxes.get(usize::from(worker));
+                    let relayed =
+                        RelayedFrames { from: link.address, start_id: remote.start_id, frames: frames.into() };
+                    inbox
+                        .with_context(|| format!("a relayed frame names worker {worker}, which does not exist"))?
+                        .send_command(Command::DeliverFrames(relayed));
                     None
                 }
                 Frame::Acknowledgement { byte_count } => {
@@ -440,6 +465,9 @@ impl Peers {
     /// Writes once to each connection that has new output or has become writable.
     pub fn write_connections(&mut self, poller: &OwnedFd) {
         self.send_changed_report();
+        if self.pending_indexes.len() > MAX_DIRECT_WRITE_COUNT {
+            self.combine_output();
+        }
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
             self.write_connection(index, poller);
@@ -448,10 +476,16 @@ impl Peers {
         self.metrics.sent_messages.increment(mem::take(&mut self.metrics.unreported_message_count));
     }
 
+    /// Returns the number of bytes that the next write to the connection at `index` would send.
+    pub fn get_unsent_length(&self, index: usize) -> usize {
+        self.connections.get(index).map_or(0, |connection| connection.stream.get_unsent_length())
+    }
+
     /// Writes once to the connection at `index`, if it has new output or has become writable.
     pub fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
         let Some(Connection {
             stream,
+            message_bytes,
             is_pending: is_pending @ true,
             is_blocked,
             large_messages,
@@ -474,7 +508,7 @@ impl Peers {
             unanswered_write_time.get_or_insert_with(clock::get_time);
         }
         let result = stream.write_output(RETAINED_OUTPUT_BYTES);
-        (*is_pending, *is_blocked) = (false, stream.has_unsent_output());
+        (*is_pending, *is_blocked, *message_bytes) = (false, stream.has_unsent_output(), 0);
         self.metrics.writes.increment(1);
         self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
         if let Err(error) =

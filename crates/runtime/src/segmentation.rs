@@ -133,6 +133,10 @@ impl Default for SendQueue {
 }
 
 impl SendQueue {
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
     /// Queues the parts of `message` that need segments, and encodes the rest to `output`.
     pub fn add_message(&mut self, message: &Message, output: &mut Vec<u8>) -> anyhow::Result<()> {
         if let Message::Replication(batch) = message

@@ -38,7 +38,9 @@ impl Link {
                     self.queue.handle_acknowledgement(Instant::default(), data.len()).unwrap();
                     self.reassembly.add_segment(id, data).unwrap()
                 }
-                Frame::Acknowledgement { .. } | Frame::Report(_) => unreachable!("the queue encodes only messages"),
+                Frame::Acknowledgement { .. } | Frame::Report(_) | Frame::Relay { .. } => {
+                    unreachable!("the queue encodes only messages")
+                }
             });
         }
         messages

@@ -6,7 +6,8 @@ use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::{Node, NodeOptions, RuntimeSettings, WorkerFactory};
-use std::net::SocketAddr;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
 use std::num::NonZeroU8;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, LazyLock, Mutex};
@@ -23,7 +24,7 @@ type Action = Box<dyn FnOnce(&mut dyn Context, &mut WorkerStatus) + Send>;
 
 #[derive(Debug)]
 pub enum ReportedEvent {
-    Message(Address, Box<Message>),
+    Message { from: Address, worker: u8, message: Box<Message> },
     JobCompleted(JobId, JobOutput),
     PeerDisconnected(NodeId),
     ClientConnected { worker: u8, connection: ConnectionId },
@@ -42,7 +43,7 @@ impl Worker for TestWorker {
         let worker = context.get_address().worker;
         // The receiver is gone once the test has ended.
         let _ = self.events.send(match event {
-            Event::Message { from, message } => ReportedEvent::Message(from, Box::new(message)),
+            Event::Message { from, message } => ReportedEvent::Message { from, worker, message: Box::new(message) },
             Event::JobCompleted { job, output } => ReportedEvent::JobCompleted(job, output),
             Event::PeerDisconnected(node) => ReportedEvent::PeerDisconnected(node),
             Event::ClientConnected(connection) => ReportedEvent::ClientConnected { worker, connection },
@@ -138,6 +139,15 @@ impl TestNode {
             context.register_peer(&destination);
             context.send_message(Address { node: destination.get_id(), worker }, &message);
         });
+    }
+
+    /// Sums the series of the counter `name`, to which every node in this process contributes.
+    pub fn read_counter(&self, name: &str) -> u64 {
+        let mut socket = TcpStream::connect(self.metrics_address).unwrap();
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let response = std::io::read_to_string(socket).unwrap();
+        let lines = response.lines().filter(|line| line.starts_with(name));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }
 
     pub fn receive_event(&self) -> ReportedEvent {

@@ -1,4 +1,4 @@
-use crate::harness::{ReportedEvent, TestNode, build_options};
+use crate::harness::{ReportedEvent, TIMEOUT, TestNode, build_options};
 use bytes::Bytes;
 use hearthdb_base::Address;
 use hearthdb_protocol::data::{DataResponse, TransactionState};
@@ -26,7 +26,7 @@ fn build_response(call: u64, payload: impl Into<Bytes>) -> Message {
 #[track_caller]
 fn expect_message(node: &TestNode, sender: &TestNode, payload: impl Into<Bytes>) {
     let event = node.receive_event();
-    let ReportedEvent::Message(from, message) = event else { panic!("expected a message, received {event:?}") };
+    let ReportedEvent::Message { from, message, .. } = event else { panic!("expected a message, received {event:?}") };
     assert_eq!(from.node, sender.descriptor.get_id());
     assert!(postcard::to_stdvec(&message) == postcard::to_stdvec(&build_message(payload)), "unexpected payload");
 }
@@ -83,7 +83,7 @@ fn send_small_message_ahead_of_large_ones_and_drop_none() {
     });
     expect_message(&receiver, &sender, "small");
     for _ in 0..20 {
-        assert!(matches!(receiver.receive_event(), ReportedEvent::Message(..)));
+        assert!(matches!(receiver.receive_event(), ReportedEvent::Message { .. }));
     }
 }
 
@@ -96,6 +96,63 @@ fn reach_each_worker_of_the_same_node_and_of_another() {
         nodes[0].send_message(&receiver.descriptor, worker, build_message("payload"));
         expect_message(receiver, &nodes[0], "payload");
     }
+}
+
+/// Peers tell a store from a front by the address in its handshake, which must be known before the store starts.
+fn build_announcing_options(name: &str) -> NodeOptions {
+    let listen_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut options = NodeOptions { listen_address, ..build_options(name, NodeRole::Store) };
+    options.descriptor.peer_address = listen_address.to_string();
+    options
+}
+
+/// Sends one message per item of `payloads` to the worker with its index, in one iteration, and checks the deliveries.
+fn transfer_to_workers(sender: &TestNode, receiver: &TestNode, payloads: Vec<Vec<u8>>) {
+    let encode_message = |message: &Message| postcard::to_stdvec(message).unwrap();
+    let (node, messages) = (receiver.descriptor.get_id(), Vec::from_iter(payloads.into_iter().map(build_message)));
+    let mut expected = Vec::from_iter(messages.iter().map(encode_message).map(Some));
+    sender.run_action(move |context| {
+        (0..).zip(&messages).for_each(|(worker, message)| context.send_message(Address { node, worker }, message));
+    });
+    for _ in 0..expected.len() {
+        let event = receiver.receive_event();
+        let ReportedEvent::Message { from, worker, message } = event else { panic!("unexpected event {event:?}") };
+        assert_eq!(from, Address { node: sender.descriptor.get_id(), worker: 0 });
+        assert!(expected[usize::from(worker)].take() == Some(encode_message(&message)), "worker={worker}");
+    }
+}
+
+#[test]
+fn combine_small_messages_from_a_front_to_the_workers_of_a_store() {
+    let worker_count = NonZeroU8::new(10).unwrap();
+    let store = TestNode::start(NodeOptions { worker_count, ..build_announcing_options("store") });
+    let count_relayed_writes = || store.read_counter("hearthdb_peer_relayed_writes_total");
+    let build_payloads = |count, length| Vec::from_iter((0..count).map(|worker| vec![worker; length]));
+    let start_sender = |options| {
+        let (sender, descriptor) = (TestNode::start(options), store.descriptor.clone());
+        sender.run_action(move |context| context.register_peer(&descriptor));
+        transfer_to_workers(&sender, &store, build_payloads(10, 10));
+        sender
+    };
+    let other_store = start_sender(build_announcing_options("other-store"));
+    (0..20).for_each(|_| transfer_to_workers(&other_store, &store, build_payloads(10, 10)));
+    assert_eq!(count_relayed_writes(), 0, "messages between stores must keep their order");
+
+    // A connection takes part once the front has read the store's first frame on it.
+    let (front, deadline) = (start_sender(build_options("front", NodeRole::Front)), Instant::now() + TIMEOUT);
+    let measure_relayed_writes = |payloads| {
+        let initial_count = count_relayed_writes();
+        transfer_to_workers(&front, &store, payloads);
+        count_relayed_writes() - initial_count
+    };
+    while measure_relayed_writes(build_payloads(10, 10)) != 9 {
+        assert!(Instant::now() < deadline, "10 messages to one node never took one write");
+    }
+    assert_eq!(measure_relayed_writes(build_payloads(4, 10)), 0);
+    assert_eq!(measure_relayed_writes(build_payloads(10, 100_000)), 0);
+    let mut payloads = build_payloads(10, 20_000);
+    payloads[3] = vec![3; 1 << 20];
+    assert_eq!(measure_relayed_writes(payloads), 8);
 }
 
 #[test]
