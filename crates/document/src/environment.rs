@@ -414,12 +414,15 @@ impl<'a> Scope<'a> {
             .last()
     }
 
+    #[inline(always)]
     pub(crate) fn find_variable(&self, name: &[u8]) -> Result<Option<Value<'a>>> {
-        self.environment.charge_work(2 + self.variables.len() * (2 + name.len() / 16))?;
-        match self.variables.iter().rfind(|variable| variable.0 == name) {
-            Some((_, value)) => Ok(Some(value.as_value())),
-            None => self.parent.map_or(Ok(None), |parent| parent.find_variable(name)),
+        for scope in std::iter::successors(Some(self), |scope| scope.parent) {
+            self.environment.charge_work(2 + scope.variables.len() * (2 + name.len() / 16))?;
+            if let Some((_, value)) = scope.variables.iter().rfind(|variable| variable.0 == name) {
+                return Ok(Some(value.as_value()));
+            }
         }
+        Ok(None)
     }
 
     /// Accounts for comparing or encoding `value`, without its elements. `other_bytes` are allocated meanwhile.

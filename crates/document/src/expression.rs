@@ -22,18 +22,13 @@ use smallvec::SmallVec;
 
 use crate::filter::{try_all, try_any};
 use crate::path::split_path;
-use crate::{
-    ArrayBuilder, Comparison, CowValue, Document, Element, OwnedValue, Result, Scope, Value, Variable, Writer,
-};
+use crate::{ArrayBuilder, Comparison, CowValue, Document, OwnedValue, Result, Scope, Value, Variable, Writer};
 pub use analysis::FieldComparison;
 pub(crate) use array_offsets::{ArrayOffsets, RepeatedBytes};
 pub(crate) use date_arithmetic::TimeUnit;
 pub(crate) use objects::merge_fields;
 use operator::{Call, Operator, Signature};
 pub use parser::{VariableDefinitions, parse_named_arguments};
-
-/// A search for a field is accounted for by the document's size only after this many fields.
-const SHORT_SEARCH_LENGTH: usize = 32;
 
 #[derive(Clone)]
 pub struct Expression<'a>(Node<'a>);
@@ -262,7 +257,13 @@ fn call_operator(
     let mut values: SmallVec<[CowValue<'_>; 4]> = SmallVec::new();
     let mut payload_bytes = 0;
     for operand in operands {
-        values.push(operand.evaluate(root, scope)?);
+        // Returning a value through several calls would take longer than finding it.
+        match operand {
+            Node::Constant(value) => values.push((*value).into()),
+            Node::Variable { name, path: None } => values.push(scope.find_variable(name)?.unwrap_or_default().into()),
+            Node::Field(path) if split_path(path).1.is_none() => values.push(find_field(root, path, scope)?.into()),
+            _ => values.push(operand.evaluate(root, scope)?),
+        }
         let value = &values[values.len() - 1];
         let is_last = matches!(operator.signature, Signature::UntilNull) && value.as_value().is_nullish();
         payload_bytes += match value.as_value() {
@@ -283,22 +284,26 @@ fn call_operator(
 
 /// Returns the value at `path`. A path through an array yields the array of the values in its documents.
 #[inline]
-fn select_path<'v>(mut value: Value<'v>, mut path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
-    scope.environment.charge_work(20 + path.len() / 2)?;
-    while let Value::Document(document) = value {
-        let (name, remaining_path) = split_path(path);
-        let (mut elements, search_ns) = (document.iter_elements(), document.as_bytes().len() / 32);
-        // A document with long arrays usually has few fields, and a loop over an array may search it for each element.
-        scope.environment.charge_work(search_ns.min(4 * SHORT_SEARCH_LENGTH))?;
-        let element = match elements.by_ref().take(SHORT_SEARCH_LENGTH).find(|element| element.name == name) {
-            None => scope.environment.charge_work(search_ns).map(|()| elements.find(|element| element.name == name))?,
-            element => element,
-        };
-        value = element.map_or(Value::Missing, Element::get_value);
-        let Some(remaining_path) = remaining_path else { return Ok(value.into()) };
-        path = remaining_path;
+fn select_path<'v>(value: Value<'v>, path: &[u8], scope: &Scope<'_>) -> Result<CowValue<'v>> {
+    let (name, remaining_path) = split_path(path);
+    match (value, remaining_path) {
+        (Value::Document(document), None) => Ok(find_field(document, name, scope)?.into()),
+        (Value::Document(document), Some(path)) => select_path(find_field(document, name, scope)?, path, scope),
+        (Value::Array(array), _) => select_from_elements(array, path, scope),
+        _ => scope.environment.charge_work(5).map(|()| CowValue::MISSING),
     }
-    value.as_array().map_or(Ok(CowValue::MISSING), |array| select_from_elements(array, path, scope))
+}
+
+/// Accounts for each field that it passes, because a document with long arrays has far fewer than its size suggests.
+#[inline(always)]
+fn find_field<'v>(document: Document<'v>, name: &[u8], scope: &Scope<'_>) -> Result<Value<'v>> {
+    for element in document.iter_elements() {
+        scope.environment.charge_work(5 + element.name.len() / 8)?;
+        if element.name == name {
+            return Ok(element.get_value());
+        }
+    }
+    scope.environment.charge_work(5 + name.len() / 2).map(|()| Value::Missing)
 }
 
 fn select_from_elements(array: Document<'_>, path: &[u8], scope: &Scope<'_>) -> Result<OwnedValue> {

@@ -167,7 +167,7 @@ impl<'a> ArrayBuilder<'a> {
         Ok(Self { array: ArrayWriter::from_array(array), memory, environment })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, value: Value<'_>) -> Result<()> {
         let payload_bytes = value.get_payload_bytes();
         self.memory.resize(self.array.get_size_bytes() + MAX_ELEMENT_OVERHEAD_BYTES + payload_bytes)?;
@@ -177,7 +177,7 @@ impl<'a> ArrayBuilder<'a> {
     }
 
     /// Also accounts for the memory of `value` itself.
-    #[inline]
+    #[inline(always)]
     pub fn push_computed(&mut self, value: &CowValue<'_>) -> Result<()> {
         let mut memory = self.environment.create_reservation();
         memory.grow(value.get_heap_bytes())?;

@@ -234,6 +234,7 @@ impl<'a> Value<'a> {
         array.unwrap_or_default().iter_values().chain(array.is_none().then_some(self))
     }
 
+    #[inline]
     pub fn to_owned_value(self) -> OwnedValue {
         CowValue::Borrowed(match self {
             Self::Missing => Value::Missing,
@@ -366,12 +367,16 @@ impl CowValue<'_> {
     pub const MISSING: Self = Self::Borrowed(Value::Missing);
     pub const NULL: Self = Self::Borrowed(Value::Null);
 
-    #[inline]
+    #[inline(always)]
     pub fn as_value(&self) -> Value<'_> {
+        #[inline(never)]
+        fn decode_value(element_type: u8, bytes: &[u8]) -> Value<'_> {
+            Value::decode(element_type, bytes)
+        }
         match self {
             Self::Borrowed(value) => *value,
             Self::String(text) => Value::String(text),
-            Self::Encoded(element_type, bytes) => Value::decode(*element_type, bytes),
+            Self::Encoded(element_type, bytes) => decode_value(*element_type, bytes),
         }
     }
 

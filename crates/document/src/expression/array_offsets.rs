@@ -73,6 +73,7 @@ impl IndexedArray {
 
 impl<'a> Call<'a> {
     /// Applies `read` to the offsets of `array`, which is the first operand, if a `$unwind` or an enclosing loop can keep them.
+    #[inline]
     fn read_offsets<T>(&self, array: Document<'_>, read: impl FnOnce(&IndexedArray) -> T) -> Result<Option<T>> {
         let size_bytes = array.as_bytes().len();
         if size_bytes < MIN_INDEXED_BYTES {
@@ -109,6 +110,7 @@ impl<'a> Call<'a> {
     }
 
     /// Returns the elements from `index` on. `array` must be the first operand.
+    #[inline(always)]
     pub(super) fn iter_elements_from(
         &self,
         array: Document<'a>,
@@ -121,6 +123,8 @@ impl<'a> Call<'a> {
         let position = if index < STRIDE { None } else { self.read_offsets(array, find_position)? };
         let (offset, skipped_count) = position.unwrap_or((0, index));
         self.scope.environment.charge_work((bytes.len() / 2).min(skipped_count.saturating_mul(5)))?;
-        Ok(iter_elements(&bytes[offset..]).skip(skipped_count))
+        let mut elements = iter_elements(&bytes[offset..]);
+        for _ in (0..skipped_count).map_while(|_| elements.next()) {}
+        Ok(elements)
     }
 }

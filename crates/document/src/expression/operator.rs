@@ -67,13 +67,13 @@ macro_rules! propagate_null {
 pub(super) use propagate_null;
 
 impl<'a> Call<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> Value<'a> {
         self.values.get(index).map_or(Value::Missing, CowValue::as_value)
     }
 
     /// Returns `None` if the operand is not specified, which differs from evaluating to `Missing`.
-    #[inline]
+    #[inline(always)]
     pub fn get_optional(&self, index: usize) -> Option<Value<'a>> {
         self.operands.get(index).filter(|operand| !matches!(operand, Node::Absent)).map(|_| self.get(index))
     }
@@ -117,6 +117,7 @@ impl<'a> Call<'a> {
         self.get(index).as_str().ok_or_else(|| self.build_operand_error(index, code, "a string"))
     }
 
+    #[inline]
     pub fn get_array(&self, index: usize, code: i32) -> Result<Document<'a>> {
         self.get(index).as_array().ok_or_else(|| self.build_operand_error(index, code, "an array"))
     }
@@ -130,7 +131,11 @@ impl<'a> Call<'a> {
     }
 
     /// Fails with `type_code` for a value that is not a number, and with `range_code` for other invalid numbers.
+    #[inline]
     pub fn get_int32(&self, index: usize, type_code: i32, range_code: i32) -> Result<i64> {
+        if let Value::Int32(number) = self.get(index) {
+            return Ok(number.into());
+        }
         let number = self.get_number(index, type_code)?.to_exact_integer();
         number
             .filter(|&number| i32::try_from(number).is_ok())

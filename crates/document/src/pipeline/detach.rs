@@ -28,12 +28,18 @@ pub(super) struct Detach<'a> {
     pub stage_count: usize,
 }
 
+struct Segment<'a> {
+    names: Vec<&'a [u8]>,
+    /// Whether each stage reads one of those fields.
+    readers: Vec<bool>,
+}
+
 impl<'a> Pipeline<'a> {
     /// Requires the `Transform::Prune` stages of `drop_unused_fields`.
     pub(super) fn detach_large_fields(&mut self, scope: &Scope<'_>) -> Result<()> {
         let mut start = 0;
         while start < self.stages.len() {
-            if let Some((names, readers)) = self.find_segment(start, scope)? {
+            if let Some(Segment { names, readers }) = self.find_segment(start, scope)? {
                 let mut end = start + 1 + readers.len();
                 for (index, is_reader) in (start + 1..end).zip(readers).rev() {
                     match &mut self.stages[index] {
@@ -54,8 +60,8 @@ impl<'a> Pipeline<'a> {
         Ok(())
     }
 
-    /// Returns the fields that can be detached after the stage at `start`, and whether each stage of the segment reads any.
-    fn find_segment(&self, start: usize, scope: &Scope<'_>) -> Result<Option<(Vec<&'a [u8]>, Vec<bool>)>> {
+    /// Returns the segment that follows the stage at `start`, if detaching fields saves copies in it.
+    fn find_segment(&self, start: usize, scope: &Scope<'_>) -> Result<Option<Segment<'a>>> {
         let [Stage::Transform(Transform::Prune(fields)), Stage::Unwind(_), ..] = &self.stages[start..] else {
             return Ok(None);
         };
@@ -97,7 +103,7 @@ impl<'a> Pipeline<'a> {
             names.retain(|name| !excluded_names.contains(name));
             if is_last {
                 let readers = read_names.iter().map(|read| read.iter().any(|name| names.contains(name))).collect();
-                return Ok((copies_input && !names.is_empty()).then_some((names, readers)));
+                return Ok((copies_input && !names.is_empty()).then_some(Segment { names, readers }));
             }
             copies_input |= index > start + 1 && !matches!(stage, Stage::Match(_) | Stage::Skip(_) | Stage::Limit(_));
         }

@@ -83,7 +83,7 @@ impl Planner<'_, '_> {
             && candidates.sort_by_index(sort_plan, if plan.is_exact { result_count } else { usize::MAX })?
         {
             plan.order = Order::Sorted;
-        } else if !(plan.reads_only_results() && !has_surplus && !is_ranked && selection.required_fields.is_empty()) {
+        } else if !plan.reads_only_results() || has_surplus || is_ranked || !selection.required_fields.is_empty() {
             // A count needs no order. The order of the keys makes reads sequential, but with a limit only the best candidates
             // are known, and pages must not overlap.
             candidates.sort_and_truncate(is_ranked || needed_count < usize::MAX, needed_count)?;
