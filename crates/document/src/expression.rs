@@ -269,7 +269,7 @@ fn call_operator(
         payload_bytes += match value.as_value() {
             // Decimal arithmetic takes about as long as processing this many bytes.
             Value::Decimal(_) => 1000,
-            Value::Array(_) if values.is_empty() && matches!(operator.signature, Signature::ArrayAccess(..)) => 20,
+            Value::Array(_) if values.len() == 1 && matches!(operator.signature, Signature::ArrayAccess(..)) => 20,
             value => 20 + value.get_payload_bytes(),
         };
         if is_last {

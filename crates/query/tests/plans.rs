@@ -296,6 +296,7 @@ fn access_the_elements_of_a_long_array_in_a_loop() {
     let expected = 3 * (199_999 * 100_000i64) - 199_999 + 200_000 * 399_999;
     let command = format!("{{aggregate: 'series', pipeline: [{{$replaceWith: {{total: {total}}}}}]}}");
     database.check_results(&command, &format!("[{{total: {expected}}}]"));
+    assert!(database.keyspace.work_us < 1_000_000, "work_us={}", database.keyspace.work_us);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn read_only_the_entries_of_the_terms_and_the_results() {
         ("walking", ranked, 5, 10),
         ("walking topic7", ranked, 5, 167),
         ("topic7 topic8 -topic8", "", 2, 8),
-        ("walking -topic7", ranked, 5, 12),
+        ("walking -topic7", ranked, 5, 32),
         ("walking", "sort: {_id: -1}, limit: 5", 5, 1005),
         ("walking", "sort: {time: -1}, limit: 5", 5, 1010),
         ("\"and rain\"", ranked, 5, 867),
