@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from bson import Int64
 
 from control import PASSWORD, expect_error
 from data_fixture import BACKUP_FILE_NAME, ENTRIES, FIXTURE_REGIONS, KEY_VALUES, SCHEMA_COLLECTIONS
@@ -44,6 +45,14 @@ def test_read_documents_and_indexes(client: Client) -> None:
     for index, value in enumerate(KEY_VALUES):
         assert list(client.types.keys.find({"value": value}, hint="value_1")) == [{"_id": index, "value": value}]
     assert client.types.names.find_one({"_id": "ZOE"}) == {"_id": "Zo\u00eb"}
+
+
+def test_cover_queries_with_older_and_newer_index_entries(client: Client) -> None:
+    entries = client.user_home.entries
+    entries.update_one({"_id": 1}, {"$set": {"day": Int64(1)}})
+    query = entries.find({"day": {"$lt": 3}}, {"day": True}, hint="by_day").sort("day")
+    assert [(entry["day"], type(entry["day"])) for entry in query] == [(0, int), (1, Int64), (2, int)]
+    assert query.explain()["executionStats"]["totalDocsExamined"] <= 2
 
 
 def test_read_routes_schemas_and_users(cluster: Cluster, client: Client) -> None:
