@@ -1,0 +1,300 @@
+//! Appends records to the feed's last segment, and starts, expires and stops the segments.
+
+use super::FeedEvents;
+use super::stored::{Erasure, FeedState, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key};
+use crate::shard::{Shard, ShardState};
+use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, decode_value, encode_value, scan_records};
+use crate::task::{Blocked, read_or_prefetch};
+use bytes::Bytes;
+use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
+use hearthdb_protocol::data::TransactionId;
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
+use hearthdb_storage::{KeyspaceId, WriteBatch};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A segment ends after this fraction of the retention, or of the size limit.
+const SEGMENT_DIVISOR: u64 = 16;
+/// A read stores its time if the stored one is older than this fraction of the retention.
+const READ_TIME_DIVISOR: i64 = 4;
+const SIZE_PRECISION_BYTES: u64 = 1 << 20;
+/// A change of the leader sets `FeedState::clock_ms` back by at most this much.
+const MAX_CLOCK_LOSS_MS: i64 = 30_000;
+const ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct FeedRecorder {
+    /// Includes the unapplied proposals. `None` until `load_state` has succeeded.
+    state: Option<FeedState>,
+    /// When `FeedState::clock_ms` had its value.
+    clock_read_at: Instant,
+    /// The last proposal that has started or stopped recording, or dropped a keyspace.
+    pub(super) state_proposal: ProposalId,
+    /// No record has a later time.
+    pub(super) latest_record_time: CommitTime,
+    /// The times of the erasures for which a task waits.
+    pub(super) awaited_erasures: BTreeSet<CommitTime>,
+    /// The sources of the prepared copies.
+    sources: FxHashMap<DatabaseId, ShardId>,
+}
+
+/// The parts of a large commit's events that are in the log.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StagedEvents {
+    pub keyspace: Option<KeyspaceId>,
+    pub part_count: usize,
+}
+
+/// What the feed adds to the proposal of a commit or a record.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct FeedWrites {
+    record: Option<(KeyspaceId, CommitTime, Vec<u8>)>,
+    staged: StagedEvents,
+    commits_staged_events: bool,
+    state: Option<Bytes>,
+    /// Has the time of `record`.
+    erasure: Option<Erasure>,
+}
+
+impl FeedWrites {
+    pub fn write_rows(&self, batch: &mut WriteBatch) {
+        match self.staged.keyspace {
+            Some(keyspace) if self.commits_staged_events => batch.commit_staged(keyspace, self.staged.part_count),
+            Some(keyspace) => batch.discard_staged(keyspace),
+            None => {}
+        }
+        self.record.iter().for_each(|(keyspace, time, value)| batch.put(*keyspace, &time.0.to_be_bytes(), value));
+        if let (Some((_, time, _)), Some(erasure)) = (&self.record, &self.erasure) {
+            batch.put(STATE_KEYSPACE, &build_erasure_key(*time), &encode_value(erasure));
+        }
+        self.state.iter().for_each(|state| batch.put(STATE_KEYSPACE, STATE_KEY, state));
+    }
+}
+
+fn get_retention_ms(limits: &Limits) -> i64 {
+    i64::from(limits.feed_retention_seconds) * 1000
+}
+
+impl FeedRecorder {
+    /// Must succeed before the term's first proposal of a commit or a record.
+    pub fn load_state(context: &mut dyn LeaderContext, shard: &mut ShardState) -> Result<(), Blocked> {
+        if shard.feed.state.is_some() {
+            return Ok(());
+        }
+        shard.commit_clock.load_ceiling(context)?;
+        let snapshots = [STATE_KEYSPACE, RECORD_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
+        let state = read_or_prefetch(&snapshots, |[state, records], mode| {
+            let is_unused = scan_records(&**records, DatabaseId(0), 0, mode)?.next_database.is_none();
+            Ok(FeedState { is_unused, ..decode_value(state.get(STATE_KEY, mode)?)? })
+        })?;
+        // A consumer learns of a new shard too late to start the recording of its first commits.
+        let should_record = state.is_unused && state.segments.is_empty() && context.find_older_shard().is_some();
+        (shard.feed.state, shard.feed.latest_record_time) = (Some(state), shard.commit_clock.get_latest_time());
+        shard.feed.clock_read_at = context.get_time();
+        if should_record {
+            Self::start_recording(context, shard);
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_state(&self) -> &FeedState {
+        self.state.as_ref().expect("the feed's state is loaded")
+    }
+
+    fn read_clock_ms(&self, now: Instant) -> i64 {
+        self.get_state().clock_ms + (now - self.clock_read_at).as_millis() as i64
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| !state.segments.is_empty())
+    }
+
+    /// Returns whether the statements that have produced `events` must run again, because recording has started since.
+    pub fn lacks_events(&self, events: &FeedEvents) -> bool {
+        events.is_incomplete && self.is_recording()
+    }
+
+    pub fn record_seal(&mut self, database: DatabaseId, source: ShardId) {
+        self.sources.insert(database, source);
+    }
+
+    /// Records the commit that has the latest time of the shard's clock.
+    pub fn record_commit(
+        shard: &mut Shard<'_>,
+        database_name: &str,
+        events: &FeedEvents,
+        staged: StagedEvents,
+        transaction: Option<TransactionId>,
+    ) -> FeedWrites {
+        if !shard.state.feed.is_recording() || (events.get_size_bytes() == 0 && !events.is_incomplete) {
+            return FeedWrites { staged, ..FeedWrites::default() };
+        }
+        let has_attachment =
+            !events.is_incomplete && staged.keyspace.is_some() && staged.part_count == events.parts.len();
+        let transaction = transaction.map(|id| (id.session.0, id.number));
+        let kind = match events.is_incomplete {
+            true => RecordKind::LostCommit,
+            false => RecordKind::Commit { transaction, has_attachment },
+        };
+        let inline_events = if has_attachment || events.is_incomplete { &[] } else { events.as_bytes() };
+        let value = Record { database: shard.database, database_name, kind }.encode_record(inline_events);
+        let attachment = staged.keyspace.filter(|_| has_attachment).map(|keyspace| (keyspace, events.get_size_bytes()));
+        FeedWrites { staged, commits_staged_events: has_attachment, ..Self::append_record(shard, value, attachment) }
+    }
+
+    /// Records the change of a database's record that has the latest time of the shard's clock.
+    pub fn record_residence(shard: &mut Shard<'_>, previous: &DatabaseRecord, current: &DatabaseRecord) -> FeedWrites {
+        let (feed, database) = (&mut shard.state.feed, shard.database);
+        feed.state.iter_mut().for_each(|state| state.is_unused = false);
+        let source = current.incoming.is_none().then(|| feed.sources.remove(&database)).flatten();
+        let (kind, database_name) = match (previous.residence, current.residence) {
+            _ if !feed.is_recording() || previous.get_serving_copy() == current.get_serving_copy() => {
+                return FeedWrites::default();
+            }
+            // Another keyspace has replaced the copy, without an event for its documents.
+            (Residence::Serving(_), Residence::Serving(_)) => (RecordKind::LostCommit, &current.name),
+            (_, Residence::Serving(copy)) if copy.epoch == 1 => (RecordKind::Created, &current.name),
+            (_, Residence::Serving(copy)) => (RecordKind::MovedIn { epoch: copy.epoch, source }, &current.name),
+            (_, Residence::Moved(home)) => {
+                (RecordKind::MovedOut { epoch: home.epoch, target: home.shard }, &previous.name)
+            }
+            (_, Residence::Dropped) => (RecordKind::Dropped, &previous.name),
+            (_, Residence::Absent) => (RecordKind::LostCommit, &previous.name),
+        };
+        let erasure = current
+            .get_serving_copy()
+            .is_none()
+            .then(|| Erasure { database: database.0, request_time_ms: Some(shard.context.get_expiry_time_ms()) });
+        FeedWrites {
+            erasure,
+            ..Self::append_record(shard, Record { database, database_name, kind }.encode_record(&[]), None)
+        }
+    }
+
+    /// Erases the database's events so far at once. Blocks until that is proposed, so that the commit of a `compact` needs
+    /// no later one to erase every file. `request_time` is the task's state.
+    pub fn erase_events(shard: &mut Shard<'_>, request_time: &mut Option<CommitTime>) -> Result<(), Blocked> {
+        if request_time.is_none() && shard.state.feed.is_recording() {
+            let erasure = encode_value(&Erasure { database: shard.database.0, request_time_ms: None });
+            Self::change_state(shard.context, shard.state, |_, time, batch| {
+                batch.put(STATE_KEYSPACE, &build_erasure_key(time), &erasure);
+                *request_time = Some(time);
+            });
+            shard.state.feed.awaited_erasures.extend(*request_time);
+        }
+        Self::await_erasure(shard, *request_time)
+    }
+
+    pub fn await_erasure(shard: &Shard<'_>, request_time: Option<CommitTime>) -> Result<(), Blocked> {
+        let is_pending = request_time.is_some_and(|time| shard.state.feed.awaited_erasures.contains(&time));
+        if is_pending { Err(Blocked::WaitUntil(shard.now + ERASURE_POLL_INTERVAL)) } else { Ok(()) }
+    }
+
+    fn append_record(shard: &mut Shard<'_>, value: Vec<u8>, attachment: Option<(KeyspaceId, usize)>) -> FeedWrites {
+        let (feed, time) = (&mut shard.state.feed, shard.state.commit_clock.get_latest_time());
+        assert!(time > feed.latest_record_time, "two records of the feed have one time: time={time:?}");
+        feed.latest_record_time = time;
+        let state = feed.state.as_mut().expect("the feed's state is loaded");
+        let segment = state.segments.last_mut().expect("the shard records");
+        let (keyspace, previous_size_bytes) = (segment.keyspace, segment.size_bytes);
+        segment.size_bytes += (value.len() + attachment.map_or(0, |(_, size_bytes)| size_bytes)) as u64;
+        segment.attachments.extend(attachment.map(|(keyspace, _)| (time, keyspace)));
+        let has_grown = segment.size_bytes / SIZE_PRECISION_BYTES != previous_size_bytes / SIZE_PRECISION_BYTES;
+        let state = (has_grown || attachment.is_some()).then(|| encode_value(state));
+        FeedWrites { record: Some((keyspace, time, value)), state, ..FeedWrites::default() }
+    }
+
+    /// Proposes a change of the state, at a new time that `change` receives.
+    pub(super) fn change_state(
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        change: impl FnOnce(&mut FeedState, CommitTime, &mut WriteBatch),
+    ) {
+        let (now, unix_time_ms) = (context.get_time(), context.get_unix_time_ms());
+        let clock_ms = shard.feed.read_clock_ms(now);
+        let time = shard.commit_clock.allocate_commit_time(unix_time_ms);
+        let (state, (proposal, batch)) =
+            (shard.feed.state.as_mut().expect("the feed's state is loaded"), context.extend_proposal());
+        (state.clock_ms, shard.feed.clock_read_at) = (clock_ms, now);
+        change(state, time, batch);
+        batch.put(STATE_KEYSPACE, STATE_KEY, &encode_value(state));
+        shard.commit_clock.record_proposal(proposal, batch, unix_time_ms);
+        (shard.last_proposal, shard.feed.state_proposal) = (proposal, proposal);
+    }
+
+    pub(super) fn start_recording(context: &mut dyn LeaderContext, shard: &mut ShardState) {
+        let unrecorded_time = shard.commit_clock.get_latest_time();
+        let state = shard.feed.state.as_mut().expect("the feed's state is loaded");
+        state.complete_time = if state.is_unused { CommitTime::default() } else { unrecorded_time.get_successor() };
+        Self::add_segment(context, shard);
+    }
+
+    fn add_segment(context: &mut dyn LeaderContext, shard: &mut ShardState) {
+        let keyspace = shard.allocate_keyspace(context.get_term());
+        Self::change_state(context, shard, |state, start_time, _| {
+            let creation_time_ms = state.clock_ms;
+            state.segments.push(Segment { keyspace, start_time, creation_time_ms, size_bytes: 0, attachments: vec![] })
+        });
+    }
+
+    /// Drops the oldest `count` segments. Dropping all of them stops recording.
+    pub(super) fn drop_segments(context: &mut dyn LeaderContext, shard: &mut ShardState, count: usize) {
+        Self::change_state(context, shard, |state, time, batch| {
+            for segment in state.segments.drain(..count) {
+                batch.drop_keyspace(segment.keyspace);
+                segment.attachments.iter().for_each(|(_, keyspace)| batch.drop_keyspace(*keyspace));
+            }
+            // No consumer can have a position in a shard that none has read.
+            let has_no_position = state.is_unused && state.read_time_ms.is_none();
+            match state.segments.first() {
+                _ if has_no_position => {}
+                Some(first) => state.retained_time = first.start_time,
+                None => state.retained_time = time.get_successor(),
+            }
+        });
+    }
+
+    /// Postpones the end of recording.
+    pub(super) fn record_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
+        let (time_ms, precision_ms) =
+            (shard.feed.read_clock_ms(context.get_time()), get_retention_ms(limits) / READ_TIME_DIVISOR);
+        if shard.feed.get_state().read_time_ms.is_none_or(|stored_ms| time_ms - stored_ms > precision_ms) {
+            Self::change_state(context, shard, |state, _, _| state.read_time_ms = Some(time_ms));
+        }
+    }
+
+    /// Starts a segment, drops the expired ones, or stops recording, whichever is due.
+    pub(super) fn maintain_segments(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
+        let (state, time_ms, retention_ms) =
+            (shard.feed.get_state(), shard.feed.read_clock_ms(context.get_time()), get_retention_ms(limits));
+        let Some(last) = state.segments.last() else { return };
+        let read_time_ms = state.read_time_ms.unwrap_or(state.segments[0].creation_time_ms);
+        if time_ms - read_time_ms > retention_ms + retention_ms / READ_TIME_DIVISOR {
+            return Self::drop_segments(context, shard, state.segments.len());
+        }
+        let is_disk_full = context.get_write_pressure() == WritePressure::DiskFull;
+        let segment_bytes = limits.max_shard_feed_bytes / SEGMENT_DIVISOR;
+        let max_size_bytes = if is_disk_full { segment_bytes } else { limits.max_shard_feed_bytes };
+        if time_ms - last.creation_time_ms > retention_ms / SEGMENT_DIVISOR as i64 || last.size_bytes > segment_bytes {
+            Self::add_segment(context, shard);
+        } else if time_ms - state.clock_ms > MAX_CLOCK_LOSS_MS {
+            Self::change_state(context, shard, |_, _, _| {});
+        }
+        let segments = &shard.feed.get_state().segments;
+        let (mut size_bytes, mut expired_count) = (segments.iter().map(|segment| segment.size_bytes).sum::<u64>(), 0);
+        for (index, pair) in segments.windows(2).enumerate() {
+            // The newest segment with records stays until it expires, so that a consumer can read one oversized commit.
+            let is_excess = size_bytes > max_size_bytes && (is_disk_full || size_bytes > pair[0].size_bytes);
+            if is_excess || time_ms - pair[1].creation_time_ms > retention_ms {
+                expired_count = index + 1;
+            }
+            size_bytes -= pair[0].size_bytes;
+        }
+        if expired_count > 0 {
+            Self::drop_segments(context, shard, expired_count);
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Answers the requests of a shard's feed, and runs its timers and jobs.
+
+use super::FeedRecorder;
+use super::eraser::Eraser;
+use super::reader::{ReadPlan, build_failure, read_batch};
+use crate::shard::ShardState;
+use crate::task::Blocked;
+use hearthdb_base::{CommitTime, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::feed::{FeedBatch, FeedPosition, FeedRead, FeedRequest, FeedResponse, FeedStart};
+use hearthdb_protocol::limits::Limits;
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const SUBSCRIPTION_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read makes an idle shard store a new ceiling if the watermark is this old.
+const MAX_WATERMARK_LAG_MS: i64 = 1000;
+/// Each holds a command and snapshots. Further reads are refused, and their fronts repeat them.
+const MAX_READ_COUNT: usize = 64;
+/// Reads that run at once leave the other query threads to statements.
+const MAX_JOB_COUNT: usize = 2;
+/// A batch ends before the next large commit.
+const MAX_ATTACHMENT_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct FeedServer {
+    /// Oldest first. They wait for the state to be loaded or applied, or for a job.
+    waiting_reads: Vec<WaitingRead>,
+    running_reads: BTreeMap<JobId, Caller>,
+    load_job: Option<JobId>,
+    subscription_check: Option<CallId>,
+    is_subscription_checked: bool,
+    eraser: Eraser,
+    next_maintenance_at: Instant,
+}
+
+struct WaitingRead {
+    caller: Caller,
+    read: Box<FeedRead>,
+    /// It has started recording and stored a ceiling, if it needs those.
+    is_prepared: bool,
+}
+
+fn send_response(context: &mut dyn LeaderContext, caller: Caller, response: FeedResponse) {
+    context.send_unconfirmed_response(caller, Response::Feed(response));
+}
+
+fn build_lost_history_response(context: &dyn LeaderContext, cause: &str) -> FeedResponse {
+    let message = format!(
+        "the feed cannot continue without a gap: shard {} {cause}; open a new feed, then read the databases again",
+        context.get_shard()
+    );
+    build_failure(CommandError::new(ErrorCode::ChangeStreamHistoryLost, message))
+}
+
+fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits, start: FeedStart) {
+    if !shard.feed.is_recording() && !matches!(start, FeedStart::Continued(_)) {
+        FeedRecorder::start_recording(context, shard);
+    }
+    if !shard.feed.is_recording() {
+        return;
+    }
+    FeedRecorder::record_read(context, shard, limits);
+    // The first position of a consumer must follow the commits that other shards have acknowledged.
+    let max_lag_ms = if start == FeedStart::Now { 0 } else { MAX_WATERMARK_LAG_MS };
+    if shard.commit_clock.get_proposed_ceiling().to_unix_ms() + max_lag_ms <= context.get_unix_time_ms()
+        && !context.is_log_exhausted()
+    {
+        FeedRecorder::change_state(context, shard, |_, _, _| {});
+    }
+}
+
+/// Returns the response if it needs no job.
+fn plan_read(
+    context: &mut dyn LeaderContext,
+    shard: &mut ShardState,
+    read: Box<FeedRead>,
+) -> Result<ReadPlan, FeedResponse> {
+    let now_ms = context.get_unix_time_ms();
+    let (watermark, state) = (shard.commit_clock.get_read_time(now_ms), shard.feed.get_state());
+    let position = match read.start {
+        FeedStart::Now => FeedPosition::from_time(watermark),
+        FeedStart::Complete(position) if position.time < state.complete_time => {
+            return Err(build_lost_history_response(
+                context,
+                "did not record its changes then, because it had no consumer",
+            ));
+        }
+        FeedStart::Complete(position) | FeedStart::Continued(position) => position,
+    };
+    if state.segments.is_empty() || position.time < state.retained_time {
+        let cause = "has deleted the next event, which exceeded feed_retention_seconds or max_shard_feed_bytes";
+        return Err(build_lost_history_response(context, cause));
+    }
+    let override_term = context.list_quorum_overrides().last().map_or(0, |last| last.term);
+    let batch = FeedBatch { end: position, watermark, override_term, ..FeedBatch::default() };
+    // A read without events only checks the command.
+    if position.time > shard.feed.latest_record_time && read.max_event_count > 0 {
+        let end = position.max(FeedPosition::from_time(watermark));
+        return Err(FeedResponse::Batch(Box::new(FeedBatch { end, ..batch })));
+    }
+    let index = state.segments.partition_point(|segment| segment.start_time <= position.time).saturating_sub(1);
+    let segment = &state.segments[index];
+    let attachments = &segment.attachments[segment.attachments.partition_point(|(time, _)| *time < position.time)..];
+    let later_times = [
+        state.segments.get(index + 1).map(|next| next.start_time),
+        attachments.get(MAX_ATTACHMENT_COUNT).map(|(time, _)| *time),
+    ];
+    let attachments = attachments.iter().take(MAX_ATTACHMENT_COUNT);
+    Ok(ReadPlan {
+        read,
+        segment: context.get_snapshot(segment.keyspace),
+        attachments: attachments.map(|(time, keyspace)| (*time, context.get_snapshot(*keyspace))).collect(),
+        end_time: later_times.into_iter().flatten().fold(watermark, CommitTime::min),
+        batch,
+        region_names: context.get_topology().list_names_by_id(),
+        now_ms,
+        random_seed: context.generate_random(),
+    })
+}
+
+impl FeedServer {
+    pub fn handle_request(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        (shard, limits): (&mut ShardState, &Limits),
+        caller: Caller,
+        request: FeedRequest,
+    ) {
+        let is_loaded = self.load_state(context, shard);
+        match request {
+            FeedRequest::CheckSubscription if is_loaded => {
+                send_response(context, caller, FeedResponse::Subscribed(shard.feed.is_recording()))
+            }
+            FeedRequest::Read(_) if self.list_callers().any(|other| other == caller) => {}
+            FeedRequest::Read(read) if self.waiting_reads.len() < MAX_READ_COUNT => {
+                self.waiting_reads.push(WaitingRead { caller, read, is_prepared: false });
+                self.advance_reads(context, shard, limits);
+            }
+            _ => send_response(context, caller, FeedResponse::Unavailable),
+        }
+    }
+
+    pub fn list_callers(&self) -> impl Iterator<Item = Caller> {
+        self.waiting_reads.iter().map(|read| read.caller).chain(self.running_reads.values().copied())
+    }
+
+    /// Returns whether the state is loaded. Otherwise a job or the timer tries again.
+    fn load_state(&mut self, context: &mut dyn LeaderContext, shard: &mut ShardState) -> bool {
+        match FeedRecorder::load_state(context, shard) {
+            Ok(()) => return true,
+            Err(Blocked::Prefetch { job, .. }) if self.load_job.is_none() => {
+                self.load_job = Some(context.spawn_job(job))
+            }
+            Err(_) => context.set_timer(context.get_time() + MAINTENANCE_INTERVAL),
+        }
+        false
+    }
+
+    fn advance_reads(&mut self, context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
+        if self.waiting_reads.is_empty() || !self.load_state(context, shard) {
+            return;
+        }
+        for waiting in self.waiting_reads.iter_mut().filter(|waiting| !waiting.is_prepared) {
+            prepare_read(context, shard, limits, waiting.read.start);
+            waiting.is_prepared = true;
+        }
+        context.set_timer(self.next_maintenance_at);
+        // The snapshots must agree with the state.
+        while shard.feed.state_proposal <= shard.applied_proposal
+            && self.running_reads.len() < MAX_JOB_COUNT
+            && !self.waiting_reads.is_empty()
+        {
+            let WaitingRead { caller, read, .. } = self.waiting_reads.remove(0);
+            match plan_read(context, shard, read) {
+                Ok(plan) => {
+                    let job = context.spawn_job(Job::new(JobClass::Query, move || read_batch(&plan)));
+                    self.running_reads.insert(job, caller);
+                }
+                Err(response) => send_response(context, caller, response),
+            }
+        }
+    }
+
+    pub fn handle_applied(&mut self, context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
+        self.advance_reads(context, shard, limits);
+        if self.eraser.is_running() || !shard.feed.awaited_erasures.is_empty() {
+            self.eraser.advance_pass(context, shard, limits);
+        }
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.running_reads.contains_key(&job) || self.load_job == Some(job) || self.eraser.owns_job(job)
+    }
+
+    pub fn handle_job(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        (shard, limits): (&mut ShardState, &Limits),
+        job: JobId,
+        output: JobOutput,
+    ) {
+        if let Some(caller) = self.running_reads.remove(&job) {
+            send_response(context, caller, *output.downcast().expect("the job of a read returns its response"));
+        } else if self.load_job.take_if(|load_job| *load_job == job).is_some() {
+            context.set_timer(context.get_time());
+        } else if self.eraser.finish_job(context, shard, output) {
+            self.eraser.advance_pass(context, shard, limits);
+        }
+        self.advance_reads(context, shard, limits);
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.subscription_check == Some(call)
+    }
+
+    /// Makes a new shard stop recording if its region has no consumer.
+    pub fn handle_response(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        response: Option<Response>,
+    ) {
+        self.subscription_check = None;
+        let Some(Response::Feed(FeedResponse::Subscribed(is_subscribed))) = response else { return };
+        self.is_subscription_checked = true;
+        let state = shard.feed.get_state();
+        if !is_subscribed && state.read_time_ms.is_none() && shard.feed.is_recording() {
+            FeedRecorder::drop_segments(context, shard, state.segments.len());
+        }
+    }
+
+    pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
+        if !self.load_state(context, shard) {
+            return;
+        }
+        self.advance_reads(context, shard, limits);
+        if !shard.feed.is_recording() {
+            return;
+        }
+        let now = context.get_time();
+        if now >= self.next_maintenance_at {
+            self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+            let is_check_due = !self.is_subscription_checked && self.subscription_check.is_none();
+            if is_check_due && shard.feed.get_state().read_time_ms.is_none() {
+                self.subscription_check = context.find_older_shard().map(|older_shard| {
+                    let request = Request::Feed(FeedRequest::CheckSubscription);
+                    context.start_call(older_shard, request, SUBSCRIPTION_CHECK_TIMEOUT)
+                });
+            }
+            FeedRecorder::maintain_segments(context, shard, limits);
+            self.eraser.advance_pass(context, shard, limits);
+        }
+        context.set_timer(self.next_maintenance_at);
+    }
+}
