@@ -5,6 +5,7 @@ pub mod concerns;
 pub mod cursors;
 mod dump_writes;
 pub mod empty_database;
+pub mod feed;
 pub mod forwarding;
 pub mod operation;
 pub mod outcome;

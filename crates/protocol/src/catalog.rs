@@ -6,7 +6,7 @@ mod users;
 
 pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
-pub use users::{Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
+pub use users::{Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId, find_role};
 
 use crate::data::{Home, TransactionId};
 use crate::lifecycle::{DatabaseStatus, MoveId};

@@ -26,6 +26,10 @@ pub struct Limits {
     pub enable_repair: bool,
     /// Gives retries on a contended key their snapshots one at a time.
     pub enable_retry_scheduling: bool,
+    /// How long the region feed keeps an event, and how long a shard records after its last consumer.
+    pub feed_retention_seconds: u32,
+    /// A shard deletes its oldest events of the region feed above this size.
+    pub max_shard_feed_bytes: u64,
     /// A larger write set is encoded by a job and enters the log in parts, as does one with very many rows.
     /// Only tests and the simulator change it.
     #[serde(skip)]
@@ -36,6 +40,9 @@ pub struct Limits {
     /// A store sets this to `storage.purge_period_seconds`.
     #[serde(skip)]
     pub purge_period: Duration,
+    /// A store sets this to `storage.erasure_deadline_seconds`.
+    #[serde(skip)]
+    pub erasure_deadline: Duration,
 }
 
 impl Limits {
@@ -58,10 +65,13 @@ impl Default for Limits {
             max_worker_transaction_bytes: 1 << 30,
             enable_repair: true,
             enable_retry_scheduling: true,
+            feed_retention_seconds: 3600,
+            max_shard_feed_bytes: 1 << 30,
             max_inline_write_set_bytes: 1 << 20,
             // The margin covers a retry that is sent at the end of the session timeout, and then waits for a leader.
             outcome_retention_ms: (SESSION_TIMEOUT_MINUTES + 5) * 60_000,
             purge_period: Duration::from_secs(StorageSettings::default().purge_period_seconds),
+            erasure_deadline: Duration::from_secs(StorageSettings::default().erasure_deadline_seconds),
         }
     }
 }

@@ -89,6 +89,11 @@ pub trait LeaderContext: Environment {
         &[]
     }
 
+    /// Returns the first data shard of this shard's region, unless that is this shard.
+    fn find_older_shard(&self) -> Option<ShardId> {
+        None
+    }
+
     /// Returns whether placement has answered this worker since its start, and knows no later term of the shard.
     fn is_confirmed_by_placement(&self) -> bool {
         true

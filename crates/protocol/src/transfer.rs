@@ -48,6 +48,7 @@ pub struct TransferSeal {
     pub checksum: u32,
     /// No commit or read of the database at the source has a later time.
     pub time: hearthdb_base::CommitTime,
+    pub source: hearthdb_base::ShardId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,6 +61,11 @@ pub trait KeyValueAccess {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;
 
+    /// Adds an event to the commit's record in the region feed. Savepoints cover it like a write.
+    fn append_feed_event(&mut self, _event: &[u8]) -> Result<(), Interrupt> {
+        Ok(())
+    }
+
     /// Replaces the statement's previous savepoint.
     fn set_savepoint(&mut self);
 
@@ -128,6 +133,8 @@ pub struct StatementContext<'a> {
     pub random_seed: u64,
     pub in_transaction: bool,
     pub is_retryable_write: bool,
+    /// Each change causes a call of `KeyValueAccess::append_feed_event`.
+    pub captures_feed: bool,
     /// The id that the reply carries if the statement leaves a cursor open. It must not be 0.
     pub cursor_id: i64,
     pub limits: QueryLimits,

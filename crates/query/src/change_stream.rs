@@ -16,6 +16,7 @@
 
 mod capture;
 mod event;
+mod feed;
 mod options;
 mod reader;
 mod retention;
@@ -24,6 +25,9 @@ mod token;
 mod update_description;
 
 pub(crate) use capture::{UpdateKind, check_stream_options, merge_stream_options};
+pub use feed::{
+    FeedFormatter, FeedNotice, FeedOptions, FeedOrigin, FeedPartition, format_feed, is_feed, parse_feed_options,
+};
 pub use options::{find_resumed_database, is_change_stream};
 pub(crate) use reader::read_batch;
 pub use reader::{ChangeBatch, ChangeRequest, CollectionNames, DroppedDatabase};

@@ -196,6 +196,10 @@ impl<'a> Keyspace<'a> {
         self.call_access(|access| access.delete(key))
     }
 
+    pub fn append_feed_event(&self, event: &[u8]) -> Result<()> {
+        self.call_access(|access| access.append_feed_event(event))
+    }
+
     pub fn set_savepoint(&self) {
         self.access.borrow_mut().set_savepoint();
     }

@@ -15,6 +15,10 @@ use crate::{Interrupt, KeyValueAccess, Maintenance, StatementContext, StatementO
 
 pub(crate) const UUID_SUBTYPE: u8 = 4;
 
+pub(crate) fn derive_uuid(database_name: &str, collection_name: &str) -> [u8; 16] {
+    *Sha256::digest([database_name, collection_name].join(".")).first_chunk().expect("a digest has 32 bytes")
+}
+
 /// Parsed metadata and compiled regular expressions, in bounded memory. Keep one per thread.
 #[derive(Default)]
 pub struct QueryCache {
@@ -138,7 +142,7 @@ impl Statement<'_> {
 
     /// Deriving a collection's UUID from its namespace keeps the stored definitions equal across databases.
     pub fn derive_uuid(&self, collection_name: &str) -> [u8; 16] {
-        *Sha256::digest(self.format_namespace(collection_name)).first_chunk().expect("a digest has 32 bytes")
+        derive_uuid(self.context.database_name, collection_name)
     }
 
     pub fn describe_key(&self, key: &[u8]) -> Result<String> {

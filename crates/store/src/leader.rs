@@ -172,6 +172,12 @@ impl LeaderContext for ServiceContext<'_> {
         &self.state.overrides
     }
 
+    fn find_older_shard(&self) -> Option<ShardId> {
+        let mut shards = self.host.get_map().shards.iter();
+        let (first, _) = shards.find(|(shard, entry)| shard.is_data() && !entry.record.is_abandoned())?;
+        Some(*first).filter(|first| *first < self.get_shard())
+    }
+
     fn get_catalog_permission(&self) -> CatalogPermission {
         self.host.catalog_permission.clone()
     }

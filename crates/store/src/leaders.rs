@@ -37,7 +37,8 @@ pub(crate) struct Leaders {
 impl Leaders {
     pub fn new(settings: &StoreSettings) -> Self {
         let purge_period = Duration::from_secs(settings.storage.purge_period_seconds);
-        let limits = Limits { purge_period, ..settings.limits.clone() };
+        let erasure_deadline = Duration::from_secs(settings.storage.erasure_deadline_seconds);
+        let limits = Limits { purge_period, erasure_deadline, ..settings.limits.clone() };
         Self {
             leaders: BTreeMap::new(),
             pending_work: PendingWork::default(),

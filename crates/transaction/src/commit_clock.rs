@@ -90,6 +90,10 @@ impl CommitClock {
         self.latest_time
     }
 
+    pub fn get_proposed_ceiling(&self) -> CommitTime {
+        self.proposed_ceiling
+    }
+
     /// Returns a time that no commit or read so far exceeds.
     pub fn get_next_time(&self) -> CommitTime {
         self.next_time

@@ -60,6 +60,7 @@ pub(crate) struct Program {
     pub random_seed: u64,
     pub in_transaction: bool,
     pub is_retryable_write: bool,
+    pub captures_feed: bool,
     /// The session whose outcome record will store the reply.
     pub reply_session: Option<SessionKey>,
     pub schema: SchemaContext,

@@ -9,6 +9,7 @@ mod sweep;
 pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
+use crate::feed::FeedRecorder;
 use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions, write_history_end};
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
@@ -54,6 +55,7 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
 impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         shard.state.commit_clock.load_ceiling(shard.context)?;
+        FeedRecorder::load_state(shard.context, shard.state)?;
         let key = DatabaseRecord::build_key(shard.database);
         let snapshot = shard.context.get_snapshot(RECORD_KEYSPACE);
         self.record = read_or_prefetch(&snapshot, move |snapshot, mode| {
@@ -92,7 +94,9 @@ impl Database {
         // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
         let unix_time_ms = shard.context.get_unix_time_ms();
         shard.state.commit_clock.allocate_commit_time(unix_time_ms);
+        let feed_writes = FeedRecorder::record_residence(shard, &previous, &self.record);
         self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch| {
+            feed_writes.write_rows(batch);
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
             if previous.has_partial_copy() != self.record.has_partial_copy() {
                 write_partial_copy_row(batch, database, self.record.has_partial_copy());

@@ -1,6 +1,7 @@
 //! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
 use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
+use crate::feed::FeedServer;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
@@ -67,6 +68,7 @@ pub struct DataService {
     next_kill_pass_at: Instant,
     schema_reporter: SchemaReporter,
     sweep: Sweep,
+    feed: FeedServer,
     next_maintenance_at: Instant,
     has_awaited_transactions: bool,
     /// Updated only while the shard drains.
@@ -90,6 +92,7 @@ impl DataService {
             next_kill_pass_at: Instant::default(),
             schema_reporter: SchemaReporter::default(),
             sweep: Sweep::default(),
+            feed: FeedServer::default(),
             next_maintenance_at: Instant::default(),
             has_awaited_transactions: false,
             has_snapshots: false,
@@ -337,6 +340,9 @@ impl ShardService for DataService {
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
             Request::Activity(request) => return self.handle_activity(context, caller, request),
+            Request::Feed(request) => {
+                return self.feed.handle_request(context, (&mut self.state, &self.resources.0.limits), caller, request);
+            }
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
             }
@@ -369,6 +375,7 @@ impl ShardService for DataService {
         }
         self.store_queued_parts(context);
         self.state.commit_clock.handle_applied(proposal);
+        self.feed.handle_applied(context, &mut self.state, &self.resources.0.limits);
         self.resume_watchers(context);
     }
 
@@ -378,6 +385,8 @@ impl ShardService for DataService {
                 Some(copy) if copy.owns_schema_call(call) => copy.handle_schema_response(shard, result.ok()),
                 _ => database.handle_transfer_response(shard, call, result),
             });
+        } else if self.feed.owns_call(call) {
+            self.feed.handle_response(context, &mut self.state, result.ok());
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
         }
@@ -390,6 +399,8 @@ impl ShardService for DataService {
             self.disk_usage_scan.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
             self.schema_reporter.handle_job(context, output);
+        } else if self.feed.owns_job(job) {
+            self.feed.handle_job(context, (&mut self.state, &self.resources.0.limits), job, output);
         } else if self.sweep.owns_job(job) {
             let ids = self.sweep.finish_job(context, output);
             self.visit_databases(context, ids);
@@ -418,6 +429,7 @@ impl ShardService for DataService {
             context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
+        self.feed.handle_timer(context, &mut self.state, &self.resources.0.limits);
         self.run_kill_pass(context);
         self.resume_watchers(context);
     }
@@ -441,7 +453,7 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, .. } = *self;
+        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, feed, .. } = *self;
         drop(summaries);
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
@@ -451,6 +463,7 @@ impl ShardService for DataService {
         callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(kill_requests.iter().map(|request| request.caller));
+        callers.extend(feed.list_callers());
         callers.extend(intake.into_callers());
         resources.0.report_memory();
         resources.0.publish_gauges();

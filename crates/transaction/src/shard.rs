@@ -55,6 +55,7 @@ pub(crate) struct ShardState {
     pub schema_cache: SchemaCache,
     pub commit_clock: CommitClock,
     pub watchers: Watchers,
+    pub feed: crate::feed::FeedRecorder,
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,
@@ -63,6 +64,16 @@ pub(crate) struct ShardState {
 }
 
 impl ShardState {
+    pub fn allocate_keyspace(&mut self, term: u64) -> KeyspaceId {
+        self.last_keyspace_serial += 1;
+        let serial = self.last_keyspace_serial;
+        assert!(
+            term >> (64 - KEYSPACE_SERIAL_BITS) == 0 && serial >> KEYSPACE_SERIAL_BITS == 0,
+            "keyspace id overflow: term={term} serial={serial}"
+        );
+        KeyspaceId(term << KEYSPACE_SERIAL_BITS | serial)
+    }
+
     pub fn sample_applied_index(&mut self, now: Instant, applied_index: u64, retention: Duration) {
         if self.index_samples.back().is_none_or(|(time, _)| now - *time >= retention / INDEX_SAMPLE_COUNT) {
             self.index_samples.push_back((now, applied_index));
@@ -118,13 +129,7 @@ impl<'a> Shard<'a> {
     }
 
     pub fn allocate_keyspace(&mut self) -> KeyspaceId {
-        self.state.last_keyspace_serial += 1;
-        let (term, serial) = (self.context.get_term(), self.state.last_keyspace_serial);
-        assert!(
-            term >> (64 - KEYSPACE_SERIAL_BITS) == 0 && serial >> KEYSPACE_SERIAL_BITS == 0,
-            "keyspace id overflow: term={term} serial={serial}"
-        );
-        KeyspaceId(term << KEYSPACE_SERIAL_BITS | serial)
+        self.state.allocate_keyspace(self.context.get_term())
     }
 
     /// Proposes what `write` adds, atomically. The database's `handle_applied` follows once it is applied.

@@ -118,6 +118,8 @@ pub(crate) struct Progress {
     pub expiry_wait: Option<ExpiryWait>,
     /// An estimate of the database's size could not decide whether the task's writes fit.
     pub needs_exact_size: bool,
+    /// The time of the erasure that a `compact` has requested of the feed.
+    pub feed_erasure_time: Option<hearthdb_base::CommitTime>,
     /// How many sessions of `InheritSessions` are proposed.
     pub inherited_session_count: usize,
 }

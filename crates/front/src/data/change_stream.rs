@@ -9,8 +9,9 @@
 //! - After its first batch, a stream reads only that database, and not a later one of the same name.
 //! - No call waits at a leader for longer than `MAX_WAIT`. The credential is checked before each call and before the reply.
 
-use super::cursors::Cursor;
+use super::cursors::{Cursor, StreamCursor};
 use super::empty_database::run_on_empty_database;
+use super::feed::{continue_feed, open_feed};
 use super::quarantine::Verdict;
 use crate::authorization::is_reserved_database;
 use crate::commands::arguments::Arguments;
@@ -49,7 +50,7 @@ const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_UNCHARGED_NAME_BYTES: usize = 4 << 10;
 /// In the route of a cursor whose database is dropped. Every real home has a positive epoch.
-const NO_HOME: Home = Home { shard: ShardId::CATALOG, epoch: 0 };
+pub(super) const NO_HOME: Home = Home { shard: ShardId::CATALOG, epoch: 0 };
 
 /// What the cursor of a change stream keeps between its batches.
 #[derive(Clone)]
@@ -81,16 +82,86 @@ pub struct StreamRequest {
 }
 
 /// Drivers resume a stream after an error with this label, on any front.
-fn build_resumable_failure(message: String) -> Failure {
+pub(super) fn build_resumable_failure(message: String) -> Failure {
     Failure {
         labels: &[RESUMABLE_CHANGE_STREAM_ERROR],
         ..Failure::new(ErrorCode::FailedToSatisfyReadPreference, message)
     }
 }
 
-fn build_stream_failure(error: CommandError) -> Failure {
+pub(super) fn build_stream_failure(error: CommandError) -> Failure {
     let is_fatal = matches!(error.code, ErrorCode::ChangeStreamFatalError | ErrorCode::ChangeStreamHistoryLost);
     Failure { error, labels: if is_fatal { &["NonResumableChangeStreamError"] } else { &[] } }
+}
+
+pub(super) fn check_stream_command(request: &ClientRequest, command: &[u8], max_bytes: usize) -> Result<(), Failure> {
+    if request.transaction.is_some() {
+        return Err(Failure::new(
+            ErrorCode::OperationNotSupportedInTransaction,
+            "$changeStream cannot run in a transaction",
+        ));
+    }
+    if command.len() > max_bytes {
+        let message = format!("the change stream's command has {} bytes; the limit is {max_bytes}", command.len());
+        return Err(Failure::new(ErrorCode::InvalidLength, message));
+    }
+    Ok(())
+}
+
+/// Returns the batch size of a `getMore`, and the time from which it returns an empty batch.
+pub(super) fn start_get_more(
+    worker: &mut FrontWorker,
+    request: &ClientRequest,
+    command: &Command<'_>,
+) -> (Result<usize, CommandError>, Instant) {
+    // For a change stream, `maxTimeMS` only limits the wait for an event.
+    let active = worker.find_connection(request).and_then(|connection| connection.request.as_mut());
+    active.and_then(|active| active.max_time_timer.take()).inspect(|timer| worker.continuations.cancel_timer(*timer));
+    let await_time_ms =
+        Some(command.generic.max_time_ms).filter(|time_ms| *time_ms > 0).unwrap_or(DEFAULT_AWAIT_TIME_MS);
+    let batch_size = Arguments(&command.body).get_optional::<u32>("batchSize");
+    let batch_size = batch_size.map(|size| if let Some(size @ 1..) = size { size as usize } else { usize::MAX });
+    (batch_size, request.arrival_time + Duration::from_millis(await_time_ms.min(i32::MAX as u64)))
+}
+
+/// Returns the reason why `request` may neither continue nor reveal a batch.
+pub(super) fn check_stream_request(
+    worker: &mut FrontWorker,
+    request: &ClientRequest,
+    user: &User,
+    cursor_id: i64,
+    is_first: bool,
+) -> Result<(), Failure> {
+    worker.recheck_credential(request).map_err(|failure| match failure.error.code {
+        ErrorCode::Unauthorized => failure,
+        _ => build_resumable_failure(failure.error.message),
+    })?;
+    if !worker.is_client_waiting(request)
+        || !(is_first || worker.shared.cursors.renew_cursor(user.id, cursor_id, worker.now))
+    {
+        return Err(Failure::new(ErrorCode::CursorKilled, format!("cursor id {cursor_id} was killed")));
+    }
+    Ok(())
+}
+
+pub(super) fn reserve_cursor(worker: &FrontWorker, account: Account) -> Result<Charge, Failure> {
+    let pool = &worker.shared.cursor_pool;
+    pool.try_reserve(worker.now, account, 1).ok_or_else(|| {
+        let message = format!("the database has reached its share of max_cursors of {}", pool.get_limit());
+        Failure::new(ErrorCode::ExceededMemoryLimit, message)
+    })
+}
+
+pub(super) fn fail_stream_request(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    request: &ClientRequest,
+    failure: Failure,
+) {
+    // A store's error message may quote a document.
+    let revocation =
+        worker.recheck_credential(request).err().filter(|other| other.error.code == ErrorCode::Unauthorized);
+    worker.send_failure(context, request, revocation.unwrap_or(failure));
 }
 
 /// `user` must be authorized to read the command's database.
@@ -99,21 +170,13 @@ pub fn open_stream(
     context: &mut dyn Context,
     request: ClientRequest,
     user: Arc<User>,
-    Command { database: database_name, body, generic, .. }: Command<'_>,
+    command: Command<'_>,
 ) -> Result<(), Failure> {
-    if request.transaction.is_some() {
-        return Err(Failure::new(
-            ErrorCode::OperationNotSupportedInTransaction,
-            "$changeStream cannot run in a transaction",
-        ));
+    if hearthdb_query::is_feed(command.body.as_bytes()) {
+        return open_feed(worker, context, request, user, command);
     }
-    if body.as_bytes().len() > MAX_COMMAND_BYTES {
-        let message = format!(
-            "the change stream's command has {} bytes; the limit is {MAX_COMMAND_BYTES}",
-            body.as_bytes().len()
-        );
-        return Err(Failure::new(ErrorCode::InvalidLength, message));
-    }
+    let Command { database: database_name, body, generic, .. } = command;
+    check_stream_command(&request, body.as_bytes(), MAX_COMMAND_BYTES)?;
     let database =
         hearthdb_query::find_resumed_database(body.as_bytes(), database_name).map_err(build_stream_failure)?;
     if is_reserved_database(database_name) || database_name.starts_with(STAGED_NAME_PREFIX) {
@@ -152,21 +215,20 @@ pub fn open_stream(
     Ok(())
 }
 
-/// `cursor` is the result of `CursorTable::start_batch`, and `state` its `stream`.
+/// `cursor` is the result of `CursorTable::start_batch`, and `stream` its field.
 pub fn continue_stream(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
     request: ClientRequest,
     user: Arc<User>,
     command: &Command<'_>,
-    (cursor, state): (Cursor, StreamState),
+    (cursor, stream): (Cursor, StreamCursor),
 ) {
-    // For a change stream, `maxTimeMS` only limits the wait for an event.
-    let active = worker.find_connection(&request).and_then(|connection| connection.request.as_mut());
-    active.and_then(|active| active.max_time_timer.take()).inspect(|timer| worker.continuations.cancel_timer(*timer));
-    let await_time_ms =
-        Some(command.generic.max_time_ms).filter(|time_ms| *time_ms > 0).unwrap_or(DEFAULT_AWAIT_TIME_MS);
-    let batch_size = Arguments(&command.body).get_optional::<u32>("batchSize");
+    let state = match stream {
+        StreamCursor::Database(state) => *state,
+        StreamCursor::Feed(state) => return continue_feed(worker, context, request, user, command, state),
+    };
+    let (batch_size, await_deadline) = start_get_more(worker, &request, command);
     let stream = Box::new(StreamRequest {
         request,
         user,
@@ -176,8 +238,8 @@ pub fn continue_stream(
         route: None,
         state,
         is_first: false,
-        batch_size: if let Ok(Some(size @ 1..)) = batch_size { size as usize } else { usize::MAX },
-        await_deadline: request.arrival_time + Duration::from_millis(await_time_ms.min(i32::MAX as u64)),
+        batch_size: *batch_size.as_ref().unwrap_or(&0),
+        await_deadline,
         response_timeout: FIRST_RESPONSE_TIMEOUT,
     });
     match batch_size {
@@ -267,19 +329,8 @@ impl StreamRequest {
         worker.continuations.await_time(retry_time, |worker, context| self.resolve_route(worker, context));
     }
 
-    /// Returns the reason why the request may neither continue nor reveal a batch.
     fn check_request(&self, worker: &mut FrontWorker) -> Result<(), Failure> {
-        worker.recheck_credential(&self.request).map_err(|failure| match failure.error.code {
-            ErrorCode::Unauthorized => failure,
-            _ => build_resumable_failure(failure.error.message),
-        })?;
-        let cursor_id = self.state.statement.cursor_id;
-        if !worker.is_client_waiting(&self.request)
-            || !(self.is_first || worker.shared.cursors.renew_cursor(self.user.id, cursor_id, worker.now))
-        {
-            return Err(Failure::new(ErrorCode::CursorKilled, format!("cursor id {cursor_id} was killed")));
-        }
-        Ok(())
+        check_stream_request(worker, &self.request, &self.user, self.state.statement.cursor_id, self.is_first)
     }
 
     fn encode_request(&self, database: DatabaseId, dropped_database: Option<DroppedDatabase>) -> Bytes {
@@ -454,11 +505,7 @@ impl StreamRequest {
             shared.cursors.finish_stream_batch(user, cursor_id, self.state.clone(), &route, worker.now);
             return Ok(());
         }
-        let Some(charge) = shared.cursor_pool.try_reserve(worker.now, Account::Database(user, database), 1) else {
-            let message =
-                format!("the database has reached its share of max_cursors of {}", shared.cursor_pool.get_limit());
-            return Err(Failure::new(ErrorCode::ExceededMemoryLimit, message));
-        };
+        let charge = reserve_cursor(worker, Account::Database(user, database))?;
         let cursor = Cursor {
             revocation_count: self.user.revocation_count,
             session: self.session,
@@ -468,7 +515,7 @@ impl StreamRequest {
             position: CursorPosition(0),
             last_use_time: worker.now,
             is_in_use: false,
-            stream: Some(Box::new(self.state.clone())),
+            stream: Some(StreamCursor::Database(Box::new(self.state.clone()))),
             _charge: Arc::new(charge),
         };
         shared.cursors.insert_cursor(user, cursor_id, cursor);
@@ -482,10 +529,7 @@ impl StreamRequest {
 
     fn fail_request(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, failure: Failure) {
         worker.shared.cursors.remove_cursor(self.user.id, self.state.statement.cursor_id, &self.database_name);
-        // A store's error message may quote a document.
-        let revocation =
-            worker.recheck_credential(&self.request).err().filter(|other| other.error.code == ErrorCode::Unauthorized);
-        worker.send_failure(context, &self.exclude_wait(worker.now), revocation.unwrap_or(failure));
+        fail_stream_request(worker, context, &self.exclude_wait(worker.now), failure);
     }
 }
 

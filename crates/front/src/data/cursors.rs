@@ -3,6 +3,7 @@
 //! A cursor is keyed by its user, so for every other user its id does not exist.
 
 use super::change_stream::StreamState;
+use super::feed::FeedState;
 use crate::commands::parser::{Command, SessionId, SessionNumber};
 use crate::fair_pool::Charge;
 use crate::sharded_map::ShardedMap;
@@ -12,6 +13,12 @@ use hearthdb_protocol::catalog::{Route, User, UserId};
 use hearthdb_protocol::data::CursorPosition;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+
+#[derive(Clone)]
+pub enum StreamCursor {
+    Database(Box<StreamState>),
+    Feed(Arc<FeedState>),
+}
 
 #[derive(Clone)]
 pub struct Cursor {
@@ -24,7 +31,7 @@ pub struct Cursor {
     pub last_use_time: Instant,
     pub is_in_use: bool,
     /// Set for a change stream, of which no store has any state.
-    pub stream: Option<Box<StreamState>>,
+    pub stream: Option<StreamCursor>,
     /// Counts the cursor toward `max_cursors`.
     pub _charge: Arc<Charge>,
 }
@@ -79,7 +86,7 @@ impl CursorTable {
     pub fn finish_stream_batch(&self, user: UserId, cursor_id: i64, stream: StreamState, route: &Route, now: Instant) {
         let key = (user, cursor_id);
         self.entries.update_partition(&key, |entries| {
-            entries.entry(key).and_modify(|cursor| cursor.stream = Some(Box::new(stream)));
+            entries.entry(key).and_modify(|cursor| cursor.stream = Some(StreamCursor::Database(Box::new(stream))));
         });
         self.finish_batch(user, cursor_id, CursorPosition(0), route, now);
     }

@@ -1,44 +1,14 @@
 //! Answers a command for a database that holds nothing: a reserved one, or a missing one under `autoCreateRegion`.
 
-use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;
-use hearthdb_query::{Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput};
+use hearthdb_query::{
+    EmptyKeyspace, Interrupt, KeyValueAccess, QueryCache, QueryLimits, StatementContext, StatementOutput,
+};
 
 /// These bound a pipeline that generates its own input, because no database is charged for it.
 const MAX_WORK_NS: u64 = 2_000_000;
 const MAX_MEMORY_BYTES: usize = 1 << 20;
-
-struct EmptyKeyspace {
-    remaining_work_ns: u64,
-}
-
-impl KeyValueAccess for EmptyKeyspace {
-    fn get(&mut self, _key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
-        Ok(None)
-    }
-
-    fn scan(&mut self, _: &[u8], _: &[u8], _: bool, _: usize, _: &mut Vec<(Bytes, Bytes)>) -> Result<(), Interrupt> {
-        Ok(())
-    }
-
-    fn put(&mut self, _key: Bytes, _value: Bytes) -> Result<(), Interrupt> {
-        Err(Interrupt)
-    }
-
-    fn delete(&mut self, _key: Bytes) -> Result<(), Interrupt> {
-        Ok(())
-    }
-
-    fn set_savepoint(&mut self) {}
-
-    fn roll_back_to_savepoint(&mut self) {}
-
-    fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
-        self.remaining_work_ns = self.remaining_work_ns.checked_sub(duration_ns).ok_or(Interrupt)?;
-        Ok(())
-    }
-}
 
 /// Runs on a job thread, because parsing and library calls take a time that depends on `command`.
 pub fn execute_on_empty_database(

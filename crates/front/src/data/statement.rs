@@ -169,8 +169,8 @@ impl FrontWorker {
         let (cursor_id, cursor) = if command.name == "getMore" {
             let cursor_id = Arguments(&command.body).get_required("getMore")?;
             let mut cursor = self.shared.cursors.start_batch(&user, cursor_id, &command)?;
-            if let Some(state) = cursor.stream.take() {
-                continue_stream(self, context, request, user, &command, (cursor, *state));
+            if let Some(stream) = cursor.stream.take() {
+                continue_stream(self, context, request, user, &command, (cursor, stream));
                 return Ok(());
             }
             (cursor_id, Some(cursor))

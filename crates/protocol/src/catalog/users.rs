@@ -62,6 +62,18 @@ impl RoleGrant {
     }
 }
 
+/// Returns the highest of the roles from `Read` to `Root` that `grants` give on `database_name`.
+pub fn find_role(grants: &[RoleGrant], database_name: &str) -> Option<Role> {
+    let get_granted_role = |grant: &RoleGrant| match grant.role {
+        Role::Root => Some(Role::Root),
+        Role::Backup => (!database_name.starts_with(STAGED_NAME_PREFIX)).then_some(Role::Read),
+        Role::Restore => database_name.starts_with(STAGED_NAME_PREFIX).then_some(Role::DbOwner),
+        Role::UserAdmin | Role::ClusterMonitor => None,
+        role => (grant.covers_pattern(database_name) && !database_name.contains('*')).then_some(role),
+    };
+    grants.iter().filter_map(get_granted_role).max()
+}
+
 /// Every request scans its user's roles.
 pub const MAX_ROLE_COUNT: usize = 1000;
 
@@ -107,14 +119,7 @@ impl User {
 
     /// Returns the highest of the roles from `Read` to `Root` that the user has on `database_name`.
     pub fn get_role(&self, database_name: &str) -> Option<Role> {
-        let get_granted_role = |grant: &RoleGrant| match grant.role {
-            Role::Root => Some(Role::Root),
-            Role::Backup => (!database_name.starts_with(STAGED_NAME_PREFIX)).then_some(Role::Read),
-            Role::Restore => database_name.starts_with(STAGED_NAME_PREFIX).then_some(Role::DbOwner),
-            Role::UserAdmin | Role::ClusterMonitor => None,
-            role => (grant.covers_pattern(database_name) && !database_name.contains('*')).then_some(role),
-        };
-        self.roles.iter().filter_map(get_granted_role).max()
+        find_role(&self.roles, database_name)
     }
 
     /// Returns whether the user has `Root` or one of `roles`, on any pattern.

@@ -92,6 +92,12 @@ impl Statement<'_> {
         self.borrow_metadata().borrow_owner().history_state == HistoryState::Recording
     }
 
+    /// Returns whether the database's history or the region feed needs the statement's events.
+    #[inline]
+    fn is_capturing(&self) -> bool {
+        self.context.captures_feed || self.is_recording_changes()
+    }
+
     /// Records an insertion or a deletion.
     #[inline]
     pub fn capture_write(
@@ -101,11 +107,7 @@ impl Statement<'_> {
         document: Option<Document<'_>>,
     ) -> Result<()> {
         let kind = if document.is_some() { EventKind::Insert } else { EventKind::Delete };
-        if self.is_recording_changes() {
-            self.append_document_event(kind, collection, previous, document, &[])
-        } else {
-            Ok(())
-        }
+        if self.is_capturing() { self.append_document_event(kind, collection, previous, document, &[]) } else { Ok(()) }
     }
 
     #[inline]
@@ -116,7 +118,7 @@ impl Statement<'_> {
         document: Document<'_>,
         update: UpdateKind<'_>,
     ) -> Result<()> {
-        if !self.is_recording_changes() {
+        if !self.is_capturing() {
             return Ok(());
         }
         let description = describe_update(previous, document, update, self.environment)?;
@@ -137,7 +139,7 @@ impl Statement<'_> {
         self.append_event(Event {
             subject: key.as_document().as_bytes(),
             description,
-            document: document.filter(|_| has_images || kind != EventKind::Update).map_or(&[], Document::as_bytes),
+            document: document.map_or(&[], Document::as_bytes),
             previous: previous.filter(|_| has_images).map_or(&[], Document::as_bytes),
             ..Event::new(kind, &collection.record.name)
         })
@@ -176,7 +178,7 @@ impl Statement<'_> {
         if current.record.requires_recording() {
             self.start_recording()?;
         }
-        if !self.is_recording_changes() {
+        if !self.is_capturing() {
             return Ok(());
         }
         let (options, mut subject) = (current.build_options()?, Writer::default());
@@ -251,9 +253,15 @@ impl Statement<'_> {
     }
 
     fn append_event(&self, event: Event<'_>) -> Result<()> {
+        // A reader of the feed cannot look up the document of an update, so the feed always has it.
+        if self.context.captures_feed {
+            self.environment.prepare_copy(event.description.len() + event.document.len() + event.previous.len())?;
+            self.keyspace.append_feed_event(&event.encode_event())?;
+        }
         if !self.is_recording_changes() {
             return Ok(());
         }
+        let event = Event { document: event.get_post_image(), ..event };
         self.environment.prepare_copy(event.description.len() + event.document.len() + event.previous.len())?;
         let encoded = event.encode_event();
         self.update_draft(|draft| {

@@ -10,7 +10,7 @@ use super::options::{ImageMode, StreamOptions};
 use super::rows::{Event, EventKind};
 use super::token::ResumeToken;
 use crate::cursor::MAX_RESULT_BYTES;
-use crate::statement::{Statement, UUID_SUBTYPE};
+use crate::statement::{Statement, UUID_SUBTYPE, derive_uuid};
 
 /// The fields that each fragment of a split event has besides its share of the event.
 const FRAGMENT_OVERHEAD_BYTES: usize = 256;
@@ -30,6 +30,9 @@ impl EventKind {
             Self::Modify => "modify",
             Self::DropDatabase => "dropDatabase",
             Self::Invalidate => "invalidate",
+            Self::MoveIn => "moveIn",
+            Self::MoveOut => "moveOut",
+            Self::HistoryLost => "historyLost",
         }
     }
 
@@ -61,6 +64,7 @@ pub(super) struct EventOrigin {
 pub(super) struct EventFormatter<'s, 'a> {
     pub statement: &'s Statement<'a>,
     pub options: &'s StreamOptions<'s>,
+    pub database_name: &'s str,
 }
 
 fn find_document(bytes: &[u8]) -> Value<'_> {
@@ -68,7 +72,7 @@ fn find_document(bytes: &[u8]) -> Value<'_> {
 }
 
 impl EventFormatter<'_, '_> {
-    pub fn format_event(&self, event: &Event<'_>, origin: EventOrigin, token: &OwnedValue) -> Result<Bytes> {
+    pub fn format_event(&self, event: &Event<'_>, origin: EventOrigin, token: &OwnedValue) -> Result<Writer> {
         let (is_expanded, environment) = (self.options.shows_expanded_events, self.statement.environment);
         let size_bytes = event.subject.len() + event.description.len() + event.document.len() + event.previous.len();
         environment.charge_work(500).and_then(|()| environment.prepare_copy(size_bytes))?;
@@ -83,18 +87,21 @@ impl EventFormatter<'_, '_> {
         if is_expanded && !event.collection_name.is_empty() {
             writer.append(
                 "collectionUUID",
-                Value::Binary(UUID_SUBTYPE, &self.statement.derive_uuid(event.collection_name)),
+                Value::Binary(UUID_SUBTYPE, &derive_uuid(self.database_name, event.collection_name)),
             );
         }
         writer.append("wallTime", Value::Date(origin.time.to_unix_ms()));
         match (event.kind, self.options.full_document) {
+            (EventKind::Update, ImageMode::UpdateLookup) if self.options.is_feed => {
+                writer.append("fullDocument", find_document(event.document))
+            }
             (EventKind::Update, ImageMode::UpdateLookup) => {
                 let current = self.read_current_document(event)?;
                 environment.prepare_copy(current.as_ref().map_or(0, Bytes::len))?;
                 writer.append("fullDocument", current.as_deref().map_or(Value::Null, find_document));
             }
             (EventKind::Update, mode) => {
-                writer.append("fullDocument", select_image(event, event.document, mode, "post")?)
+                writer.append("fullDocument", select_image(event, event.get_post_image(), mode, "post")?)
             }
             _ => writer.append("fullDocument", find_document(event.document)),
         }
@@ -111,12 +118,12 @@ impl EventFormatter<'_, '_> {
                 writer.append("stateBeforeChange", find_document(event.previous));
             }
         }
-        Ok(writer.into_bytes().into())
+        Ok(writer)
     }
 
     fn append_namespace(&self, writer: &mut Writer, field_name: &str, collection_name: &str) {
         let start = writer.begin_document(field_name);
-        writer.append("db", self.statement.context.database_name);
+        writer.append("db", self.database_name);
         writer.append("coll", if collection_name.is_empty() { Value::Missing } else { collection_name.into() });
         writer.end_container(start);
     }
@@ -145,7 +152,7 @@ impl EventFormatter<'_, '_> {
         if self.options.shows_expanded_events {
             let start = writer.begin_document("operationDescription");
             if Document::new(event.subject).get("dropTarget").is_truthy() {
-                writer.append("dropTarget", Value::Binary(UUID_SUBTYPE, &self.statement.derive_uuid(new_name)));
+                writer.append("dropTarget", Value::Binary(UUID_SUBTYPE, &derive_uuid(self.database_name, new_name)));
             }
             self.append_namespace(writer, "to", new_name);
             writer.end_container(start);

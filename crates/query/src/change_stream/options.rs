@@ -1,12 +1,15 @@
 //! Parses an `aggregate` command that opens a change stream.
 
+use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_document::{Document, Result, Value};
+use hearthdb_document::{Document, OwnedValue, Pipeline, Result, Scope, Value};
 
-use super::token::{Phase, ResumeToken, hash_database_name};
+use super::feed::{FeedPartition, is_feed};
+use super::token::{Phase, ResumeToken, get_token_digits, hash_database_name};
 use crate::commands::parse_collection_name;
 use crate::cursor::DEFAULT_FIRST_BATCH_SIZE;
 use crate::query::Query;
+use crate::statement::Statement;
 
 const SPLIT_STAGE: &str = "$changeStreamSplitLargeEvent";
 
@@ -21,13 +24,15 @@ pub(super) enum ImageMode {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) enum StreamStart {
+pub(super) enum StreamStart<'a> {
     #[default]
     Now,
     Time(CommitTime),
     Token(ResumeToken),
     /// `startAfter` names the `invalidate` of an earlier database of this name.
     Creation,
+    /// The digits of a token of the region feed, which only fronts decode.
+    FeedToken(&'a [u8]),
 }
 
 #[derive(Default)]
@@ -39,7 +44,10 @@ pub(super) struct StreamOptions<'a> {
     /// The stages between `$changeStream` and `$changeStreamSplitLargeEvent`.
     pub stages: Vec<Value<'a>>,
     pub first_batch_size: usize,
-    pub start: StreamStart,
+    pub start: StreamStart<'a>,
+    pub is_feed: bool,
+    pub region_name: Option<&'a str>,
+    pub partition: FeedPartition,
     pub full_document: ImageMode,
     pub previous_document: ImageMode,
     pub shows_expanded_events: bool,
@@ -74,7 +82,7 @@ fn parse_image_mode(name: &str, value: Value<'_>) -> Result<ImageMode> {
     })
 }
 
-fn parse_token_start(name: &str, value: Value<'_>, database_name: &str) -> Result<StreamStart> {
+fn parse_token_start(name: &str, value: Value<'_>, database_name: &str) -> Result<StreamStart<'static>> {
     let token = ResumeToken::decode_token(value, name)?;
     if token.name_hash != hash_database_name(database_name) {
         fail!(
@@ -93,9 +101,16 @@ fn parse_token_start(name: &str, value: Value<'_>, database_name: &str) -> Resul
 
 impl<'a> StreamOptions<'a> {
     pub fn parse(command: Document<'a>, database_name: &str) -> Result<Self> {
-        let mut options = Self { first_batch_size: DEFAULT_FIRST_BATCH_SIZE, ..Self::default() };
+        let mut options = Self {
+            first_batch_size: DEFAULT_FIRST_BATCH_SIZE,
+            is_feed: is_feed(command.as_bytes()),
+            ..Self::default()
+        };
         if command.get("aggregate").to_exact_integer() != Some(1) {
             options.collection_name = Some(parse_collection_name(command)?);
+        }
+        if options.is_feed && (database_name != "admin" || options.collection_name.is_some()) {
+            fail!(InvalidOptions, "'allChangesForCluster' needs the database 'admin' and {{aggregate: 1}}");
         }
         for (name, value) in command.iter_named().skip(1).filter(|(_, value)| !value.is_nullish()) {
             match name {
@@ -140,15 +155,18 @@ impl<'a> StreamOptions<'a> {
         Ok(())
     }
 
-    fn parse_stream_fields(&mut self, fields: Document<'_>, database_name: &str) -> Result<()> {
+    fn parse_stream_fields(&mut self, fields: Document<'a>, database_name: &str) -> Result<()> {
         for (name, value) in fields.iter_named().filter(|(_, value)| !value.is_nullish()) {
             match (name, self.start) {
                 ("fullDocument", _) => self.full_document = parse_image_mode(name, value)?,
                 ("fullDocumentBeforeChange", _) => self.previous_document = parse_image_mode(name, value)?,
                 ("showExpandedEvents", _) => self.shows_expanded_events = value.require_flag(name)?,
-                ("allChangesForCluster", _) if !value.require_flag(name)? => {}
-                ("allChangesForCluster", _) => {
-                    fail!(NotImplemented, "'allChangesForCluster' is not supported; watch a database or a collection")
+                ("allChangesForCluster", _) => _ = value.require_flag(name)?,
+                ("region", _) if self.is_feed => self.region_name = Some(value.require_str(name)?),
+                ("partition", _) if self.is_feed => self.partition = FeedPartition::parse(value)?,
+                ("region" | "partition", _) => fail!(InvalidOptions, "'{name}' needs 'allChangesForCluster: true'"),
+                ("resumeAfter" | "startAfter", StreamStart::Now) if self.is_feed => {
+                    self.start = StreamStart::FeedToken(get_token_digits(value, name)?)
                 }
                 ("resumeAfter" | "startAfter", StreamStart::Now) => {
                     self.start = parse_token_start(name, value, database_name)?
@@ -171,6 +189,30 @@ impl<'a> StreamOptions<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Passes the event with `token` through `pipeline`, which is the parsed `stages`.
+    pub fn filter_event(
+        &self,
+        statement: &Statement<'_>,
+        pipeline: &Pipeline<'_>,
+        scope: &Scope<'_>,
+        event: Bytes,
+        token: &OwnedValue,
+    ) -> Result<Option<Bytes>> {
+        if self.stages.is_empty() {
+            return Ok(Some(event));
+        }
+        let mut result = None;
+        let sink = &mut |document| Ok(result.replace(document).is_none());
+        pipeline.run(&mut |sink| sink(event.clone()).map(drop), statement, scope, sink)?;
+        if result.as_ref().is_some_and(|result| Document::new(result).get("_id") != token.as_value()) {
+            fail!(
+                ChangeStreamFatalError,
+                "the pipeline has changed or removed an event's _id, which is its resume token"
+            );
+        }
+        Ok(result)
     }
 
     /// Refuses the stages that keep state, or that can turn one event into several.

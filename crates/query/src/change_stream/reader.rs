@@ -138,7 +138,7 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
         }
         let from_time = |time| ResumeToken::from_time(time, request.database, context.database_name);
         let position = request.position.or(match options.start {
-            StreamStart::Now => None,
+            StreamStart::Now | StreamStart::FeedToken(_) => None,
             StreamStart::Time(time) => Some(from_time(time)),
             StreamStart::Token(token) => Some(token),
             StreamStart::Creation => Some(from_time(CommitTime::default())),
@@ -387,25 +387,14 @@ impl Reader<'_, '_> {
         end: ResumeToken,
     ) -> Result<bool> {
         let (statement, token) = (self.statement, end.encode_token());
-        let document = EventFormatter { statement, options: self.options }.format_event(event, origin, &token)?;
+        let formatter =
+            EventFormatter { statement, options: self.options, database_name: statement.context.database_name };
+        let document = Bytes::from(formatter.format_event(event, origin, &token)?.into_bytes());
         self.examined_bytes += document.len().saturating_sub(event.document.len() + event.previous.len());
-        let mut result = None;
-        if self.options.stages.is_empty() {
-            result = Some(document);
-        } else {
-            let sink = &mut |document| Ok(result.replace(document).is_none());
-            self.pipeline.run(&mut |sink| sink(document.clone()).map(drop), statement, self.scope, sink)?;
-        }
-        let Some(result) = result else {
+        let Some(result) = self.options.filter_event(statement, self.pipeline, self.scope, document, &token)? else {
             self.position = end;
             return Ok(true);
         };
-        if Document::new(&result).get("_id") != token.as_value() {
-            fail!(
-                ChangeStreamFatalError,
-                "the pipeline has changed or removed an event's _id, which is its resume token"
-            );
-        }
         if result.len() <= MAX_RESULT_BYTES || !self.options.splits_large_events {
             return self.try_append_document(&result, end);
         }

@@ -79,7 +79,7 @@ pub(super) struct Event<'a> {
     pub subject: &'a [u8],
     /// The `updateDescription` of an update, and otherwise empty.
     pub description: &'a [u8],
-    /// The document after the change. It is empty for an update of a collection without images.
+    /// The document after the change. In a history, it is empty for an update of a collection without images.
     pub document: &'a [u8],
     /// The document before the change, if the collection has images. For `Modify`, the `stateBeforeChange`.
     pub previous: &'a [u8],
@@ -98,14 +98,22 @@ pub(super) enum EventKind {
     CreateIndexes,
     DropIndexes,
     Modify,
-    /// This and `Invalidate` are derived, and never stored.
+    /// This and the following kinds are derived, and never stored.
     DropDatabase,
     Invalidate,
+    MoveIn,
+    MoveOut,
+    HistoryLost,
 }
 
 impl<'a> Event<'a> {
     pub fn new(kind: EventKind, collection_name: &'a str) -> Self {
         Self { kind, collection_name, subject: &[], description: &[], document: &[], previous: &[] }
+    }
+
+    /// Returns `document`, except for an update of a collection without images.
+    pub fn get_post_image(&self) -> &'a [u8] {
+        if self.kind == EventKind::Update && self.previous.is_empty() { &[] } else { self.document }
     }
 
     pub fn encode_event(&self) -> Bytes {

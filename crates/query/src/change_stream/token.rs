@@ -52,6 +52,14 @@ pub(super) fn hash_database_name(name: &str) -> u32 {
     u32::from_be_bytes(*Sha256::digest(name).first_chunk().expect("a digest has 32 bytes"))
 }
 
+/// `option_name` names the token in errors.
+pub(super) fn get_token_digits<'a>(token: Value<'a>, option_name: &str) -> Result<&'a [u8]> {
+    let Value::String(digits) = token.require_document(option_name)?.get("_data") else {
+        fail!(40647, "'{option_name}' must be a resume token, with a string in '_data', but is {token}");
+    };
+    Ok(digits)
+}
+
 impl ResumeToken {
     /// Returns the position before all commits at or after `time`.
     pub(super) fn from_time(time: CommitTime, database: DatabaseId, database_name: &str) -> Self {
@@ -82,10 +90,7 @@ impl ResumeToken {
 
     /// `option_name` names the token in errors.
     pub(super) fn decode_token(token: Value<'_>, option_name: &str) -> Result<Self> {
-        let Value::String(digits) = token.require_document(option_name)?.get("_data") else {
-            fail!(40647, "'{option_name}' must be a resume token, with a string in '_data', but is {token}");
-        };
-        Self::decode_digits(digits)
+        Self::decode_digits(get_token_digits(token, option_name)?)
             .ok_or_else(|| build_error!(FailedToParse, "'{option_name}' is not a resume token of this server: {token}"))
     }
 

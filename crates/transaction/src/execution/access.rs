@@ -108,6 +108,7 @@ impl<'a> Access<'a> {
             random_seed: program.random_seed,
             in_transaction: program.in_transaction,
             is_retryable_write: program.is_retryable_write,
+            captures_feed: program.captures_feed,
             cursor_id: program.cursor_id,
             schema: program.schema,
             limits: QueryLimits {
@@ -136,7 +137,9 @@ impl<'a> Access<'a> {
                 let output = hearthdb_query::run_maintenance(self, cache, &context, step.maintenance)?;
                 self.request_erasure(step.reply_cutoff).map(|()| output)
             }
-            ProgramKind::Repair(statements) => self.repair_transaction(statements, program.now_ms, cache),
+            ProgramKind::Repair(statements) => {
+                self.repair_transaction(statements, (program.now_ms, program.captures_feed), cache)
+            }
             ProgramKind::Encode => Ok(StatementOutput { keeps_writes: true, ..StatementOutput::default() }),
         });
         let result = result.unwrap_or_else(|panic| {
@@ -147,6 +150,8 @@ impl<'a> Access<'a> {
             self.read_write_set.roll_back_statement();
             self.read_write_set.index_entry_bytes = initial_index_entry_bytes;
         }
+        let writes = &mut self.read_write_set.writes;
+        writes.feed_events.is_incomplete |= !program.captures_feed && !writes.is_empty();
         if let (Ok(output), true) = (&result, program.in_transaction) {
             match (&output.cursor, &program.kind) {
                 (Some(_), _) => self.read_write_set.writes.open_cursor(program.cursor_id),
@@ -164,14 +169,16 @@ impl<'a> Access<'a> {
     pub fn replay_statements<'s>(
         &mut self,
         statements: &'s [ExecutedStatement],
-        now_ms: i64,
+        (now_ms, captures_feed): (i64, bool),
         cache: &mut QueryCache,
     ) -> Result<Option<&'s ExecutedStatement>, Interruption> {
         for statement in statements {
             // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
             // time, because the `_id` that an upsert generates depends on it.
             let now_ms = if statement.reads_clock { now_ms } else { statement.program.now_ms };
-            if self.run_program(&Program { now_ms, ..statement.program.clone() }, cache)?.reply != statement.reply {
+            if self.run_program(&Program { now_ms, captures_feed, ..statement.program.clone() }, cache)?.reply
+                != statement.reply
+            {
                 return Ok(Some(statement));
             }
         }
@@ -182,10 +189,10 @@ impl<'a> Access<'a> {
     fn repair_transaction(
         &mut self,
         statements: &[ExecutedStatement],
-        now_ms: i64,
+        environment: (i64, bool),
         cache: &mut QueryCache,
     ) -> Result<StatementOutput, Interrupt> {
-        let result = self.replay_statements(statements, now_ms, cache);
+        let result = self.replay_statements(statements, environment, cache);
         // A rollback must now revert all statements.
         self.read_write_set.undo_log = UndoLog::default();
         let failed = result.map_err(|interruption| self.interrupt(interruption))?.is_some();
@@ -378,6 +385,13 @@ impl KeyValueAccess for Access<'_> {
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt> {
         self.read_write_set.writes.preserve_for_cursors(&key);
         self.buffer_write(key, None)
+    }
+
+    fn append_feed_event(&mut self, event: &[u8]) -> Result<(), Interrupt> {
+        self.charge_work_ns(event.len() as u64)?;
+        self.read_write_set.writes.feed_events.append_event(event);
+        self.check_write_limits()?;
+        self.check_memory()
     }
 
     fn set_savepoint(&mut self) {

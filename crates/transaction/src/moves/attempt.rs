@@ -279,7 +279,8 @@ impl Attempt {
         let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
         let checksum = extend_checksum(self.checksum, &part);
         let time = shard.state.commit_clock.get_next_time();
-        part.seal = Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time }));
+        part.seal =
+            Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time, source: shard.context.get_shard() }));
         copy.freeze_writes();
         self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
         self.add_part(shard, change_bytes, part);

@@ -117,6 +117,7 @@ impl Database {
             shard.state.commit_clock.advance_past(seal.time);
             let incoming = Some(IncomingCopy { keyspace, prepared_epoch: Some(seal.epoch) });
             self.propose_record(shard, DatabaseRecord { incoming, ..self.record.clone() });
+            shard.state.feed.record_seal(shard.database, seal.source);
         }
         TransferResponse::Stored
     }

@@ -97,6 +97,11 @@ impl CommitStamp {
 }
 
 impl ServingCopy {
+    /// Returns whether the statements of `writes` must run again for the feed. A commit whose parts are in the log cannot.
+    pub(super) fn must_capture_again(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
+        shard.state.feed.lacks_events(&writes.feed_events) && self.write_priority.get_staged_part_count() == 0
+    }
+
     /// Returns a time such that every commit that the applied state lacks has this time or a later one.
     pub(super) fn get_read_time(&self, shard: &mut Shard<'_>, unix_time_ms: i64) -> CommitTime {
         let time = shard.state.commit_clock.get_read_time(unix_time_ms);

@@ -8,6 +8,7 @@ use super::statement::take_finished_statement;
 use super::transaction::{build_lost_transaction_response, load_outcome};
 use super::{HandlerResult, ServingCopy, build_rejection};
 use crate::execution::{Interruption, ProgramKind};
+use crate::feed::FeedRecorder;
 use crate::shard::{Shard, Validity};
 use crate::state::outcome::{LogPosition, SessionOutcome};
 use crate::state::write_set::{WriteSet, append_write};
@@ -50,7 +51,9 @@ impl ServingCopy {
             shard.now,
         )?;
         // Without concurrent commits, the transaction's snapshot is still the newest state.
-        let is_current = !open.is_repaired && !self.versions.has_commits_after(&open.pin);
+        let is_current = !open.is_repaired
+            && !self.versions.has_commits_after(&open.pin)
+            && !self.must_capture_again(shard, &open.read_write_set.writes);
         let view = if is_current { open.view.clone() } else { self.get_newest_view(shard) };
         self.refresh_size(shard, &view, progress)?;
         let (newest_outcome, repair) = match is_current {
@@ -157,6 +160,9 @@ impl ServingCopy {
     ) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
         let stamp = self.change_history.stamp_commit(shard, &mut writes, transaction);
+        let (events, staged_events) =
+            (std::mem::take(&mut writes.feed_events), self.write_priority.get_staged_events());
+        let feed_writes = FeedRecorder::record_commit(shard, self.get_name(), &events, staged_events, transaction);
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);
@@ -176,6 +182,7 @@ impl ServingCopy {
                     writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
                 }
             }
+            feed_writes.write_rows(batch);
             if writes.should_purge {
                 batch.purge_keyspace(keyspace);
             }

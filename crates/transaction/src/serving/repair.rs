@@ -45,6 +45,16 @@ pub(super) fn has_only_unrelated_progress(open: &Transaction, view: &View) -> Re
         }))
 }
 
+/// The start of the feed's recording acts like a change of the definitions, which every first statement reads.
+fn build_feed_conflict() -> Conflict {
+    Conflict {
+        key: Bytes::from_static(METADATA_KEY),
+        read_index: 0,
+        start: METADATA_KEY.into(),
+        end: [METADATA_KEY, &[0]].concat(),
+    }
+}
+
 impl ServingCopy {
     /// Checks the session's open transaction against `view`, the newest state.
     pub(super) fn validate_or_repair(
@@ -61,7 +71,9 @@ impl ServingCopy {
         open.read_write_set.reads.revalidated_key = skips_definitions.then_some(METADATA_KEY);
         let open = &self.transactions[&session];
         let (reads, task) = ((&open.read_write_set.reads, &open.pin), (progress.id, &mut progress.validation));
-        let Some(conflict) = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)? else {
+        let conflict = self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?;
+        let feed_conflict = self.must_capture_again(shard, &open.read_write_set.writes).then(build_feed_conflict);
+        let Some(conflict) = feed_conflict.or(conflict) else {
             return Ok(Repair::NotNeeded);
         };
         let Some(statement_log) = &open.statement_log else { return Ok(Repair::Failed(conflict)) };
@@ -80,8 +92,11 @@ impl ServingCopy {
                 undo_logs.for_each(|undo_log| undo_log.roll_back_writes(&mut read_write_set.writes));
             }
             let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
-            Access::new(&self.executor.settings, view, &mut read_write_set, &meter)
-                .replay_statements(statements, now_ms, cache)
+            Access::new(&self.executor.settings, view, &mut read_write_set, &meter).replay_statements(
+                statements,
+                (now_ms, shard.state.feed.is_recording()),
+                cache,
+            )
         } else {
             Err(Interruption::NeedsQueryThread)
         };

@@ -51,6 +51,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         random_seed: shard.context.generate_random(),
         in_transaction: false,
         is_retryable_write: false,
+        captures_feed: shard.state.feed.is_recording(),
         reply_session: None,
         schema: Default::default(),
     }

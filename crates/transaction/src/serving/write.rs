@@ -4,6 +4,7 @@ use super::capacity::adds_data_to_full_disk;
 use super::statement::{build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy, build_rejection, reject_old_number};
 use crate::execution::{Program, ProgramKind, ReadWriteSet, build_error_output};
+use crate::feed::FeedRecorder;
 use crate::shard::{Shard, Validity};
 use crate::state::outcome::SessionOutcome;
 use crate::state::view::View;
@@ -48,6 +49,7 @@ impl ServingCopy {
                 Validity::Permanent,
             ));
         }
+        FeedRecorder::await_erasure(shard, progress.feed_erasure_time)?;
         self.wait_until_writable(shard, progress)?;
         let properties = get_command_properties(&statement.command);
         if self.unapplied_step.is_some() && properties.runs_in_steps && progress.finished.is_none() {
@@ -125,6 +127,7 @@ impl ServingCopy {
         }
         if output.requests_erasure {
             self.load_schema_state(shard)?;
+            FeedRecorder::erase_events(shard, &mut progress.feed_erasure_time)?;
         }
         let is_exempt = properties.ignores_size_limit && !self.is_rejected_for_full_disk(shard, &writes);
         let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {
@@ -181,7 +184,9 @@ impl ServingCopy {
                 _ => self.is_rejected_for_full_disk(shard, writes),
             };
             let (reads, task) = ((reads, &reservation.pin), (progress.id, &mut progress.validation));
-            if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some() {
+            if self.write_priority.validate_reads(shard, &mut self.versions, reads, task)?.is_some()
+                || self.must_capture_again(shard, writes)
+            {
                 if progress.retry_count == 0 && shard.now - progress.timer.received_at >= SLOW_WRITE_DURATION {
                     progress.reads_to_reserve = Some(Box::new(reads.0.merge_ranges()));
                 }

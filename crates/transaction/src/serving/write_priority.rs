@@ -10,6 +10,7 @@
 //! - Staged parts are invisible. They end with the holder's commit, with a discard, with the term or with the keyspace.
 
 use super::ServingCopy;
+use crate::feed::StagedEvents;
 use crate::priority::{Footprint, Priorities};
 use crate::shard::Shard;
 use crate::state::read_set::ReadSet;
@@ -29,6 +30,7 @@ const PACED_PART_INTERVAL: Duration = Duration::from_millis(5);
 struct Holder {
     task: TaskId,
     staged_part_count: usize,
+    staged_events: StagedEvents,
     last_part_proposal: ProposalId,
     next_paced_part_at: Instant,
     /// The time that `PartPacer` has given to the next part.
@@ -49,6 +51,10 @@ impl WritePriority {
 
     pub fn get_staged_part_count(&self) -> usize {
         self.holder.as_ref().map_or(0, |holder| holder.staged_part_count)
+    }
+
+    pub fn get_staged_events(&self) -> StagedEvents {
+        self.holder.as_ref().map(|holder| holder.staged_events).unwrap_or_default()
     }
 
     /// The task must have passed `wait_until_writable` in this run.
@@ -121,7 +127,11 @@ impl WritePriority {
         let holder = self.get_or_create_holder(task);
         let (term, applied_proposal) = (shard.context.get_term(), shard.state.applied_proposal);
         while shard.state.unapplied_parts.pop_front_if(|proposal| *proposal <= applied_proposal).is_some() {}
-        while let Some(part) = encoded.parts.get(holder.staged_part_count) {
+        while let Some(part) = encoded
+            .parts
+            .get(holder.staged_part_count)
+            .or(writes.feed_events.parts.get(holder.staged_events.part_count))
+        {
             // Each database may have one part in flight, whose application wakes it.
             let is_window_full = shard.state.unapplied_parts.len() >= MAX_UNAPPLIED_PART_COUNT;
             if is_window_full && holder.last_part_proposal > applied_proposal {
@@ -140,9 +150,13 @@ impl WritePriority {
             }
             holder.reserved_part_at = None;
             holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
-            let part_index = holder.staged_part_count;
+            let (keyspace, part_count) = match &mut holder.staged_events {
+                _ if holder.staged_part_count < encoded.parts.len() => (keyspace, &mut holder.staged_part_count),
+                events => (*events.keyspace.get_or_insert_with(|| shard.allocate_keyspace()), &mut events.part_count),
+            };
+            let part_index = *part_count;
             holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
-            holder.staged_part_count += 1;
+            *part_count += 1;
             shard.state.unapplied_parts.push_back(holder.last_part_proposal);
         }
         Ok(())
@@ -152,6 +166,7 @@ impl WritePriority {
         let holder = self.holder.get_or_insert(Holder {
             task,
             staged_part_count: 0,
+            staged_events: StagedEvents::default(),
             last_part_proposal: ProposalId(0),
             next_paced_part_at: Instant::default(),
             reserved_part_at: None,
@@ -186,7 +201,8 @@ impl ServingCopy {
         let Some(holder) = self.write_priority.holder.take_if(|holder| holder.task == task) else { return };
         self.should_resume = true;
         if holder.staged_part_count > 0 {
-            shard.propose(|batch| batch.discard_staged(self.identity.keyspace));
+            let keyspaces = [self.identity.keyspace].into_iter().chain(holder.staged_events.keyspace);
+            shard.propose(|batch| keyspaces.for_each(|keyspace| batch.discard_staged(keyspace)));
         }
     }
 }

@@ -6,6 +6,7 @@ mod cursor_snapshots;
 
 pub(crate) use cursor_snapshots::CursorSerial;
 
+use crate::feed::FeedEvents;
 use bytes::Bytes;
 use cursor_snapshots::CursorSnapshots;
 use hearthdb_base::cpu_cache::prefetch_memory;
@@ -70,6 +71,7 @@ pub(crate) struct WriteSet {
     changes_definitions: bool,
     /// The commit makes every replica remove the database's deleted and overwritten rows from its files.
     pub should_purge: bool,
+    pub feed_events: FeedEvents,
 }
 
 impl WriteSet {
@@ -174,7 +176,7 @@ impl WriteSet {
 
     pub fn get_memory_bytes(&self) -> usize {
         let snapshot_bytes = self.cursor_snapshots.as_ref().map_or(0, |snapshots| snapshots.get_memory_bytes());
-        self.size_bytes + self.entries.len() * ENTRY_OVERHEAD_BYTES + snapshot_bytes
+        self.size_bytes + self.entries.len() * ENTRY_OVERHEAD_BYTES + snapshot_bytes + self.feed_events.get_size_bytes()
     }
 
     pub fn overlaps_range(&self, start: &[u8], end: &[u8]) -> bool {
@@ -183,14 +185,16 @@ impl WriteSet {
 
     /// Returns whether encoding, copying or applying the writes is too much work for one step of a worker's thread.
     pub fn is_large(&self, limits: &Limits) -> bool {
-        self.size_bytes > limits.max_inline_write_set_bytes
-            || hearthdb_storage::needs_staging(self.entries.len(), self.size_bytes)
+        let size_bytes = self.size_bytes + self.feed_events.get_size_bytes();
+        size_bytes > limits.max_inline_write_set_bytes
+            || hearthdb_storage::needs_staging(self.entries.len(), size_bytes)
     }
 
     /// Only for a job's thread.
     pub fn encode_parts(&mut self) {
         let rows = self.entries.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let parts = hearthdb_storage::encode_staged_parts(rows);
+        self.feed_events.encode_parts();
         self.encoded = Some(Box::new(EncodedWrites { parts, later_writes: Vec::new(), reply_key: None }));
     }
 
@@ -230,12 +234,14 @@ type UndoEntry = (Bytes, Option<Option<Bytes>>);
 pub(crate) struct UndoLog {
     /// `None` if the write set was empty before the statement.
     entries: Option<Vec<UndoEntry>>,
+    feed_event_bytes: usize,
     memory_bytes: usize,
 }
 
 impl UndoLog {
     pub fn new(writes: &WriteSet) -> Self {
-        Self { entries: (!writes.is_empty()).then(Vec::new), memory_bytes: 0 }
+        let feed_event_bytes = writes.feed_events.get_size_bytes();
+        Self { entries: (!writes.is_empty() || feed_event_bytes > 0).then(Vec::new), feed_event_bytes, memory_bytes: 0 }
     }
 
     pub fn insert_write(&mut self, writes: &mut WriteSet, key: Bytes, value: Option<Bytes>) {
@@ -271,6 +277,7 @@ impl UndoLog {
             writes.cursor_snapshots = std::mem::take(writes).cursor_snapshots.take();
             return;
         };
+        writes.feed_events.truncate_events(self.feed_event_bytes);
         for (key, replaced) in entries.iter().rev() {
             match replaced {
                 Some(value) => drop(writes.insert(key.clone(), value.clone())),
