@@ -1,4 +1,4 @@
-"""Checks that a change stream returns each increment of a counter once and in order."""
+"""Checks that a change stream returns each increment of a counter once and in order, and the feed at least once."""
 
 from promises.history import OK, History, Step, group_by
 from promises.verdicts import Promise, Verdicts
@@ -17,7 +17,10 @@ def check_streams(history: History, verdicts: Verdicts) -> None:
             verdicts.add_case(
                 Promise.STREAMS, has_no_gap, start.request.end_s, "a commit after a read is missing:", start
             )
-        for step in (step for step in steps if step.request.code == HISTORY_LOST):
+        if actions["feed"] and not any(step.values.get("has_removed_region") for step in actions["feed"]):
+            check_feed(actions["feed"], acknowledged_count, verdicts)
+        lost_steps = (step for step in steps if step.request.code == HISTORY_LOST)
+        for step in (step for step in lost_steps if not step.values.get("has_removed_region")):
             verdicts.add_violation(Promise.STREAMS, step.request.end_s, "the history has ended early:", step)
 
 
@@ -35,3 +38,22 @@ def check_watcher(watches: list[Step], acknowledged_count: int, verdicts: Verdic
     verdicts.add_case(Promise.RECOVERY, is_answered, last.request.end_s, "a stream is unreadable at the end:", last)
     if is_answered and previous_count < max(acknowledged_count, last.values["final_count"]):
         verdicts.add_violation(Promise.STREAMS, last.request.end_s, "the stream ends at count", previous_count, last)
+
+
+def check_feed(reads: list[Step], acknowledged_count: int, verdicts: Verdicts) -> None:
+    """A driver's resumption may repeat earlier counts. Each `None` reports one erased commit."""
+    previous_count = erased_count = 0
+    for read in reads:
+        for count in read.values["counts"]:
+            if count is None:
+                erased_count += 1
+                continue
+            has_no_gap = count <= previous_count + erased_count + 1
+            evidence = ("count", count, "follows", previous_count, "in", read)
+            verdicts.add_case(Promise.FEED, has_no_gap, read.request.end_s, *evidence)
+            previous_count, erased_count = count, 0
+    last = reads[-1]
+    is_answered = last.request.code == OK and "final_count" in last.values
+    verdicts.add_case(Promise.RECOVERY, is_answered, last.request.end_s, "the feed is unreadable at the end:", last)
+    if is_answered and previous_count + erased_count < max(acknowledged_count, last.values["final_count"]):
+        verdicts.add_violation(Promise.FEED, last.request.end_s, "the feed ends at count", previous_count, last)

@@ -1,6 +1,9 @@
-"""Clients that increment one counter from all regions, and follow its change stream through any front."""
+"""Clients that increment one counter from all regions, and follow its stream and the feed through any front."""
+
+import time
 
 from pymongo import ReturnDocument
+from pymongo.errors import OperationFailure
 
 from harness import Database, Document
 from promises.control_clients import StepClient
@@ -9,6 +12,8 @@ from promises.recorder import connect_client
 
 # A stream stays open for at most this many empty batches. The next one may use a front of another region.
 MAX_BATCH_COUNT = 20
+# The last read of the feed ends after this time without an event.
+FEED_IDLE_TIMEOUT_S = 10
 
 
 def create_stream_database(prefix: str, uris: dict[str, str]) -> None:
@@ -18,8 +23,8 @@ def create_stream_database(prefix: str, uris: dict[str, str]) -> None:
         database = client[f"{prefix}_streams"]
         client.admin.command("createDatabase", database.name, region=region)
         database.counters.insert_one({"_id": 0, "count": 0})
-        with database.counters.watch() as stream:
-            database.tokens.insert_one({"token": stream.resume_token})
+        with database.counters.watch() as stream, client.watch() as feed:
+            database.tokens.insert_one({"token": stream.resume_token, "feed_token": feed.resume_token})
 
 
 def get_count(event: Document) -> int:
@@ -65,8 +70,8 @@ class StreamClient(StepClient):
                 batch_count = 0
                 while batch_count != max_batch_count:
                     if event := stream.try_next():
-                        time = event["clusterTime"]
-                        step.values["events"].append([get_count(event), time.time, time.inc])
+                        commit_time = event["clusterTime"]
+                        step.values["events"].append([get_count(event), commit_time.time, commit_time.inc])
                     elif max_batch_count is None:
                         break
                     else:
@@ -74,6 +79,38 @@ class StreamClient(StepClient):
                     step.values["token"] = stream.resume_token
                     if max_batch_count and self._recording.stop_event.is_set():
                         break
+        return step
+
+    def follow_feed(self) -> None:
+        token = None
+        for _ in self._count_rounds(0.5):
+            token = self.read_feed(token, self._random.randint(1, MAX_BATCH_COUNT)).values["token"]
+
+    def read_feed(self, token: Document | None, max_batch_count: int | None = None) -> Step:
+        """Like `read_events`, for the feed of all regions. It records a `historyLost` event as the count `None`."""
+        region, database = self._choose_database()
+        with self._record_block(database.name, "feed", region, token=token, counts=[]) as step:
+            if max_batch_count is None:
+                step.values["final_count"] = database.counters.find().next()["count"]
+            token = token or database.tokens.find().next()["feed_token"]
+            pipeline = [{"$match": {"ns.db": database.name, "operationType": "update"}}]
+            try:
+                with database.client.watch(pipeline, resume_after=token, max_await_time_ms=200) as feed:
+                    batch_count, event_time_s = 0, time.monotonic()
+                    while batch_count != max_batch_count:
+                        event = feed.try_next()
+                        if event and event["ns"]["db"] == database.name:
+                            step.values["counts"].append(get_count(event) if "updateDescription" in event else None)
+                            event_time_s = time.monotonic()
+                        step.values["token"], batch_count = feed.resume_token, batch_count + (event is None)
+                        if max_batch_count and self._recording.stop_event.is_set():
+                            break
+                        has_final_count = step.values["counts"][-1:] == [step.values.get("final_count", -1)]
+                        if has_final_count or time.monotonic() > event_time_s + FEED_IDLE_TIMEOUT_S:
+                            break
+            except OperationFailure as error:
+                step.values["has_removed_region"] = "one of its regions was removed" in str(error)
+                raise
         return step
 
     def start_at_read_times(self) -> None:

@@ -11,6 +11,10 @@ def build_watch(start_s: float, counts: list[int], code: int = OK, **values: int
     return build_step("streams", "watch", start_s, code, watcher=0, events=events, **values)
 
 
+def build_feed_read(start_s: float, counts: list[int | None], code: int = OK, **values: int) -> Step:
+    return build_step("streams", "feed", start_s, code, counts=counts, **values)
+
+
 @pytest.mark.parametrize(
     ("steps", "expected"),
     [
@@ -24,6 +28,11 @@ def build_watch(start_s: float, counts: list[int], code: int = OK, **values: int
         ([build_watch(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
         ([build_step("streams", "start", 2, read_count=1, event_count=2)], set()),
         ([build_step("streams", "start", 2, read_count=0, event_count=2)], {"STREAMS"}),
+        ([build_feed_read(2, [1, 2]), build_feed_read(3, [1, 2, None, 4], final_count=4)], set()),
+        ([build_feed_read(2, [1]), build_feed_read(3, [3], final_count=3)], {"FEED"}),
+        ([build_feed_read(2, [1, 2, 3]), build_feed_read(3, [1, 3], final_count=3)], {"FEED"}),
+        ([build_feed_read(2, [1, 2, 1], final_count=2)], {"FEED"}),
+        ([build_feed_read(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
     ],
 )
 def test_check_streams(steps: list[Step], expected: set[str]) -> None:

@@ -123,6 +123,7 @@ def list_control_tasks(recording: Recording) -> list[Task]:
     tasks.extend(partial(create_stream_client(index).follow_stream, index) for index in range(WATCHER_COUNT))
     tasks.extend(create_stream_client(WATCHER_COUNT + index).increment_counter for index in range(2))
     tasks.append(create_stream_client(WATCHER_COUNT + 2).start_at_read_times)
+    tasks.append(create_stream_client(WATCHER_COUNT + 3).follow_feed)
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     return tasks
@@ -155,7 +156,14 @@ def record_final_state(recording: Recording) -> None:
         tokens[watcher] = step.values["token"]
         return step.request.code == OK
 
+    def finish_feed() -> bool:
+        step = stream_client.read_feed(feed_tokens[-1])
+        feed_tokens.append(step.values["token"])
+        return step.request.code == OK or bool(step.values.get("has_removed_region"))
+
     stream_client = StreamClient(recording, clients, "streams")
+    feed_reads = (step for step in read_records(recording.directory, Step) if step.action == "feed")
+    feed_tokens = [None, *(step.values["token"] for step in feed_reads)]
     watches = (step for step in read_records(recording.directory, Step) if step.action == "watch")
     tokens = {step.values["watcher"]: step.values["token"] for step in watches}
     create_client = partial(FeatureClient, recording, clients)
@@ -165,6 +173,7 @@ def record_final_state(recording: Recording) -> None:
     reads.append(partial(is_answered, create_client("large").read_large_commit))
     reads.append(partial(is_answered, create_client("restored").read_restored_database))
     reads.extend(partial(finish_stream, watcher) for watcher in range(WATCHER_COUNT))
+    reads.append(partial(finish_feed))
     inspector = ControlClient(recording, clients, "names")
     for step in read_records(recording.directory, Step):
         if step.action == "queue_move" and step.request.code == OK and step.values["generation"] == 1:

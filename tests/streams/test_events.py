@@ -275,8 +275,8 @@ def test_count_streams_events_and_lost_histories(cluster: Cluster, database: Dat
 
 
 def test_refuse_unsupported_scopes(database: Database) -> None:
-    with pytest.raises(OperationFailure, match="'allChangesForCluster' is not supported"):
-        database.client.watch()
+    with pytest.raises(OperationFailure, match="'allChangesForCluster' needs the database 'admin'"):
+        database.aggregate([{"$changeStream": {"allChangesForCluster": True}}])
     with pytest.raises(OperationFailure, check=lambda error: error.code == 166):
         database.create_collection("recent", viewOn="entries").watch()
     with pytest.raises(OperationFailure, match="does not exist"):

@@ -15,11 +15,11 @@ const MIN_EXPIRING_CLOCK_ERROR_MS: i64 = 1_800_000;
 
 /// The event of one append.
 #[derive(Clone, Copy, Debug)]
-struct AppendEvent {
-    time: Timestamp,
-    key: Key,
-    index: usize,
-    value: Value,
+pub struct AppendEvent {
+    pub time: Timestamp,
+    pub key: Key,
+    pub index: usize,
+    pub value: Value,
 }
 
 /// What one client has received, over all its cursors.
@@ -44,7 +44,7 @@ struct Watcher<'a> {
     repeats_events: bool,
 }
 
-fn parse_append(event: &Document) -> AppendEvent {
+pub fn parse_append(event: &Document) -> AppendEvent {
     let key = event.get_document("documentKey").unwrap().get_i64("_id").unwrap();
     let (index, value) = match event.get_str("operationType").unwrap() {
         "insert" => (0, &event.get_document("fullDocument").unwrap().get_array("values").unwrap()[0]),
@@ -55,6 +55,13 @@ fn parse_append(event: &Document) -> AppendEvent {
         }
     };
     AppendEvent { time: event.get_timestamp("clusterTime").unwrap(), key, index, value: value.as_i64().unwrap() }
+}
+
+pub fn is_resumable_failure(failure: &Failure, is_aggregate: bool) -> bool {
+    failure.has_label("ResumableChangeStreamError")
+        || matches!(failure, Failure::NoReply | Failure::NotSent)
+        || failure.get_code() == Some(CURSOR_NOT_FOUND)
+        || (failure.is_transient() && is_aggregate)
 }
 
 impl Watcher<'_> {
@@ -93,10 +100,7 @@ impl Watcher<'_> {
         let cursor = match &result {
             Ok(reply) => reply.get_document("cursor").unwrap(),
             Err(failure) => {
-                let is_resumable = failure.has_label("ResumableChangeStreamError")
-                    || matches!(failure, Failure::NoReply | Failure::NotSent)
-                    || failure.get_code() == Some(CURSOR_NOT_FOUND)
-                    || (failure.is_transient() && self.cursor_id.is_none());
+                let is_resumable = is_resumable_failure(failure, self.cursor_id.is_none());
                 self.record.is_lost =
                     (has_loss || may_be_compacted || may_be_expired) && failure.get_code() == Some(HISTORY_LOST);
                 assert!(is_resumable || self.record.is_lost, "a change stream has failed with {failure:?}: {command}");

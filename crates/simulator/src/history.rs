@@ -146,6 +146,7 @@ pub struct ErasedMarker {
 pub struct History {
     pub erased_markers: Vec<ErasedMarker>,
     pub losses: Vec<Loss>,
+    pub feeds: Vec<crate::feed::FeedRecord>,
     pub databases: BTreeMap<String, DatabaseHistory>,
     /// How often each fault and each kind of result has occurred.
     pub counts: BTreeMap<String, u64>,

@@ -8,6 +8,7 @@ use crate::driver::{Driver, list_documents};
 use crate::erasure::check_erasure;
 use crate::executor::Simulation;
 use crate::faults::{Fault, draw_faults, inject_faults, list_spike_databases, prepare_region_removal};
+use crate::feed::{drain_feeds, follow_feed};
 use crate::history::DatabaseHistory;
 use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
@@ -114,6 +115,7 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     simulation.get_world().restart_lost_nodes();
     driver.close_connection();
     wait_for_recovery(&mut driver).await;
+    drain_feeds(&mut driver).await;
     let names = Vec::from_iter(simulation.history.borrow().databases.keys().cloned());
     for name in &names {
         verify_database(&mut driver, name).await;
@@ -180,6 +182,10 @@ fn start_data_clients(simulation: &Rc<Simulation>, names: &[String], end_time: u
         let region = if is_local { choose_home_region(simulation) } else { simulation.choose_value(&REGION_NAMES) };
         let client = Client::new(Driver::new(simulation, region, ROOT_USER), profile);
         simulation.spawn_task(client.run_until(names.to_vec(), end_time));
+    }
+    for _ in 0..simulation.choose_value(&[0, 0, 1, 2]) {
+        let driver = Driver::new(simulation, simulation.choose_value(&REGION_NAMES), ROOT_USER);
+        simulation.spawn_task(follow_feed(driver, end_time));
     }
     for name in names.iter().filter(|_| simulation.draw_bool(0.5)) {
         let forbids_compaction = simulation.draw_bool(0.7);

@@ -3,6 +3,7 @@
 use crate::change_stream::verify_streams;
 use crate::checker::check_database;
 use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer, list_documents};
+use crate::feed::check_feeds;
 use crate::history::{Exposure, Lists};
 use crate::layout::{ADDED_REGION, REGION_NAMES};
 use crate::network::MILLISECOND;
@@ -53,6 +54,9 @@ pub async fn verify_database(driver: &mut Driver, name: &str) {
     let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
     parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
     verify_streams(driver, name, &final_lists).await;
+    if let Err(problem) = check_feeds(&simulation.history.borrow(), name, &final_lists) {
+        panic!("feed of {name}: {problem}");
+    }
     let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
     if let Err(problem) =
         check_database(&simulation.history.borrow(), name, final_lists, retention, simulation.get_time())

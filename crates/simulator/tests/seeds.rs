@@ -20,6 +20,7 @@ const EXPECTED_EVENTS: &[&str] = &[
     "LateRetryAnswered",
     "SplitTransaction",
     "StreamVerified",
+    "FeedVerified",
     "Revoked",
     "Error462",
     "Error14031",
