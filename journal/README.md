@@ -67,6 +67,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Change streams
 
 - [The change history is rows of the watched database](streams/change-history.md): positions that survive moves, at no cost to other databases.
+- [The region feed is rows of each shard, merged by a front](streams/region-feed.md): small tokens, and order across moves without clocks.
 - [A shard stores a ceiling of its commit times](streams/commit-times.md): `operationTime` across failovers and moves with wrong clocks.
 
 ## Replication

@@ -88,6 +88,10 @@ class Pulsewell:
         with self.client.start_session() as session:
             return session.with_transaction(run_statements)
 
+    def set_reminder(self, user_id: str, habit: str, due_at: datetime.datetime) -> None:
+        reminders = self.get_user_database(user_id).reminders
+        reminders.replace_one({"_id": habit}, {"due_at": due_at}, upsert=True)
+
     def create_family(self, family_id: str, region: str) -> None:
         name = self.get_family_database(family_id).name
         self.client.admin.command("createDatabase", name, region=region, schema="pulsewell_family")

@@ -10,8 +10,9 @@ import pytest
 from pulsewell import Document, JournalReplica, Pulsewell
 from pymongo.database import Database
 from pymongo.errors import OperationFailure
+from reminder_queue import ReminderQueue
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 
 def get_day(day_of_month: int) -> datetime.date:
@@ -70,6 +71,34 @@ def test_append_concurrently_and_delete_account(application: Pulsewell) -> None:
     assert "user_cy" not in application.client.list_database_names()
     with pytest.raises(PermissionError):
         application.append_entry("cy", "lee", "text")
+
+
+def test_queue_the_due_reminders_of_each_region(application: Pulsewell) -> None:
+    def get_time(hour: int) -> datetime.datetime:
+        return datetime.datetime(2027, 1, 1, hour)
+
+    def follow_until(queue: ReminderQueue, expected_reminders: list[tuple[str, str]]) -> None:
+        changes = queue.follow_changes()
+
+        def has_expected_reminders() -> bool:
+            next(changes)
+            return queue.list_due_reminders(get_time(12)) == expected_reminders
+
+        wait_until(has_expected_reminders, f"the due reminders are {expected_reminders}")
+
+    for user_id in ("ivy", "jon"):
+        application.create_account(user_id, user_id, "us-east")
+    application.set_reminder("ivy", "swim", get_time(9))
+    first_queue, second_queue = (ReminderQueue(application.client, region) for region in ("us-east", "eu-west"))
+    follow_until(first_queue, [("ivy", "swim")])
+    follow_until(second_queue, [])
+    application.set_reminder("jon", "run", get_time(8))
+    application.set_reminder("jon", "read", get_time(20))
+    follow_until(first_queue, [("jon", "run"), ("ivy", "swim")])
+    application.relocate_user("ivy", "eu-west")
+    application.delete_account("jon")
+    follow_until(first_queue, [])
+    follow_until(second_queue, [("ivy", "swim")])
 
 
 def test_sync_a_journal_across_a_move_and_a_lost_history(application: Pulsewell) -> None:

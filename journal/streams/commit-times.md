@@ -30,3 +30,7 @@ captured. Such a commit now expires with the next one that has a plausible time.
 An outcome record has no time, and adding 8 bytes to each would cost every transaction. So the reply to a retried write does not advance
 the session's time. A retried commit and a mapper's commit must exceed the session's mark. Raising the commit to that mark would let any
 client set a shard's clock. Those replies have a counter that no commit gets instead, and a stream refuses it.
+
+The time of `hello` or `ping` is still a front's clock, and a stream takes it literally. Nothing was built, because no option is both sound
+and compatible. Refusing it breaks the usual way to obtain a start time. Starting earlier by a bound is unsound, since one clock's error has
+none. Subtracting the front's lead over the leader fails when the time comes from another front, or precedes a failover.
