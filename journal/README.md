@@ -37,6 +37,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
 - [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
+- [Leaving a front that is cut off](front/cut-off-front.md): which error makes a driver change fronts.
 - [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.

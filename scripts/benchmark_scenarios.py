@@ -11,6 +11,7 @@ import math
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -29,6 +30,8 @@ BURST_DURATION_S = 20
 RECOVERY_DURATION_S = 10
 READY_TIMEOUT_S = 120
 MOVES_PER_MINUTE = 5000
+FRONT_ISOLATION_DURATION_S = 15
+PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "tests/support/programs"
 
 Report = dict[str, Any]
 
@@ -203,6 +206,25 @@ def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
     ]
 
 
+def measure_front_isolation(program: list[str], benchmark: Benchmark) -> list[Figure]:
+    """`program` starts a stock driver, because the generator does not select fronts as one does."""
+    binary, directory, database_name = benchmark.arguments.binary, benchmark.directory, f"isolation_{time.time_ns()}"
+    uri = json.loads(Path(directory, "cluster.json").read_text())["regions"]["us-east"]["uri"]
+    front_name = next(node["name"] for node in list_nodes(directory) if node["role"] == "front")
+    run_command = partial(subprocess.run, stdout=subprocess.DEVNULL, check=True)
+    run_command([binary, "create-database", database_name, "--region", "us-east", "--uri", uri])
+    with subprocess.Popen([*program, uri, database_name], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as driver:
+        if driver.stdout is None or not driver.stdout.readline():
+            raise SystemExit(f"`{' '.join(program)}` exited with status {driver.wait()}")
+        run_command([binary, "cluster", "isolate", front_name, "--dir", directory])
+        time.sleep(FRONT_ISOLATION_DURATION_S)
+        outcome_counts: dict[str, int] = json.loads(driver.communicate()[0])
+    run_command([binary, "cluster", "heal", "--dir", directory])
+    wait_until(lambda: all(map(is_node_ready, list_nodes(directory))), "all nodes are ready")
+    failed_fraction = 1 - outcome_counts.get("ok", 0) / sum(outcome_counts.values())
+    return [Figure("failed_percent", 100 * failed_fraction, maximum=1)]
+
+
 def measure_overload(benchmark: Benchmark) -> list[Figure]:
     saturation = benchmark.run_load(f"--seconds {benchmark.arguments.seconds}")["series"]["steady"][
         "commits_per_second"
@@ -257,6 +279,10 @@ SCENARIOS: dict[str, Callable[[Benchmark], list[Figure]]] = {
     "steady": measure_steady_load,
     **{fault: partial(measure_store_fault, fault) for fault in ("kill", "pause", "isolate")},
     "rolling_restart": measure_rolling_restart,
+    "isolate_front_node": partial(measure_front_isolation, ["node", f"{PROGRAM_DIRECTORY}/paced_requests.js"]),
+    "isolate_front_pymongo": partial(
+        measure_front_isolation, [sys.executable, f"{PROGRAM_DIRECTORY}/paced_requests.py"]
+    ),
     "overload": measure_overload,
     **{variant: partial(measure_journal, variant) for variant in ("append", "read_append", "rmw")},
     "append_alone": measure_journal_alone,

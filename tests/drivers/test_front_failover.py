@@ -1,15 +1,21 @@
 """Drivers and the command line leave a front that is cut off or silent."""
 
+import json
 import subprocess
+import sys
+import time
 from collections.abc import Iterator
 
 import pytest
 from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error
-from harness import BINARY_PATH, Client, Cluster, run_cluster, wait_until
+from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Client, Cluster, run_cluster, wait_until
 
 HOST_UNREACHABLE, UNAVAILABLE_CODE, UNAVAILABLE_EXIT_CODE = 6, 133, 3
+PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "tests/support/programs"
+# Longer than a front holds its requests, and than the drivers' default interval between two checks of a front.
+ISOLATION_DURATION_S = 12
 
 
 @pytest.fixture
@@ -38,6 +44,25 @@ def test_driver_prefers_a_front_that_is_not_cut_off(cluster: Cluster) -> None:
     wait_until(lambda: count_failed_reads(client, name, 50) == 0, "the driver uses only the other front", timeout_s=40)
     with expect_error(UNAVAILABLE_CODE):
         single_front_client[name].entries.find_one()
+
+
+@pytest.mark.parametrize("program", ["paced_requests.js", "paced_requests.py"])
+def test_driver_with_default_settings_leaves_a_cut_off_front(cluster: Cluster, program: str) -> None:
+    database = cluster.create_database()
+    interpreter = "node" if program.endswith(".js") else sys.executable
+    command = [interpreter, str(PROGRAM_DIRECTORY / program), cluster.get_uri(), database.name]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None and process.stdout.readline() == "ready\n"
+        cluster.isolate_target(cluster.list_nodes("front")[0].name)
+        time.sleep(ISOLATION_DURATION_S)
+        outcome_counts = json.loads(process.communicate()[0])
+    request_count = sum(outcome_counts.values())
+    assert outcome_counts["ok"] > 0.99 * request_count, outcome_counts
+    # Only a write that was in flight may fail, with an unknown outcome.
+    assert set(outcome_counts) <= {"ok", str(HOST_UNREACHABLE)}, outcome_counts
+    written_count = cluster.connect_client(front_index=1)[database.name].entries.count_documents({})
+    write_count = sum(index % 3 > 0 for index in range(request_count))
+    assert written_count >= write_count - (request_count - outcome_counts["ok"])
 
 
 def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster) -> None:

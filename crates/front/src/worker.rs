@@ -2,6 +2,7 @@
 //! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
 
 pub mod continuation;
+mod isolation;
 mod session_checks;
 mod shutdown;
 
@@ -130,6 +131,7 @@ pub struct FrontWorker {
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
+    pub(crate) isolation: isolation::IsolationMonitor,
     pub(crate) reply_encoder: ReplyEncoder,
     pub(crate) metrics: FrontMetrics,
 }
@@ -161,6 +163,7 @@ impl FrontWorker {
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
+            isolation: Default::default(),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,
@@ -340,6 +343,7 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
+        self.isolation.update_state(&self.router, self.shared.settings.region, now);
         let has_progressed = self.handle_completions(context);
         self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);

@@ -321,7 +321,8 @@ impl FrontWorker {
         match handler {
             Handler::Public(run_command) => {
                 let fields = run_command(self, context, request, &command)?;
-                if is_hello(name) && request.serial > 1 && !self.directory.has_revocation_proof(self.now) {
+                let lacks_proof = request.serial > 1 && !self.directory.has_revocation_proof(self.now);
+                if is_hello(name) && (lacks_proof || self.isolation.is_isolated()) {
                     let request = *request;
                     self.continuations.await_time(self.now + UNAVAILABLE_HEARTBEAT_DELAY, move |worker, context| {
                         worker.send_success(context, &request, fields);
