@@ -17,6 +17,10 @@ A front that reaches no store answered 133, which no driver retries. It delayed 
 `hello` is now also delayed from the moment at which no region answers, and on a new connection too. Otherwise the repeated `hello` would
 make the front eligible again at once.
 
+**Wrong first design.** Retryable writes got 91 too. If a retry has `NoWritesPerformed`, a driver reports the first attempt's error, so a
+PyMongo program with one front saw `NotPrimaryError` instead of the documented 133. The revocation test found that. A write needs no other
+code, only the label. And once the proof has expired the front sends no 91, because the new login could fail with another error.
+
 ## Measurements
 
 One of two fronts was cut off from a driver with default settings that starts 100 requests per second: reads, inserts and transactions.

@@ -343,7 +343,8 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
-        self.isolation.update_state(&self.router, self.shared.settings.region, now);
+        let has_proof = self.directory.has_revocation_proof(now);
+        self.isolation.update_state(&self.router, self.shared.settings.region, has_proof, now);
         let has_progressed = self.handle_completions(context);
         self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);

@@ -240,7 +240,7 @@ impl FrontWorker {
         let Some(connection) = self.find_connection(request) else { return };
         let (user, is_revoked) = (connection.get_session_user().cloned(), matches!(connection.login, Login::Revoked));
         let open_time = connection.open_time;
-        let failure = self.isolation.redirect_failure(failure, request.kind, open_time);
+        let failure = self.isolation.redirect_failure(failure, request, open_time);
         let mut request = *request;
         if let (None, Some(number), Some(user)) = (request.transaction, request.role.get_transaction(), &user)
             && request.kind != RequestKind::TransactionEnd
