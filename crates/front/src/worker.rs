@@ -17,6 +17,7 @@ use crate::data::cursors::CursorTable;
 use crate::data::forwarding::CallOutcome;
 use crate::data::operation::Operation;
 use crate::data::quarantine::Quarantine;
+use crate::data::route_queries::RouteQueries;
 use crate::fair_pool::FairPool;
 use crate::metrics::FrontMetrics;
 use crate::quota::Quota;
@@ -35,7 +36,7 @@ use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::worker::{ConnectionId, Context, Event, Worker, WorkerStatus};
 use hearthdb_routing::{CallOptions, Router};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use session_checks::SessionWaiter;
 use shutdown::Shutdown;
 use std::sync::atomic::AtomicI32;
@@ -113,6 +114,7 @@ pub struct FrontWorker {
     pub(crate) start_time: Instant,
     pub(crate) router: Router<CallOwner>,
     pub(crate) directory: DirectoryClient,
+    pub(crate) route_queries: RouteQueries,
     pub(crate) sessions: SessionTable,
     pub(crate) coordinator: SessionCoordinator<SessionWaiter>,
     /// The `Statement::copy_token` of each staged database.
@@ -120,6 +122,8 @@ pub struct FrontWorker {
     /// The idle sessions under which writes without a `txnNumber` are sent.
     pub(crate) internal_sessions: Vec<TransactionId>,
     pub(crate) connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// Connections that have had buffered input since the last maintenance.
+    pub(crate) buffering_connections: FxHashSet<ConnectionId>,
     /// Connections that have buffered input and no request in progress.
     pub(crate) resumable_connections: Vec<ConnectionId>,
     /// Connections whose next message waits for `request_memory`.
@@ -150,11 +154,13 @@ impl FrontWorker {
             router,
             directory: DirectoryClient::new(settings.region, settings.topology.clone(), context.generate_random())
                 .with_route_cache(shared.routes.clone()),
+            route_queries: RouteQueries::new(settings.region, context.generate_random()),
             sessions: SessionTable::new(shared.sessions.clone(), shared.lease_revocations.clone(), settings),
             coordinator: SessionCoordinator::new(settings.region, front_id, context),
             copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
+            buffering_connections: FxHashSet::default(),
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
             logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
@@ -198,6 +204,8 @@ impl FrontWorker {
                     }
                     CallOwner::Continuation(continuation) => continuation(self, context, completion.result),
                 }
+            } else if let Some((operation, route)) = self.route_queries.poll_result() {
+                self.follow_route(context, operation, route);
             } else if !self.resume_session_waiter(context) {
                 return has_progressed;
             }
@@ -252,11 +260,14 @@ impl FrontWorker {
 
     fn run_maintenance(&mut self, context: &mut dyn Context) {
         let now = self.now;
+        self.buffering_connections
+            .retain(|id| self.connections.get(id).is_some_and(|connection| !connection.input.is_empty()));
         for (id, reason) in crate::connection::eviction::select_evicted_connections(
             now,
             &self.shared,
             self.logins.get_limit(),
             &self.connections,
+            &self.buffering_connections,
         ) {
             self.close_connection(context, id, reason);
         }
@@ -290,6 +301,9 @@ impl Worker for FrontWorker {
             Event::Message { from, message: Message::Session(message) } => {
                 let (coordinator, mut environment) = self.borrow_coordinator(context);
                 coordinator.handle_message(&mut environment, from, message);
+            }
+            Event::Message { message: Message::RouteReply(reply), .. } => {
+                self.route_queries.handle_reply(&mut self.directory, reply);
             }
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
@@ -345,6 +359,8 @@ impl Worker for FrontWorker {
         });
         let has_proof = self.directory.has_revocation_proof(now);
         self.isolation.update_state(&self.router, self.shared.settings.region, has_proof, now);
+        let region_map = self.router.get_region_map(self.shared.settings.region);
+        let query_deadline = self.route_queries.flush_queries(context, region_map, now);
         let has_progressed = self.handle_completions(context);
         self.metrics.publish_counts();
         let (coordinator, mut environment) = self.borrow_coordinator(context);
@@ -357,6 +373,7 @@ impl Worker for FrontWorker {
             self.continuations.get_next_deadline(),
             self.admission.get_deadline(),
             session_deadline,
+            query_deadline,
             needs_control.then_some(self.next_control_time),
         ]
         .into_iter()

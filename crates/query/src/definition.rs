@@ -1,10 +1,11 @@
 //! Changes a collection's definition, and brings its rows in line.
 
-use hearthdb_document::Result;
+use hearthdb_document::{Document, Result, is_text_index};
 
 use crate::keyspace::StepBudget;
 use crate::metadata::{CollectionRecord, IndexRecord, select_collation};
 use crate::statement::Statement;
+use crate::view::build_view_error;
 use crate::writer::{Bypasses, CollectionWriter};
 
 /// Includes the primary index.
@@ -28,6 +29,14 @@ pub(crate) fn check_index_count(record: &CollectionRecord) -> Result<()> {
     if record.indexes.len() >= MAX_INDEXES_PER_COLLECTION {
         fail!(CannotCreateIndex, "collection {:?} can have at most {MAX_INDEXES_PER_COLLECTION} indexes", record.name);
     }
+    let mut text_indexes = record.indexes.iter().filter(|index| is_text_index(Document::new(&index.specification)));
+    if let (Some(first), Some(second)) = (text_indexes.next(), text_indexes.next()) {
+        let (name, first, second) = (&record.name, first.get_name(), second.get_name());
+        fail!(
+            IndexOptionsConflict,
+            "collection {name:?} can have only one text index, but would have {first:?} and {second:?}"
+        );
+    }
     Ok(())
 }
 
@@ -49,6 +58,7 @@ impl Statement<'_> {
                 }
             }
         }
+        self.check_view_definition(&record)?;
         self.environment.charge_work(100 * metadata.get_records().len())?;
         let built_ids: Vec<_> = record.indexes.iter().map(|index| index.id).collect();
         let ids = std::iter::once(&mut record.id).chain(record.indexes.iter_mut().map(|index| &mut index.id));
@@ -102,9 +112,10 @@ impl Statement<'_> {
             self.define_collection(CollectionRecord::new(collection_name))?;
             metadata = self.get_metadata();
         }
-        function(&CollectionWriter {
-            bypasses,
-            ..CollectionWriter::new(self, metadata.require_collection(collection_name)?)
-        })
+        let collection = metadata.require_collection(collection_name)?;
+        if collection.is_view {
+            return Err(build_view_error(collection_name));
+        }
+        function(&CollectionWriter { bypasses, ..CollectionWriter::new(self, collection) })
     }
 }

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use hearthdb_document::{Document, Value};
 
-use crate::commands::get_command_name;
+use crate::commands::{find_output_stage, get_command_name};
 use crate::metadata::Collection;
 use crate::planner::{Order, Plan};
 
@@ -39,7 +39,7 @@ pub struct CommandProperties {
     pub ignores_size_limit: bool,
 }
 
-/// Reads only the command's name.
+/// Reads only the command's name, and the stages of an `aggregate`.
 #[inline]
 pub fn get_command_properties(command: &[u8]) -> CommandProperties {
     let name = get_command_name(Document::new(command));
@@ -47,7 +47,8 @@ pub fn get_command_properties(command: &[u8]) -> CommandProperties {
         continues_cursor: name == b"getMore",
         is_idempotent: matches!(name, b"create" | b"createIndexes" | b"restoreCollection"),
         ignores_size_limit: name == b"restoreCollection",
-        stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify"),
+        stores_documents: matches!(name, b"insert" | b"update" | b"findAndModify" | b"findandmodify")
+            || (name == b"aggregate" && find_output_stage(Document::new(command)).is_some()),
         runs_in_steps: matches!(name, b"createIndexes" | b"compact" | b"restoreCollection"),
     }
 }
@@ -154,7 +155,7 @@ fn write_shape(shape: &mut String, value: Value<'_>) {
     }
 }
 
-/// Formats as `COLLSCAN`, `IDHACK`, `EOF` or `IXSCAN { a: 1 }`, followed by `, SORT` if the plan sorts in memory.
+/// Formats as `COLLSCAN`, `IDHACK`, `EOF`, `TEXT`, `GEO_NEAR` or `IXSCAN { a: 1 }`, followed by `, SORT` if the plan sorts in memory.
 pub(crate) struct PlanSummary<'a> {
     pub collection: Option<&'a Collection<'a>>,
     pub plan: &'a Plan,
@@ -171,6 +172,8 @@ impl fmt::Display for PlanSummary<'_> {
         indexes.dedup_by_key(|index| index.id);
         let mut summary = String::new();
         match (&indexes[..], &self.plan.ranges[..]) {
+            _ if self.plan.distances.is_some() => summary.push_str("GEO_NEAR"),
+            _ if self.plan.text.is_some() => summary.push_str("TEXT"),
             _ if self.plan.is_collection_scan => summary.push_str("COLLSCAN"),
             ([index], [range]) if index.is_primary && range.end.is_none() => summary.push_str("IDHACK"),
             _ => {

@@ -7,10 +7,11 @@ use hearthdb_document::{
 
 use crate::description::PlanSummary;
 use crate::keyspace::Keyspace;
-use crate::metadata::{Collection, Index};
-use crate::planner::{Hint, Plan, Planner};
+use crate::metadata::{Collection, CollectionRecord, Index};
+use crate::planner::{Hint, Plan, Planner, find_text_index};
 use crate::scan::Scan;
 use crate::statement::Statement;
+use crate::view::{build_view_error, resolve_view};
 
 /// The unparsed options that select documents.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +36,8 @@ pub(crate) struct Source<'s, 'a> {
     pub collection: Option<&'s Collection<'s>>,
     pub scope: Scope<'s>,
     pub hint: Hint<'s>,
+    /// Below `usize::MAX`, a search by distance is planned in parts. That requires data that do not change meanwhile.
+    pub max_near_count: usize,
     pub ignores_order: bool,
 }
 
@@ -56,7 +59,12 @@ impl<'a> Query<'a> {
         if !self.hint.is_missing() {
             statement.environment.charge_work(collection.map_or(0, |collection| 100 * collection.indexes.len()))?;
         }
-        let hint = self.resolve_hint(collection)?;
+        let hint = match collection {
+            Some(view) if view.is_view => {
+                self.resolve_hint(metadata.find_collection(resolve_view(&metadata, view.record)?.0))?
+            }
+            _ => self.resolve_hint(collection)?,
+        };
         statement.environment.run_scoped(|| {
             let mut scope = statement.create_scope(&collation);
             let variables;
@@ -65,7 +73,14 @@ impl<'a> Query<'a> {
                 variables = scope.environment.run_with_seed(statement.variable_seed.get(), evaluate)?;
                 scope = Scope::new(scope.environment, scope.collation, &variables);
             }
-            function(&Source { statement, collection, scope, hint, ignores_order: self.ignores_order })
+            function(&Source {
+                statement,
+                collection,
+                scope,
+                hint,
+                max_near_count: usize::MAX,
+                ignores_order: self.ignores_order,
+            })
         })
     }
 
@@ -82,6 +97,9 @@ impl<'a> Query<'a> {
             }
             (Value::Document(_) | Value::String(_), None) => Ok(Hint::None),
             (Value::Document(_) | Value::String(_), Some(collection)) => match collection.find_indexes(hint)[..] {
+                [index] if !index.has_value_keys() => {
+                    fail!(BadValue, "a hint does not support the text or geospatial index {:?}", index.name)
+                }
                 [index] => Ok(Hint::Index(index)),
                 [] => fail!(BadValue, "hint provided does not correspond to an existing index: {hint}"),
                 _ => fail!(IndexNotFound, "the hint {hint} matches several indexes; use the index's name"),
@@ -96,8 +114,8 @@ impl<'a> Query<'a> {
             return Err(build_natural_order_error());
         }
         Ok(Selection {
-            filter: Filter::parse(self.filter, scope)?,
-            sort: KeyPattern::parse_sort(self.sort)?,
+            filter: Filter::parse_query(self.filter, scope)?,
+            sort: KeyPattern::parse_query_sort(self.sort)?,
             skip: self.skip,
             limit: if self.limit == 0 { usize::MAX } else { self.limit },
             required_fields: RequiredFields::default(),
@@ -117,7 +135,14 @@ impl<'s, 'a> Source<'s, 'a> {
         collection: Option<&'s Collection<'s>>,
         scope: &Scope<'s>,
     ) -> Self {
-        Self { statement, collection, scope: *scope, hint: Hint::None, ignores_order: false }
+        Self {
+            statement,
+            collection,
+            scope: *scope,
+            hint: Hint::None,
+            max_near_count: usize::MAX,
+            ignores_order: false,
+        }
     }
 
     #[inline]
@@ -150,8 +175,21 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline(always)]
     fn choose_plan(&self, selection: &Selection<'_>, keyspace: Option<&Keyspace<'a>>) -> Result<Plan> {
-        let Some(collection) = self.collection else { return Ok(Plan::default()) };
-        let planner = Planner { collection, selection, hint: self.hint, scope: &self.scope, keyspace };
+        let Some(collection) = self.collection else {
+            selection.filter.find_text_query().map(|_| find_text_index(None)).transpose()?;
+            return Ok(Plan::default());
+        };
+        if collection.is_view {
+            return Err(build_view_error(&collection.record.name));
+        }
+        let planner = Planner {
+            collection,
+            selection,
+            hint: self.hint,
+            scope: &self.scope,
+            max_near_count: self.max_near_count,
+            keyspace,
+        };
         self.scope.environment.run_scoped(|| planner.plan_selection())
     }
 
@@ -181,7 +219,8 @@ impl<'s, 'a> Source<'s, 'a> {
     /// Returns an index that has one entry for each document with `path`, ordered by that field, which may repeat.
     pub fn find_distinct_index(&self, path: &[u8]) -> Option<&'s Index<'s>> {
         self.collection?.indexes.iter().find(|index| {
-            index.pattern.fields[0].path == path
+            index.has_value_keys()
+                && index.pattern.fields[0].path == path
                 && !index.is_multikey_field(0)
                 && (!index.is_unique || index.pattern.fields.len() > 1)
                 && index.partial_filter.is_none()
@@ -190,7 +229,15 @@ impl<'s, 'a> Source<'s, 'a> {
     }
 
     pub fn read_documents(&self, selection: &Selection<'_>, sink: &mut DocumentSink<'_>) -> Result<()> {
-        self.plan_scan(selection)?.run(self, selection, usize::MAX, sink)
+        match self.find_view() {
+            Some(view) => self.read_view(view, selection, sink),
+            None => self.plan_scan(selection)?.run(self, selection, usize::MAX, sink),
+        }
+    }
+
+    #[inline]
+    pub fn find_view(&self) -> Option<&'s CollectionRecord> {
+        self.collection.filter(|collection| collection.is_view).map(|collection| collection.record)
     }
 }
 
@@ -209,6 +256,14 @@ impl CollectionReader for Statement<'_> {
     fn needs_full_scan(&self, collection_name: &str, selection: &Selection<'_>, scope: &Scope<'_>) -> Result<bool> {
         let metadata = self.get_metadata();
         let source = Source::without_hint(self, metadata.find_collection(collection_name), scope);
-        Ok(source.choose_plan(selection, None)?.is_collection_scan)
+        let needs_full_scan = |source: &Source<'_, '_>, selection: &Selection<'_>| {
+            Ok(source.choose_plan(selection, None)?.is_collection_scan)
+        };
+        match source.find_view() {
+            Some(view) => {
+                source.with_view_pipeline(view, selection, |source, selection, _| needs_full_scan(source, selection))
+            }
+            None => needs_full_scan(&source, selection),
+        }
     }
 }

@@ -89,6 +89,7 @@ impl TestStore {
             memory: StoreMemory::new(1 << 30),
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
+            route_view: Default::default(),
             map_cache: Default::default(),
             placement: Default::default(),
             log: Default::default(),
