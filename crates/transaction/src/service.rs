@@ -398,9 +398,6 @@ impl ShardService for DataService {
 
     fn handle_timer(&mut self, context: &mut dyn LeaderContext) {
         let now = context.get_time();
-        if self.state.commit_clock.get_latest_time() == Default::default() {
-            self.state.commit_clock.record_earlier_commits(context.get_unix_time_ms());
-        }
         self.fire_database_timers(context, now);
         if let Some(time) = self.summaries.remove_expired(now) {
             context.set_timer(time);
@@ -410,7 +407,8 @@ impl ShardService for DataService {
         }
         self.sweep.handle_timer(context, self.resources.0.limits.purge_period);
         let due_visit = self.sweep.take_due_visit(context);
-        self.visit_databases(context, due_visit);
+        let backlog_visits = self.sweep.take_backlog_visits(context);
+        self.visit_databases(context, due_visit.into_iter().chain(backlog_visits));
         if self.state.is_draining {
             self.check_drain(context);
         }

@@ -102,10 +102,16 @@ impl DocumentExpiry {
 }
 
 impl ServingCopy {
-    /// Precedes the end of the database's own timer.
+    /// Precedes the end of the database's own timer. An earlier visit that is still to come schedules the next one, so
+    /// a database whose expiry keeps being extended has one visit and not one per extension.
     pub fn schedule_expiry_visit(&mut self, shard: &mut Shard<'_>, sweep: &mut Sweep) {
         let next_time_ms = self.expiry.forecast.as_ref().and_then(|forecast| forecast.time_ms);
-        if let Some(time_ms) = next_time_ms.filter(|_| next_time_ms != self.expiry.visit_time_ms)
+        let is_covered = |time_ms: i64| {
+            self.expiry.visit_time_ms.is_some_and(|visit_ms| {
+                visit_ms == time_ms || (visit_ms < time_ms && shard.context.get_expiry_time_ms() < visit_ms)
+            })
+        };
+        if let Some(time_ms) = next_time_ms.filter(|time_ms| !is_covered(*time_ms))
             && sweep.schedule_visit(shard.context, shard.database, time_ms, shard.resources.limits.purge_period)
         {
             self.expiry.visit_time_ms = next_time_ms;
@@ -161,7 +167,7 @@ impl ServingCopy {
         hint: &SchemaHint,
         progress: &mut Progress,
     ) -> Result<Option<DataResponse>, Blocked> {
-        self.refresh_forecast(shard);
+        self.refresh_forecast(shard)?;
         let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
         // A write runs on the newest state.
@@ -275,8 +281,7 @@ impl ServingCopy {
 
     /// Requests a step if it may delete a document without another confirmation, and returns whether it did.
     pub(super) fn request_confirmed_expiry(&mut self, shard: &mut Shard<'_>) -> bool {
-        self.refresh_forecast(shard);
-        if !self.has_expiry_work(shard.context.get_expiry_time_ms()) {
+        if self.refresh_forecast(shard).is_ok() && !self.has_expiry_work(shard.context.get_expiry_time_ms()) {
             return false;
         }
         self.executor.add_maintenance(Maintenance::Continue);
@@ -286,14 +291,15 @@ impl ServingCopy {
         true
     }
 
-    /// If the forecast needs the disk or much time, it stays unknown until a maintenance step reports it.
-    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) {
+    /// If the forecast needs much time or many disk reads, it stays unknown until a maintenance step reports it.
+    fn refresh_forecast(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         if self.expiry.forecast.is_none() {
             let view = self.get_newest_view(shard);
-            self.expiry.forecast = self.executor.read_inline(shard, &view, hearthdb_query::forecast_expiry);
+            self.expiry.forecast = self.executor.poll_inline(shard, &view, hearthdb_query::forecast_expiry)?;
             if self.schema.get_ttl_base_version() > 0 {
                 self.expiry.forecast.iter_mut().for_each(ExpiryForecast::assign_all_to_schema);
             }
         }
+        Ok(())
     }
 }
