@@ -2,6 +2,7 @@
 //! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
 
 pub mod continuation;
+mod isolation;
 mod session_checks;
 mod shutdown;
 
@@ -134,6 +135,7 @@ pub struct FrontWorker {
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
+    pub(crate) isolation: isolation::IsolationMonitor,
     pub(crate) reply_encoder: ReplyEncoder,
     pub(crate) metrics: FrontMetrics,
 }
@@ -167,6 +169,7 @@ impl FrontWorker {
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
+            isolation: Default::default(),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,
@@ -354,6 +357,8 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
+        let has_proof = self.directory.has_revocation_proof(now);
+        self.isolation.update_state(&self.router, self.shared.settings.region, has_proof, now);
         let region_map = self.router.get_region_map(self.shared.settings.region);
         let query_deadline = self.route_queries.flush_queries(context, region_map, now);
         let has_progressed = self.handle_completions(context);
