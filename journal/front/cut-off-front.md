@@ -36,5 +36,6 @@ front with fewer operations in progress, and the held requests count as such.
 
 ## What remains
 
-The requests that reach the front first wait about 5 s, because it cannot distinguish its isolation from a restart of all stores. A write that
-is not retryable still gets 133 or 6.
+The requests that reach the front first wait for the 1.6 s in which it finds the region unreachable. They first waited 5 s, the time that a restart
+of all stores may take. But a restart resets connections and a partition does not, so without a reset only the retry is held. A driver
+with retries disabled therefore fails after 1.6 s instead of 5 s if all stores are paused. A write that is not retryable still gets 133 or 6.

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymongo.errors import OperationFailure
@@ -16,6 +17,8 @@ HOST_UNREACHABLE, UNAVAILABLE_CODE, UNAVAILABLE_EXIT_CODE = 6, 133, 3
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "tests/support/programs"
 # Longer than a front holds its requests, and than the drivers' default interval between two checks of a front.
 ISOLATION_DURATION_S = 12
+# Between the detection of an outage and the end of the wait for a restart.
+PAUSE_DURATION_S = 3
 
 
 @pytest.fixture
@@ -97,3 +100,28 @@ def test_command_line_fails_if_its_front_stops_answering(cluster: Cluster) -> No
         finally:
             process.kill()
             cluster.resume_node(front.name)
+
+
+def test_single_front_serves_requests_through_a_pause_of_all_stores(cluster: Cluster) -> None:
+    """The front redirects the first attempts, and must hold their retries."""
+    name = cluster.create_database().name
+    entries = cluster.connect_client(front_index=0)[name].entries
+    entries.insert_one({"_id": 0})
+
+    def run_transaction() -> None:
+        with entries.database.client.start_session() as session:
+            session.with_transaction(lambda session: entries.insert_one({"_id": 2}, session=session))
+
+    stores = cluster.list_nodes("store")
+    for store in stores:
+        cluster.pause_node(store.name)
+    with ThreadPoolExecutor() as executor:
+        requests = [
+            executor.submit(request)
+            for request in (entries.find_one, lambda: entries.insert_one({"_id": 1}), run_transaction)
+        ]
+        time.sleep(PAUSE_DURATION_S)
+        for store in stores:
+            cluster.resume_node(store.name)
+    assert [request.exception() for request in requests] == [None] * 3
+    assert entries.count_documents({}) == 3

@@ -73,6 +73,7 @@ pub struct SharedState {
     pub(crate) slow_log_limiter: SlowLogLimiter,
     pub(crate) listing_schedule: ListingSchedule,
     pub(crate) fail_point: Mutex<FailPoint>,
+    redirection: Arc<Mutex<isolation::Redirection>>,
 }
 
 impl SharedState {
@@ -94,6 +95,7 @@ impl SharedState {
             slow_log_limiter: SlowLogLimiter::default(),
             listing_schedule: ListingSchedule::default(),
             fail_point: Mutex::default(),
+            redirection: Arc::default(),
             settings,
         })
     }
@@ -169,7 +171,7 @@ impl FrontWorker {
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
-            isolation: Default::default(),
+            isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,
@@ -308,7 +310,10 @@ impl Worker for FrontWorker {
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
-            Event::PeerDisconnected(node) => self.router.handle_peer_disconnected(context, node),
+            Event::PeerDisconnected(node) => {
+                self.isolation.record_reset(self.now);
+                self.router.handle_peer_disconnected(context, node)
+            }
             Event::JobCompleted { job, output } => self.resume_job(context, job, output),
             Event::ShutdownRequested => self.start_shutdown(),
         }

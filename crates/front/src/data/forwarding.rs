@@ -464,7 +464,8 @@ impl FrontWorker {
         {
             return self.fail_operation(context, &operation, failure);
         }
-        let should_resend = operation.get_schema_hint().is_some() && self.should_await_restart(route.home.shard.region);
+        let should_resend =
+            operation.get_schema_hint().is_some() && self.should_await_restart(&operation, route.home.shard.region);
         self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
             Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
                 worker.handle_route(context, operation, result);
@@ -477,8 +478,11 @@ impl FrontWorker {
     }
 
     /// The front's own region falls silent through a restart more often than through a partition.
-    pub(crate) fn should_await_restart(&self, region: RegionId) -> bool {
-        region == self.shared.settings.region && self.router.may_region_be_restarting(region)
+    fn should_await_restart(&self, operation: &Operation, region: RegionId) -> bool {
+        let connection = self.connections.get(&operation.request.connection);
+        region == self.shared.settings.region
+            && self.router.may_region_be_restarting(region)
+            && !connection.is_some_and(|connection| self.isolation.take_early_redirect(operation, connection.open_time))
     }
 
     fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {

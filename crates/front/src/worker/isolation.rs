@@ -7,57 +7,127 @@
 //! - A driver retries a write by its label, and prefers another front for that.
 //! - Other requests need another code. `ShutdownInProgress` also makes the driver close its connections and repeat
 //!   `hello`, whose delay keeps it away. The retry needs a new connection, and those get 133.
+//!
+//! Stores that restart reset their connections. After a reset the front holds all requests while the region may be
+//! restarting. Without one it redirects them as soon as no region is reachable, and holds only the retries.
 
 use crate::connection::reply::ClientRequest;
+use crate::data::operation::Operation;
 use crate::failure::{Failure, RESUMABLE_CHANGE_STREAM_ERROR, RequestKind};
 use crate::worker::CallOwner;
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_document::ErrorCode;
+use hearthdb_protocol::data::{DataOperation, TransactionId};
 use hearthdb_routing::Router;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use std::sync::Arc;
+use std::time::Duration;
 
+/// Longer than a router takes to find a region unreachable. An older reset has not caused the outage.
+const MAX_RESET_AGE: Duration = Duration::from_secs(3);
+
+/// What the workers of one front share while any of them redirects, because a retry can arrive at any worker.
 #[derive(Default)]
+pub struct Redirection {
+    worker_count: usize,
+    /// A connection that was opened later may carry a retry.
+    start_time: Instant,
+    /// The writes that were redirected instead of held. Grows only while the region may be restarting.
+    redirected_writes: FxHashSet<TransactionId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Connected,
+    /// No region is reachable, and a reset suggests that the stores are restarting.
+    AwaitingRestart,
+    Redirecting,
+}
+
 pub struct IsolationMonitor {
-    is_isolated: bool,
-    /// The last time at which a region was reachable, or requests still waited for the own region to restart.
-    last_serving_time: Instant,
+    state: State,
+    redirection: Arc<Mutex<Redirection>>,
+    last_reset_time: Option<Instant>,
     /// The last time with a revocation proof. A later request keeps its connection, because a new login may fail.
     last_proof_time: Instant,
 }
 
 impl IsolationMonitor {
+    pub fn new(redirection: Arc<Mutex<Redirection>>) -> Self {
+        Self { state: State::Connected, redirection, last_reset_time: None, last_proof_time: Instant::default() }
+    }
+
+    pub fn record_reset(&mut self, now: Instant) {
+        self.last_reset_time = Some(now);
+    }
+
     pub fn update_state(&mut self, router: &Router<CallOwner>, own_region: RegionId, has_proof: bool, now: Instant) {
-        let regions = &router.get_topology().regions;
-        self.is_isolated = !regions.is_empty() && !regions.iter().any(|region| router.is_region_reachable(region.id));
-        if !self.is_isolated || router.may_region_be_restarting(own_region) {
-            self.last_serving_time = now;
-        }
         if has_proof {
             self.last_proof_time = now;
+        }
+        let regions = &router.get_topology().regions;
+        let state = match self.state {
+            _ if regions.is_empty() || regions.iter().any(|region| router.is_region_reachable(region.id)) => {
+                State::Connected
+            }
+            _ if !router.may_region_be_restarting(own_region) => State::Redirecting,
+            State::Connected if self.last_reset_time.is_some_and(|time| now - time < MAX_RESET_AGE) => {
+                State::AwaitingRestart
+            }
+            State::Connected => State::Redirecting,
+            state => state,
+        };
+        let was_redirecting = std::mem::replace(&mut self.state, state) == State::Redirecting;
+        if was_redirecting != (state == State::Redirecting) {
+            let mut redirection = self.redirection.lock();
+            match (was_redirecting, redirection.worker_count) {
+                (false, 0) => (redirection.worker_count, redirection.start_time) = (1, now),
+                (false, _) => redirection.worker_count += 1,
+                (true, 1) => *redirection = Redirection::default(),
+                (true, _) => redirection.worker_count -= 1,
+            }
         }
     }
 
     pub fn is_isolated(&self) -> bool {
-        self.is_isolated
+        self.state != State::Connected
+    }
+
+    /// Returns whether `operation` should fail at once, for its driver to retry it, instead of waiting for a restart of the
+    /// stores. That holds for one attempt of an operation. `open_time` is that of the request's connection.
+    pub fn take_early_redirect(&self, operation: &Operation, open_time: Instant) -> bool {
+        match (operation.request.kind, &operation.action) {
+            _ if self.state != State::Redirecting => false,
+            (RequestKind::RetryableWrite, DataOperation::Write { id, .. }) => {
+                self.redirection.lock().redirected_writes.insert(*id)
+            }
+            _ => self.should_report_shutdown(&operation.request, open_time),
+        }
+    }
+
+    fn should_report_shutdown(&self, request: &ClientRequest, open_time: Instant) -> bool {
+        matches!(request.kind, RequestKind::Read | RequestKind::FirstStatement { .. })
+            && request.arrival_time <= self.last_proof_time
+            && open_time <= self.redirection.lock().start_time
     }
 
     /// Returns the error to send instead of `failure`. `open_time` is that of the request's connection.
     pub fn redirect_failure(&self, failure: Failure, request: &ClientRequest, open_time: Instant) -> Failure {
-        if !self.is_isolated
+        if self.state != State::Redirecting
             || failure.error.code != ErrorCode::FailedToSatisfyReadPreference
             || failure.labels.contains(&RESUMABLE_CHANGE_STREAM_ERROR)
         {
             return failure;
         }
         let mut redirect = Failure::for_shutdown(request.kind);
-        match request.kind {
-            RequestKind::RetryableWrite => Failure { labels: redirect.labels, ..failure },
-            RequestKind::Read | RequestKind::FirstStatement { .. }
-                if open_time <= self.last_serving_time && request.arrival_time <= self.last_proof_time =>
-            {
-                redirect.error.message = format!("this front reaches no region: {}", failure.error.message);
-                redirect
-            }
-            _ => failure,
+        if request.kind == RequestKind::RetryableWrite {
+            Failure { labels: redirect.labels, ..failure }
+        } else if self.should_report_shutdown(request, open_time) {
+            redirect.error.message = format!("this front reaches no region: {}", failure.error.message);
+            redirect
+        } else {
+            failure
         }
     }
 }
