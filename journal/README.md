@@ -14,7 +14,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Staged commits](transactions/staged-commits.md): large commits enter the log in parts.
 - [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
 - [The cost of a request at the leader](transactions/request-cost.md): summaries of idle databases, prefetching, and what was not worth building.
-- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop was built, measured and reverted.
+- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop, in place of one per front thread and shard.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions

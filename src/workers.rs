@@ -58,6 +58,7 @@ pub fn create_store_factory(
         cluster_id: require_value("cluster_id", &config.cluster_id)?.clone(),
         worker_count: worker_count.get(),
         limits: config.limits.clone(),
+        admission: config.front.build_admission_settings(),
         storage,
         memory: hearthdb_store::StoreMemory::new(config.storage.memory_budget_bytes),
         unwritten_bytes: Arc::default(),

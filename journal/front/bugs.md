@@ -199,7 +199,7 @@ placement is unreachable (`maintenance.joined_stores_at_new_addresses`).
 - **Fix:** The queue grows until admitting it would take 3 s at the measured rate. Only then does the limit of 50 ms
   apply, until a second passes without a refusal. The share of concurrent databases now follows the admitted rate of the
   others: with their arrival rate, a first version gave them too much.
-- **Tests:** `queue_a_short_burst_without_refusals` in `crates/front/src/admission/tests.rs`.
+- **Tests:** `queue_a_short_burst_without_refusals` in `crates/admission/src/tests.rs`.
 - **Cost:** At the start of a lasting overload, requests wait up to about 3 s. Closed-loop clients above the capacity
   wait instead of being refused.
 - **Later:** The simulator's load spikes then caused no 462, and its coverage check failed. The wait became the setting

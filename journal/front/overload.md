@@ -58,7 +58,7 @@ target and refused transactions while the stores were far from saturated. Commit
 
 ### In the model
 
-`crates/front/src/admission/tests.rs` runs the controller against one modelled event loop in virtual time. It asserts:
+`crates/admission/src/tests.rs` runs the controller against one modelled event loop in virtual time. It asserts:
 
 | Scenario | Result |
 | --- | --- |

@@ -1,9 +1,11 @@
 //! The configuration of a front.
 
+use hearthdb_admission::AdmissionSettings;
 use hearthdb_base::RegionId;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::Topology;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct FrontSettings {
@@ -50,8 +52,20 @@ pub struct FrontOptions {
     pub enable_test_commands: bool,
 }
 
+impl FrontOptions {
+    /// Stores use these too.
+    pub fn build_admission_settings(&self) -> AdmissionSettings {
+        AdmissionSettings {
+            overload_target: Duration::from_millis(self.overload_target_delay_ms),
+            fairness_target: Duration::from_micros(self.fairness_target_delay_us),
+            max_burst_wait: Duration::from_millis(self.max_burst_wait_ms.into()),
+        }
+    }
+}
+
 impl Default for FrontOptions {
     fn default() -> Self {
+        let admission = AdmissionSettings::default();
         Self {
             max_connections: 65_536,
             max_sessions: 1_000_000,
@@ -61,9 +75,9 @@ impl Default for FrontOptions {
             message_timeout_ms: 60_000,
             request_timeout_ms: 30_000,
             slow_request_threshold_ms: 100,
-            overload_target_delay_ms: 3,
-            max_burst_wait_ms: 3000,
-            fairness_target_delay_us: 500,
+            overload_target_delay_ms: admission.overload_target.as_millis() as u64,
+            max_burst_wait_ms: admission.max_burst_wait.as_millis() as u16,
+            fairness_target_delay_us: admission.fairness_target.as_micros() as u64,
             scram_iteration_count: 15_000,
             replica_set: None,
             replica_set_address: None,

@@ -6,7 +6,7 @@ mod isolation;
 mod session_checks;
 mod shutdown;
 
-use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
+use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
@@ -131,7 +131,7 @@ pub struct FrontWorker {
     /// A copy of `SharedState::logins`, whose limit is the effective `max_connections`.
     pub(crate) logins: Arc<FairPool>,
     pub(crate) continuations: Continuations,
-    pub(crate) admission: AdmissionControl<Box<Operation>>,
+    pub(crate) admission: FrontAdmission,
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
@@ -165,7 +165,7 @@ impl FrontWorker {
             memory_waiters: Vec::new(),
             logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
             continuations: Continuations::default(),
-            admission: AdmissionControl::new(&settings.options),
+            admission: FrontAdmission::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,

@@ -223,6 +223,8 @@ pub enum DataResponse {
     SchemaRequired,
     /// This delivery of a `Read`, `Write` or `Begin` was not executed.
     Overloaded,
+    /// Like `Overloaded`, but the cause is the load of all databases on the leader's thread.
+    WorkerOverloaded,
     /// This delivery of a `Write` was not executed. Its claim names the leader's term.
     StaleTerm,
     /// This delivery of a `Read`, `Write` or `Begin` under a staged name was not executed, because the leader may have

@@ -35,8 +35,6 @@ pub enum Message {
         call: CallId,
         response: Response,
         claim: Option<TermClaim>,
-        /// The sender's `Context::get_queue_delay`.
-        queue_delay_us: u32,
     },
     /// The node does not lead the shard now. If it did earlier, the request may still take effect.
     NotLeader {

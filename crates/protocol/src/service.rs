@@ -8,6 +8,7 @@
 //!   therefore validate a write against its own proposals that are still being replicated.
 //! - `handle_applied` is called before any other handler can observe the applied proposals in a snapshot.
 
+use crate::data::DataRequest;
 use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
@@ -39,7 +40,7 @@ pub enum CallError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WritePressure {
     None,
-    /// Replication or checkpoints lag: background copies must wait.
+    /// Replication or checkpoints lag, or requests queue for the thread: background copies must wait.
     Elevated,
     /// A voter behind a slow link is absent: new commits must wait briefly, but those in progress continue.
     Throttled,
@@ -160,7 +161,13 @@ impl PrefetchStep {
 pub trait ShardService {
     /// Starts to load into the CPU cache what `handle_request` will use, and has no other effect. The store runs each
     /// step for a batch of requests, so that their cache misses overlap.
-    fn prefetch_request(&self, _engine: &dyn Engine, _shard: ShardId, _request: &Request, _step: PrefetchStep) {}
+    fn prefetch_request(&self, _engine: &dyn Engine, _shard: ShardId, _request: &DataRequest, _step: PrefetchStep) {}
+
+    /// Returns how many transactions or requests the database has in progress, if `request` needs admission. `None`
+    /// exempts it, because it continues or repeats admitted work.
+    fn count_work_before_admission(&self, _caller: Caller, _request: &DataRequest) -> Option<usize> {
+        None
+    }
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request);
 

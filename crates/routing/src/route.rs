@@ -41,7 +41,6 @@ pub(crate) struct Route {
     pub probe_scope: ProbeScope,
     /// Calls that may hold a response that awaits confirmation.
     pub unconfirmed_calls: Vec<CallId>,
-    pub queue_delay_us: u32,
     /// A `ProbeScope::Quorum` probe was too slow, so all followers are probed until then.
     pub full_probe_end_time: Instant,
     last_probe_id: u64,
@@ -65,7 +64,6 @@ impl Route {
             voters: candidates,
             probe_scope: ProbeScope::None,
             unconfirmed_calls: Vec::new(),
-            queue_delay_us: 0,
             full_probe_end_time: Instant::default(),
             last_probe_id: 0,
             last_probed_nodes: NodeList::new(),

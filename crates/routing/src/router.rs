@@ -220,8 +220,8 @@ impl<T> Router<T> {
     /// Consumes the messages that answer a router, and returns any other.
     pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) -> Option<Message> {
         match message {
-            Message::Response { call, response, claim, queue_delay_us } => {
-                self.handle_response(context, from.node, call, response, claim, queue_delay_us)
+            Message::Response { call, response, claim } => {
+                self.handle_response(context, from.node, call, response, claim)
             }
             Message::NotAccepted { call } => {
                 self.calls.entry(call).and_modify(|call| call.is_accepted &= call.recipient != Some(from.node));
@@ -293,12 +293,6 @@ impl<T> Router<T> {
         let deadline =
             self.next_tick_time.into_iter().chain(hedge_time).fold(self.next_region_check_time, Instant::min);
         if self.completions.is_empty() { deadline } else { now }
-    }
-
-    /// Returns the queue delay that the latest response of `shard` reported.
-    pub fn get_queue_delay(&self, shard: ShardId) -> Duration {
-        let delay_us = self.route_indexes.get(&shard).map_or(0, |index| self.routes[*index].queue_delay_us);
-        Duration::from_micros(delay_us.into())
     }
 
     /// Returns the term in which the presumed leader of `shard` was last seen to lead, or 0.
@@ -544,7 +538,6 @@ impl<T> Router<T> {
         id: CallId,
         response: Response,
         claim: Option<TermClaim>,
-        queue_delay_us: u32,
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         prefetch_memory(&**call);
@@ -554,7 +547,6 @@ impl<T> Router<T> {
             claim.iter().for_each(|claim| route.record_claim(responder, claim));
         });
         let route = &mut self.routes[route_index];
-        route.queue_delay_us = queue_delay_us;
         let Some(claim) = claim.filter(|claim| !route.is_confirmed(id, responder, claim)) else {
             self.complete_call(id);
             return;

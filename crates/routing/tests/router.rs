@@ -122,12 +122,7 @@ impl Fixture {
             TermClaim { term, voters: NAMES.map(|name| (NodeId::from_name(name), INCARNATION)).into_iter().collect() };
         self.deliver_message(
             from,
-            Message::Response {
-                call,
-                response: Response::Contention(Vec::new()),
-                claim: Some(claim),
-                queue_delay_us: 0,
-            },
+            Message::Response { call, response: Response::Contention(Vec::new()), claim: Some(claim) },
         );
     }
 
@@ -564,7 +559,7 @@ fn count_no_delivery_that_was_refused_on_arrival_as_unanswered() {
         }
         fixture.deliver_message("a", Message::NotLeader { call, leader: Some(NodeId::from_name("b")) });
         let response = Response::Contention(Vec::new());
-        fixture.deliver_message("b", Message::Response { call, response, claim: None, queue_delay_us: 0 });
+        fixture.deliver_message("b", Message::Response { call, response, claim: None });
         assert_eq!(fixture.router.poll_completion().unwrap().has_unanswered_delivery, !is_refused);
     }
 }
@@ -594,7 +589,7 @@ fn query_other_stores_for_the_map_if_one_is_silent_while_calls_succeed() {
                 fixture.context.map_query_recipients.clear();
             }
             let (call, response) = (fixture.start_call(false), Response::Contention(Vec::new()));
-            fixture.deliver_message(responder, Message::Response { call, response, claim: None, queue_delay_us: 0 });
+            fixture.deliver_message(responder, Message::Response { call, response, claim: None });
             fixture.advance_time(50);
         }
         let recipients = &fixture.context.map_query_recipients;

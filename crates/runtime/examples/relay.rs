@@ -52,10 +52,7 @@ impl Worker for Relay {
                 let (reply, transaction) = (Bytes::copy_from_slice(data), TransactionState::Closed);
                 let response = Response::Data(DataResponse::Executed { reply, cursor: None, transaction });
                 let store = self.stores[connection.0 as usize % self.stores.len()];
-                context.send_message(
-                    store,
-                    &Message::Response { call: CallId(connection.0), response, claim: None, queue_delay_us: 0 },
-                );
+                context.send_message(store, &Message::Response { call: CallId(connection.0), response, claim: None });
             }
             Event::Message { from, message } if self.stores.is_empty() => context.send_message(from, &message),
             Event::Message {

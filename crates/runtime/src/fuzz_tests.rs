@@ -12,7 +12,7 @@ fn fuzz_peer_frames() {
     let (call, shard) = (CallId(1), ShardId { region: RegionId(1), index: 2, worker: 0 });
     let messages = [
         Message::Request { call, shard, request: Request::ListContention },
-        Message::Response { call, response: Response::Data(DataResponse::Committed), claim: None, queue_delay_us: 0 },
+        Message::Response { call, response: Response::Data(DataResponse::Committed), claim: None },
     ];
     // The padding supplies the fields of a longer message when a mutation changes a variant.
     let [request, response] = messages;

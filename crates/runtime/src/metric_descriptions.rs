@@ -123,6 +123,8 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("storage_working_set_misses_total", "Reads that a working set could not answer."),
     ("storage_working_sets", "Databases whose working set is in memory."),
     ("storage_written_bytes_total", "Bytes that checkpoints and merges have written."),
+    ("store_admission_refusals_total", "Requests that the admission control of this store has refused."),
+    ("store_admission_waiters", "Requests that wait in the admission control of this store."),
     ("store_applied_bytes_total", "Bytes of log entries that this store has applied."),
     ("store_damaged_replicas_total", "Replicas that were found damaged."),
     ("store_disk_full", "1 while writes are refused for lack of disk space."),

@@ -146,11 +146,15 @@ impl Layout {
             region: topology.find_region(&node.region).expect("the topology lists the node's region").id,
             topology,
             limits: self.limits.clone(),
-            options: FrontOptions {
-                scram_iteration_count: SCRAM_ITERATION_COUNT,
-                max_burst_wait_ms: self.max_burst_wait_ms,
-                ..FrontOptions::default()
-            },
+            options: self.build_front_options(),
+        }
+    }
+
+    fn build_front_options(&self) -> FrontOptions {
+        FrontOptions {
+            scram_iteration_count: SCRAM_ITERATION_COUNT,
+            max_burst_wait_ms: self.max_burst_wait_ms,
+            ..FrontOptions::default()
         }
     }
 
@@ -166,6 +170,7 @@ impl Layout {
             cluster_id: "simulated".into(),
             worker_count: self.get_worker_count(node.role),
             limits: self.limits.clone(),
+            admission: self.build_front_options().build_admission_settings(),
             storage: self.storage.clone(),
             memory: hearthdb_store::StoreMemory::new(self.storage.memory_budget_bytes),
             unwritten_bytes: Default::default(),

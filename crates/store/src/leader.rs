@@ -25,6 +25,8 @@ const MAX_RESERVED_PROPOSAL_BYTES: usize = 32 << 10;
 pub(crate) struct PendingWork {
     pub proposing_shards: Vec<ShardId>,
     pub earliest_timer: Option<Instant>,
+    /// Requests queue for the thread, so moves and large commits must give way.
+    pub is_congested: bool,
 }
 
 pub(crate) struct LeaderState {
@@ -86,8 +88,7 @@ pub(crate) fn advance_timer(timer: &mut Option<Instant>, deadline: Instant) {
 }
 
 pub(crate) fn send_response(context: &mut dyn Context, caller: Caller, response: Response, claim: Option<TermClaim>) {
-    let queue_delay_us = context.get_queue_delay().as_micros().try_into().unwrap_or(u32::MAX);
-    context.send_message(caller.address, &Message::Response { call: caller.call, response, claim, queue_delay_us });
+    context.send_message(caller.address, &Message::Response { call: caller.call, response, claim });
 }
 
 pub(crate) struct ServiceContext<'a> {
@@ -133,7 +134,8 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn get_write_pressure(&self) -> WritePressure {
-        self.host.get_write_pressure(self.state.id.shard)
+        let pressure = self.host.get_write_pressure(self.state.id.shard);
+        if self.pending_work.is_congested { pressure.max(WritePressure::Elevated) } else { pressure }
     }
 
     fn has_room_for_moves(&self) -> bool {

@@ -1,13 +1,14 @@
 //! Starts, drives and stops the services of the shards that one worker leads.
 
+use crate::admission::{ClientRequest, StoreAdmission, Verdict};
 use crate::host::{CallOwner, Host, ServiceId};
-use crate::leader::{LeaderState, PendingWork, ServiceContext, advance_timer};
+use crate::leader::{LeaderState, PendingWork, ServiceContext, advance_timer, send_response};
 use crate::settings::StoreSettings;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::message::{Message, Request};
+use hearthdb_protocol::message::{Message, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ShardService};
 use hearthdb_protocol::worker::Context;
 use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
@@ -29,9 +30,16 @@ pub(crate) struct Leaders {
     /// Requests that arrived between winning an election and applying the term's first entry.
     held_requests: Vec<(ShardId, Caller, Request)>,
     /// Requests that are handled together, before any other event and before the flush.
-    request_batch: Vec<(ShardId, Caller, Request)>,
+    request_batch: Vec<ClientRequest>,
+    admission: StoreAdmission,
     transaction_resources: WorkerResources,
     has_placement_response: bool,
+}
+
+/// Answers a request that no service has seen.
+fn reject_request(context: &mut dyn Context, host: &mut Host, shard: ShardId, caller: Caller) {
+    context.send_message(caller.address, &Message::NotAccepted { call: caller.call });
+    host.send_not_leader(context, shard, caller);
 }
 
 impl Leaders {
@@ -43,6 +51,7 @@ impl Leaders {
             pending_work: PendingWork::default(),
             held_requests: Vec::new(),
             request_batch: Vec::with_capacity(MAX_PREFETCHED_REQUEST_COUNT),
+            admission: StoreAdmission::new(settings),
             has_placement_response: false,
             transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
         }
@@ -84,7 +93,7 @@ impl Leaders {
     }
 
     pub fn get_earliest_timer(&self) -> Option<Instant> {
-        self.pending_work.earliest_timer
+        self.pending_work.earliest_timer.into_iter().chain(self.admission.get_deadline()).min()
     }
 
     pub fn has_open_batches(&self) -> bool {
@@ -120,6 +129,9 @@ impl Leaders {
         let Some(leader) = self.leaders.remove(&shard) else { return };
         tracing::info!(%shard, term = leader.state.id.term, "leadership ended");
         host.router.cancel_matching_calls(|owner| *owner == CallOwner::Service(leader.state.id));
+        for caller in self.admission.remove_shard(shard) {
+            reject_request(context, host, shard, caller);
+        }
         for caller in leader.service.stop() {
             host.send_not_leader(context, shard, caller);
         }
@@ -157,21 +169,13 @@ impl Leaders {
         } else if host.is_leader(shard) && self.held_requests.len() < MAX_HELD_REQUEST_COUNT {
             self.held_requests.push((shard, caller, request));
         } else {
-            context.send_message(caller.address, &Message::NotAccepted { call: caller.call });
-            host.send_not_leader(context, shard, caller);
+            reject_request(context, host, shard, caller);
         }
     }
 
-    /// Like `handle_request`, but may leave the request to `handle_request_batch`.
-    pub fn batch_request(
-        &mut self,
-        context: &mut dyn Context,
-        host: &mut Host,
-        shard: ShardId,
-        caller: Caller,
-        request: Request,
-    ) {
-        self.request_batch.push((shard, caller, request));
+    /// Like `handle_request`, but through admission control, and perhaps only in `handle_request_batch`.
+    pub fn batch_request(&mut self, context: &mut dyn Context, host: &mut Host, client: ClientRequest) {
+        self.request_batch.push(client);
         if self.request_batch.len() == MAX_PREFETCHED_REQUEST_COUNT {
             self.handle_request_batch(context, host);
         }
@@ -184,15 +188,38 @@ impl Leaders {
         }
         let mut batch = std::mem::take(&mut self.request_batch);
         for step in PrefetchStep::ALL {
-            for (shard, _, request) in &batch {
+            for ClientRequest { shard, request, .. } in &batch {
                 self.get_service(*shard)
                     .inspect(|service| service.prefetch_request(&*host.engine, *shard, request, step));
             }
         }
-        for (shard, caller, request) in batch.drain(..) {
-            self.handle_request(context, host, shard, caller, request);
+        let now = context.get_time();
+        for client in batch.drain(..) {
+            let service = self.get_service(client.shard);
+            let count = service.and_then(|service| service.count_work_before_admission(client.caller, &client.request));
+            let verdict = self.admission.submit_request(now, client, count);
+            self.apply_verdict(context, host, verdict);
         }
         self.request_batch = batch;
+    }
+
+    /// Ends an iteration's requests: handles the batched ones, and those whose wait for admission has ended.
+    pub fn flush_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
+        self.handle_request_batch(context, host);
+        for verdict in self.admission.poll_verdicts(context.get_time(), context.get_queue_delay()) {
+            self.apply_verdict(context, host, verdict);
+        }
+        self.pending_work.is_congested = self.admission.is_congested();
+    }
+
+    fn apply_verdict(&mut self, context: &mut dyn Context, host: &mut Host, verdict: Verdict) {
+        match verdict {
+            Verdict::Run(ClientRequest { shard, caller, request }) => {
+                self.handle_request(context, host, shard, caller, Request::Data(request))
+            }
+            Verdict::Wait => {}
+            Verdict::Refuse(caller, response) => send_response(context, caller, Response::Data(response), None),
+        }
     }
 
     pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut Host) {

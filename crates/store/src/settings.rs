@@ -3,6 +3,7 @@
 use crate::MapCache;
 use crate::recovery::loss_declaration::LossDeclaration;
 use crate::route_server::SharedRouteView;
+use hearthdb_admission::AdmissionSettings;
 use hearthdb_base::file_system::DIRECT_IO_ALIGNMENT;
 use hearthdb_catalog::CatalogSettings;
 use hearthdb_placement::PlacementSettings;
@@ -26,6 +27,7 @@ pub struct StoreSettings {
     /// 1 on a catalog node.
     pub worker_count: u8,
     pub limits: Limits,
+    pub admission: AdmissionSettings,
     pub storage: StorageSettings,
     /// Shared by the node's workers.
     pub memory: StoreMemory,

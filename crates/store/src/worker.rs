@@ -2,6 +2,7 @@
 
 mod maintenance;
 
+use crate::admission::ClientRequest;
 use crate::applier::{Applier, Role};
 use crate::bootstrap::founding_guard::FoundingGuard;
 use crate::bootstrap::member::BootstrapMember;
@@ -126,8 +127,9 @@ impl StoreWorker {
             Message::Request { call, shard, request: Request::Placement(request) } => {
                 self.handle_placement_request(context, shard, Caller { address: from, call }, request);
             }
-            Message::Request { call, shard, request: request @ Request::Data(_) } => {
-                self.leaders.batch_request(context, host, shard, Caller { address: from, call }, request);
+            Message::Request { call, shard, request: Request::Data(request) } => {
+                let caller = Caller { address: from, call };
+                self.leaders.batch_request(context, host, ClientRequest { shard, caller, request });
             }
             Message::Request { call, shard, request: Request::DescribeNodes } => {
                 crate::node_listing::describe_nodes(context, host, shard, Caller { address: from, call });
@@ -414,7 +416,7 @@ impl Worker for StoreWorker {
     }
 
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
-        self.leaders.handle_request_batch(context, &mut self.host);
+        self.leaders.flush_requests(context, &mut self.host);
         self.handle_engine_events(context);
         let mut has_more_work = false;
         for role in [Role::Leader, Role::Follower] {

@@ -151,6 +151,10 @@ impl TaskScheduler {
         self.tasks.is_empty()
     }
 
+    pub fn get_task_count(&self) -> usize {
+        self.tasks.len()
+    }
+
     pub fn is_full(&self) -> bool {
         !self.is_empty() && (self.tasks.len() >= MAX_TASK_COUNT || self.jobs.is_full())
     }

@@ -3,7 +3,7 @@
 use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
-use crate::serving::{SchemaReporter, ServingCopy};
+use crate::serving::{SchemaReporter, ServingCopy, get_schema_hint};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::state::database::Database;
 use crate::summary::Summaries;
@@ -308,8 +308,8 @@ impl DataService {
 }
 
 impl ShardService for DataService {
-    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
-        let Request::Data(DataRequest { database: id, operation, .. }) = request else { return };
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &DataRequest, step: PrefetchStep) {
+        let DataRequest { database: id, operation, .. } = request;
         let identity = match self.databases.get(id) {
             Some(database) if step == PrefetchStep::First => return prefetch_memory::<Database>(database),
             Some(database) => database
@@ -323,6 +323,14 @@ impl ShardService for DataService {
             (Some(identity), PrefetchStep::Third) => engine.prefetch_keyspace(shard, identity.keyspace, 1),
             _ => {}
         }
+    }
+
+    fn count_work_before_admission(&self, caller: Caller, request: &DataRequest) -> Option<usize> {
+        get_schema_hint(&request.operation)?;
+        let Some(database) = self.databases.get(&request.database) else { return Some(0) };
+        let copy_count =
+            database.get_copy().map_or(Some(0), |copy| copy.count_work_before_admission(&request.operation))?;
+        database.scheduler.find_task(caller).is_none().then(|| copy_count.max(database.scheduler.get_task_count()))
     }
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {

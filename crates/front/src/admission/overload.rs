@@ -1,15 +1,15 @@
 //! Passes new work for the shards of the front's region through `AdmissionControl`, and feeds it measurements.
 
-use super::{Arrival, Decision};
 use crate::connection::reply::ClientRequest;
 use crate::data::operation::Operation;
 use crate::failure::{Failure, RequestKind};
 use crate::worker::FrontWorker;
+use hearthdb_admission::Decision;
+use hearthdb_base::ShardId;
 use hearthdb_protocol::catalog::Route;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::worker::Context;
-use std::time::Duration;
 
 impl FrontWorker {
     fn is_admission_controlled(&self, route: &Route) -> bool {
@@ -22,15 +22,18 @@ impl FrontWorker {
         mut operation: Box<Operation>,
         route: Route,
     ) {
+        let is_new_write = matches!(operation.action, DataOperation::Write { .. }) && !operation.delivery.was_sent;
+        if is_new_write && self.admission.take_refused_write(route.home.shard) {
+            return self.shed_operation(context, operation);
+        }
         if !self.is_admission_controlled(&route) {
             return self.send_operation(context, operation, route);
         }
-        let session = if let DataOperation::Begin { id, .. } = &operation.action { Some(id.session) } else { None };
-        let arrival = Arrival { shard: route.home.shard, database: route.database, session };
+        let database = route.database;
         operation.route = Some(route);
-        match self.admission.submit_request(self.now, arrival, operation) {
+        match self.admission.submit_operation(self.now, database, operation) {
             Decision::Admitted(operation) => self.send_admitted_operation(context, operation),
-            Decision::Refused(operation) => self.shed_operation(context, operation),
+            Decision::Refused(operation, _) => self.shed_operation(context, operation),
             Decision::Queued => {}
         }
     }
@@ -41,7 +44,8 @@ impl FrontWorker {
     }
 
     pub(crate) fn send_waiting_operations(&mut self, context: &mut dyn Context) {
-        for operation in self.admission.poll_admitted(self.now, context.get_queue_delay()) {
+        let load = self.admission.in_flight.build_load(Some(context.get_queue_delay()));
+        for operation in self.admission.control.poll_admitted(self.now, load) {
             // The wait must not extend the time for which a revoked credential can write.
             match self.recheck_credential(&operation.request) {
                 Ok(()) => self.send_admitted_operation(context, operation),
@@ -52,7 +56,7 @@ impl FrontWorker {
 
     pub(crate) fn record_request(&mut self, route: &Route) {
         if self.is_admission_controlled(route) {
-            self.admission.record_request(route.database);
+            self.admission.in_flight.add_request(route.database);
         }
     }
 
@@ -60,13 +64,11 @@ impl FrontWorker {
         if !self.is_admission_controlled(route) {
             return;
         }
-        let shard = route.home.shard;
-        let leader_delay = response.map_or(Duration::ZERO, |_| self.router.get_queue_delay(shard));
-        self.admission.record_completion(self.now, shard, route.database, leader_delay);
+        self.admission.in_flight.remove_request(route.database);
         if let DataOperation::Continue { id, .. } | DataOperation::Commit { id, .. } = &operation.action
             && let Some(Response::Data(DataResponse::Aborted { .. })) = response
         {
-            self.admission.record_conflict(self.now, shard, id.session);
+            self.admission.record_conflict(self.now, id.session);
         }
     }
 
@@ -75,7 +77,7 @@ impl FrontWorker {
             self.shed_operation(context, operation);
         }
         self.end_abandoned_waiters(context);
-        self.metrics.set_admission_waiting_count(self.admission.get_waiting_count());
+        self.metrics.set_admission_waiting_count(self.admission.control.get_waiting_count());
     }
 
     /// The wait for admission can exceed a client's timeout, and the drain of a shutdown.
@@ -89,6 +91,19 @@ impl FrontWorker {
         for operation in operations {
             self.shed_operation(context, operation);
         }
+    }
+
+    /// Handles `DataResponse::WorkerOverloaded`.
+    pub(crate) fn handle_leader_overload(
+        &mut self,
+        context: &mut dyn Context,
+        operation: Box<Operation>,
+        shard: ShardId,
+    ) {
+        if matches!(operation.action, DataOperation::Write { .. }) {
+            self.admission.record_refused_write(self.now, shard);
+        }
+        self.shed_operation(context, operation);
     }
 
     pub(crate) fn shed_operation(&mut self, context: &mut dyn Context, operation: Box<Operation>) {

@@ -395,6 +395,7 @@ impl FrontWorker {
                 self.send_operation(context, operation, route)
             }
             DataResponse::Overloaded => self.shed_operation(context, operation),
+            DataResponse::WorkerOverloaded => self.handle_leader_overload(context, operation, route.home.shard),
             DataResponse::Refused { code, .. }
                 if code == ErrorCode::OutOfDiskSpace.get_number()
                     && operation.delivery.write_deliveries.is_rejection_final(self.now) =>

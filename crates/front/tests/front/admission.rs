@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::{Document, doc};
-use hearthdb_protocol::data::DataOperation;
+use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::worker::{ConnectionId, Event};
 
 /// At the minimum rate, admitting these takes 2.3 s.
@@ -53,4 +53,19 @@ fn refuse_waiting_requests_before_the_front_stops() {
     front.advance_time(2000);
     let reply = front.poll_reply(connections[BURST_REQUEST_COUNT - 1]).expect("the front has stopped");
     assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "NoWritesPerformed"]);
+}
+
+#[test]
+fn repeat_a_write_that_an_overloaded_leader_refuses_and_refuse_a_new_one_instead() {
+    let (mut front, first_connection) = start_front();
+    let second_connection = front.connect_user("alice");
+    front.send_command(first_connection, build_insert());
+    front.answer_call(DataResponse::WorkerOverloaded);
+    front.send_command(second_connection, build_insert());
+    let reply = front.poll_reply(second_connection).expect("the new write is refused at once");
+    assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "NoWritesPerformed"]);
+    assert!(front.store_calls.len() == 1 && front.poll_reply(first_connection).is_none());
+
+    front.send_command(second_connection, build_insert());
+    assert_eq!(front.store_calls.len(), 2);
 }

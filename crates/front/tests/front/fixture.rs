@@ -373,10 +373,7 @@ impl Fixture {
     }
 
     fn deliver_response(&mut self, from: Address, call: CallId, response: Response) {
-        self.deliver_event(Event::Message {
-            from,
-            message: Message::Response { call, response, claim: None, queue_delay_us: 0 },
-        });
+        self.deliver_event(Event::Message { from, message: Message::Response { call, response, claim: None } });
     }
 
     fn poll_mailbox(&mut self) -> Option<(Address, Message)> {
@@ -473,7 +470,7 @@ impl Fixture {
                         *entry = (self.change_entry)(entry.clone())?;
                     }
                 }
-                Some(Message::Response { call, response, claim: None, queue_delay_us: 0 })
+                Some(Message::Response { call, response, claim: None })
             }
             _ => None,
         }

@@ -59,7 +59,7 @@ fn build_payload(length: usize) -> Bytes {
 
 fn build_response(call: u64, reply: Bytes) -> Message {
     let response = DataResponse::Executed { reply, cursor: None, transaction: TransactionState::Closed };
-    Message::Response { call: CallId(call), response: Response::Data(response), claim: None, queue_delay_us: 0 }
+    Message::Response { call: CallId(call), response: Response::Data(response), claim: None }
 }
 
 fn build_shard(index: u16) -> ShardId {

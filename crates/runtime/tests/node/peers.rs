@@ -20,7 +20,7 @@ fn build_message(payload: impl Into<Bytes>) -> Message {
 fn build_response(call: u64, payload: impl Into<Bytes>) -> Message {
     let response =
         DataResponse::Executed { reply: payload.into(), cursor: None, transaction: TransactionState::Closed };
-    Message::Response { call: CallId(call), response: Response::Data(response), claim: None, queue_delay_us: 0 }
+    Message::Response { call: CallId(call), response: Response::Data(response), claim: None }
 }
 
 #[track_caller]

@@ -7,6 +7,7 @@ use super::ownership::get_override_term;
 use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, RecordPage, scan_records};
 use crate::{DataService, WorkerResources};
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput, ShardId};
+use hearthdb_protocol::data::DataRequest;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller, LeaderContext, PrefetchStep, ProposalId, ShardService};
@@ -69,8 +70,12 @@ impl OverriddenDataService {
 }
 
 impl ShardService for OverriddenDataService {
-    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &DataRequest, step: PrefetchStep) {
         self.service.prefetch_request(engine, shard, request, step);
+    }
+
+    fn count_work_before_admission(&self, caller: Caller, request: &DataRequest) -> Option<usize> {
+        self.service.count_work_before_admission(caller, request)
     }
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {

@@ -142,7 +142,7 @@ impl RetryQueues {
         self.queues.iter().any(|queue| queue.is_held_by(session))
     }
 
-    pub(super) fn has_retry(&self, session: SessionKey) -> bool {
+    pub fn has_retry(&self, session: SessionKey) -> bool {
         self.retries.contains_key(&session)
     }
 

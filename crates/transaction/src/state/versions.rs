@@ -138,6 +138,10 @@ impl Versions {
         !self.pending.is_empty()
     }
 
+    pub fn get_pending_commit_count(&self) -> usize {
+        self.pending.len()
+    }
+
     /// Returns whether the next commit must wait until earlier ones are applied.
     pub fn is_backlogged(&self) -> bool {
         self.pending_bytes >= MAX_PENDING_BYTES || self.get_pending_large_writes().is_some()

@@ -85,6 +85,7 @@ impl TestStore {
             cluster_id: "test".into(),
             worker_count: 1,
             limits: Default::default(),
+            admission: Default::default(),
             storage: Default::default(),
             memory: StoreMemory::new(1 << 30),
             unwritten_bytes: Default::default(),

@@ -3,7 +3,7 @@
 use super::*;
 use std::collections::BTreeMap;
 
-const SHARD: ShardId = ShardId::CATALOG;
+const MAX_DATABASE_QUEUE_LENGTH: usize = 256;
 const REQUESTS_PER_TRANSACTION: u64 = 4;
 const REQUEST_COST_US: u64 = 10;
 const ITERATION_COST_US: u64 = 100;
@@ -22,11 +22,15 @@ struct Transaction {
 enum Event {
     Arrival(Transaction),
     Request(Transaction),
-    Response(Transaction, Duration),
+    Response(Transaction),
 }
 
 struct Model {
     control: AdmissionControl<Transaction>,
+    /// The admitted requests without a response.
+    in_flight: RequestCounts,
+    /// The duration of the latest iteration, if it has served a request.
+    queue_delay: Option<Duration>,
     now_us: u64,
     next_arrival_us: u64,
     next_expiry_us: u64,
@@ -46,11 +50,26 @@ struct Report {
     expired_count: usize,
 }
 
+fn create_control<T>() -> AdmissionControl<T> {
+    AdmissionControl::new(AdmissionSettings::default(), MAX_DATABASE_QUEUE_LENGTH)
+}
+
 impl Model {
     fn new(compute_delivery_us: fn(u64) -> u64) -> Self {
-        let control = AdmissionControl::new(&FrontOptions::default());
+        let control = create_control();
+        let (in_flight, queue_delay) = Default::default();
         let (events, serial) = (BTreeMap::new(), FIRST_SEQUENTIAL_DATABASE);
-        Self { control, now_us: 0, next_arrival_us: 0, next_expiry_us: 0, events, serial, compute_delivery_us }
+        Self {
+            control,
+            in_flight,
+            queue_delay,
+            now_us: 0,
+            next_arrival_us: 0,
+            next_expiry_us: 0,
+            events,
+            serial,
+            compute_delivery_us,
+        }
     }
 
     fn schedule_event(&mut self, time_us: u64, event: Event) {
@@ -67,7 +86,7 @@ impl Model {
     }
 
     fn send_request(&mut self, transaction: Transaction) {
-        self.control.record_request(DatabaseId(transaction.database));
+        self.in_flight.add_request(DatabaseId(transaction.database));
         self.schedule_event(self.now_us, Event::Request(transaction));
     }
 
@@ -78,10 +97,11 @@ impl Model {
     }
 
     fn handle_arrival(&mut self, transaction: Transaction, report: &mut Report) {
-        let arrival = Arrival { shard: SHARD, database: DatabaseId(transaction.database), session: None };
+        let database = DatabaseId(transaction.database);
+        let arrival = Arrival { database, in_progress_count: self.in_flight.get_count(database), is_retry: false };
         match self.control.submit_request(Instant::from_micros(self.now_us), arrival, transaction) {
             Decision::Admitted(transaction) => self.send_request(transaction),
-            Decision::Refused(transaction) => {
+            Decision::Refused(transaction, _) => {
                 report.immediate_refusal_count += 1;
                 self.refuse_transaction(transaction);
             }
@@ -89,9 +109,9 @@ impl Model {
         }
     }
 
-    fn handle_response(&mut self, mut transaction: Transaction, delay: Duration, report: &mut Report) {
+    fn handle_response(&mut self, mut transaction: Transaction, report: &mut Report) {
         let database = transaction.database;
-        self.control.record_completion(Instant::from_micros(self.now_us), SHARD, DatabaseId(database), delay);
+        self.in_flight.remove_request(DatabaseId(database));
         transaction.completed_request_count += 1;
         if transaction.completed_request_count < REQUESTS_PER_TRANSACTION {
             self.send_request(transaction);
@@ -114,7 +134,7 @@ impl Model {
                 self.next_arrival_us += 1_000_000 / sequential_rate;
             }
             let now = Instant::from_micros(self.now_us);
-            for transaction in self.control.poll_admitted(now, Duration::ZERO) {
+            for transaction in self.control.poll_admitted(now, self.in_flight.build_load(self.queue_delay)) {
                 self.send_request(transaction);
             }
             if self.now_us >= self.next_expiry_us {
@@ -129,14 +149,14 @@ impl Model {
                 match entry.remove() {
                     Event::Arrival(transaction) => self.handle_arrival(transaction, &mut report),
                     Event::Request(transaction) => requests.push(transaction),
-                    Event::Response(transaction, delay) => self.handle_response(transaction, delay, &mut report),
+                    Event::Response(transaction) => self.handle_response(transaction, &mut report),
                 }
             }
             let iteration_us = ITERATION_COST_US + REQUEST_COST_US * requests.len() as u64;
             self.now_us += iteration_us;
+            self.queue_delay = (!requests.is_empty()).then(|| Duration::from_micros(iteration_us));
             for transaction in requests {
-                let event = Event::Response(transaction, Duration::from_micros(iteration_us));
-                self.schedule_event((self.compute_delivery_us)(self.now_us), event);
+                self.schedule_event((self.compute_delivery_us)(self.now_us), Event::Response(transaction));
             }
         }
         report
@@ -221,16 +241,15 @@ fn serve_new_databases_and_urgent_requests_first() {
 }
 
 #[test]
-fn admit_sequential_databases_while_one_tenant_makes_the_leader_slow() {
-    let mut control = AdmissionControl::new(&FrontOptions::default());
-    (0..100).for_each(|_| control.record_request(DatabaseId(1)));
+fn admit_sequential_databases_while_one_tenant_makes_the_loop_slow() {
+    let mut control = create_control();
+    let load = Load { queue_delay: Some(Duration::from_millis(20)), request_count: 101, database_count: 2 };
     for index in 0..5000 {
         let (now, database) = (Instant::from_micros(index * 1000), DatabaseId(FIRST_SEQUENTIAL_DATABASE + index));
-        assert!(control.poll_admitted(now, Duration::ZERO).is_empty());
-        let decision = control.submit_request(now, Arrival { shard: SHARD, database, session: None }, ());
+        assert!(control.poll_admitted(now, load).is_empty());
+        let decision = control.submit_request(now, Arrival { database, in_progress_count: 0, is_retry: false }, ());
         assert!(matches!(decision, Decision::Admitted(())), "index={index}");
-        control.record_request(database);
-        control.record_completion(now, SHARD, database, Duration::from_millis(20));
+        assert!(!control.is_congested(), "index={index}");
     }
 }
 

@@ -1,0 +1,185 @@
+//! Protects a store worker's event loop with `AdmissionControl`, for all fronts and shards together.
+//!
+//! Background work gives way first, through `is_congested`. New work then waits here, and is refused last.
+//!
+//! # Invariants
+//! - No service has seen a waiting request, so waiting is like a delay in the network.
+//! - A `Caller` waits at most once: a resend is dropped, and a `Cancel` discards the request.
+
+use crate::settings::StoreSettings;
+use hearthdb_admission::{
+    AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RefusalCause, RequestCounts,
+};
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
+use hearthdb_protocol::service::Caller;
+use metrics::{Counter, Gauge, counter, gauge};
+use rustc_hash::FxHashSet;
+use std::time::Duration;
+
+/// As many as a database's scheduler holds.
+const MAX_DATABASE_QUEUE_LENGTH: usize = 4096;
+/// A larger command runs on a job thread, and its database's scheduler bounds the waiting ones.
+const MAX_QUEUED_COMMAND_BYTES: usize = 64 << 10;
+const QUEUE_BUDGET_DIVISOR: usize = 16;
+const MIN_QUEUE_LIMIT_BYTES: usize = 8 << 20;
+
+pub(crate) struct ClientRequest {
+    pub shard: ShardId,
+    pub caller: Caller,
+    pub request: DataRequest,
+}
+
+impl ClientRequest {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.request.operation.get_statement().map_or(0, |statement| statement.command.len())
+    }
+}
+
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for every request")]
+pub(crate) enum Verdict {
+    Run(ClientRequest),
+    Wait,
+    Refuse(Caller, DataResponse),
+}
+
+pub(crate) struct StoreAdmission {
+    control: AdmissionControl<ClientRequest>,
+    /// Lacks the callers of cancelled requests that `control` still holds.
+    waiting_callers: FxHashSet<Caller>,
+    waiting_bytes: usize,
+    max_waiting_bytes: usize,
+    /// The requests that have run in this iteration of the event loop.
+    current_requests: RequestCounts,
+    /// The request and database counts of the two latest iterations that have run a request.
+    previous_counts: [(usize, usize); 2],
+    /// The previous iteration, which the queue delay describes, has run a request.
+    has_previous_requests: bool,
+    next_control_time: Instant,
+    waiters: Gauge,
+    published_waiter_count: usize,
+    refusals: Counter,
+}
+
+impl StoreAdmission {
+    pub fn new(settings: &StoreSettings) -> Self {
+        let budget_bytes = settings.storage.memory_budget_bytes / usize::from(settings.worker_count);
+        Self::with_budget(settings.admission, budget_bytes)
+    }
+
+    fn with_budget(settings: AdmissionSettings, budget_bytes: usize) -> Self {
+        Self {
+            control: AdmissionControl::new(settings, MAX_DATABASE_QUEUE_LENGTH),
+            waiting_callers: FxHashSet::default(),
+            waiting_bytes: 0,
+            max_waiting_bytes: MIN_QUEUE_LIMIT_BYTES.max(budget_bytes / QUEUE_BUDGET_DIVISOR),
+            current_requests: RequestCounts::default(),
+            previous_counts: Default::default(),
+            has_previous_requests: false,
+            next_control_time: Instant::default(),
+            waiters: gauge!("hearthdb_store_admission_waiters"),
+            published_waiter_count: 0,
+            refusals: counter!("hearthdb_store_admission_refusals_total"),
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.control.is_congested()
+    }
+
+    /// Returns when `poll_verdicts` must be called.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let needs_control = !self.control.is_idle() || self.published_waiter_count > 0;
+        self.control.get_deadline().or(needs_control.then_some(self.next_control_time))
+    }
+
+    /// `in_progress_count` is the result of `ShardService::count_work_before_admission`.
+    pub fn submit_request(&mut self, now: Instant, client: ClientRequest, in_progress_count: Option<usize>) -> Verdict {
+        let (caller, database, size_bytes) = (client.caller, client.request.database, client.get_memory_bytes());
+        if let DataOperation::Cancel { call } = client.request.operation {
+            self.waiting_callers.remove(&Caller { call, ..caller });
+        } else if self.waiting_callers.contains(&caller) {
+            return Verdict::Wait;
+        }
+        let Some(in_progress_count) = in_progress_count.filter(|_| size_bytes <= MAX_QUEUED_COMMAND_BYTES) else {
+            return self.start_request(client);
+        };
+        // Half of the memory is kept for databases that have nothing waiting.
+        if self.waiting_bytes >= self.max_waiting_bytes / 2 && self.control.count_waiting_requests(database) > 0 {
+            return self.refuse_request(caller, RefusalCause::Database);
+        }
+        if self.waiting_bytes >= self.max_waiting_bytes {
+            return self.refuse_request(caller, RefusalCause::Worker);
+        }
+        // A read that finishes at once is in progress until its iteration ends.
+        let in_progress_count = in_progress_count.max(self.current_requests.get_count(database));
+        match self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client) {
+            Decision::Admitted(client) => self.start_request(client),
+            Decision::Refused(_, cause) => self.refuse_request(caller, cause),
+            Decision::Queued => {
+                self.waiting_callers.insert(caller);
+                self.waiting_bytes += size_bytes;
+                Verdict::Wait
+            }
+        }
+    }
+
+    /// Called once at the end of each iteration. Returns the verdicts of the requests whose wait has ended.
+    pub fn poll_verdicts(&mut self, now: Instant, queue_delay: Duration) -> Vec<Verdict> {
+        let [newer, older] = self.previous_counts;
+        let queue_delay = self.has_previous_requests.then_some(queue_delay);
+        let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count: newer.1.max(older.1) };
+        let mut verdicts = Vec::new();
+        for client in self.control.poll_admitted(now, load) {
+            verdicts.extend(self.end_wait(&client).then(|| self.start_request(client)));
+        }
+        if now >= self.next_control_time {
+            self.next_control_time = now + CONTROL_INTERVAL;
+            for client in self.control.remove_expired(now) {
+                verdicts
+                    .extend(self.end_wait(&client).then(|| self.refuse_request(client.caller, RefusalCause::Database)));
+            }
+            let waiter_count = self.control.get_waiting_count();
+            let previous_count = std::mem::replace(&mut self.published_waiter_count, waiter_count);
+            self.waiters.increment(waiter_count as f64 - previous_count as f64);
+        }
+        let Load { request_count, database_count, .. } = self.current_requests.build_load(None);
+        self.has_previous_requests = request_count > 0;
+        if self.has_previous_requests {
+            self.previous_counts = [(request_count, database_count), newer];
+            self.current_requests.remove_all();
+        }
+        verdicts
+    }
+
+    /// Discards the waiting requests for `shard`, and returns their callers.
+    pub fn remove_shard(&mut self, shard: ShardId) -> Vec<Caller> {
+        let clients = self.control.remove_matching(|client| client.shard == shard);
+        clients.into_iter().filter(|client| self.end_wait(client)).map(|client| client.caller).collect()
+    }
+
+    /// Returns false if the request has been cancelled.
+    fn end_wait(&mut self, client: &ClientRequest) -> bool {
+        self.waiting_bytes -= client.get_memory_bytes();
+        self.waiting_callers.remove(&client.caller)
+    }
+
+    fn start_request(&mut self, client: ClientRequest) -> Verdict {
+        self.current_requests.add_request(client.request.database);
+        Verdict::Run(client)
+    }
+
+    fn refuse_request(&self, caller: Caller, cause: RefusalCause) -> Verdict {
+        self.refusals.increment(1);
+        Verdict::Refuse(
+            caller,
+            match cause {
+                RefusalCause::Database => DataResponse::Overloaded,
+                RefusalCause::Worker => DataResponse::WorkerOverloaded,
+            },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests;

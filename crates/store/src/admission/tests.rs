@@ -1,0 +1,172 @@
+//! Runs a store worker's admission against a model of its event loop, in virtual time.
+
+use super::*;
+use bytes::Bytes;
+use hearthdb_base::{Address, DatabaseId, NodeId, RegionId};
+use hearthdb_protocol::catalog::UserId;
+use hearthdb_protocol::data::Statement;
+use hearthdb_protocol::message::CallId;
+
+const REQUEST_COST_US: u64 = 40;
+const REFUSAL_COST_US: u64 = 2;
+const ITERATION_COST_US: u64 = 100;
+/// Requests per second if iterations had no fixed cost.
+const CAPACITY: u64 = 1_000_000 / REQUEST_COST_US;
+const FRONT_COUNT: u64 = 400;
+const SHARD_COUNT: u64 = 192;
+
+/// Each serial has its own database. Fronts and shards take turns.
+fn build_read(serial: u64, command_bytes: usize) -> ClientRequest {
+    let statement = Statement::new(vec![0; command_bytes].into(), 1, UserId(1), Bytes::new());
+    let operation = DataOperation::Read { statement, schema: Default::default() };
+    ClientRequest {
+        shard: ShardId { region: RegionId(1), index: (serial % SHARD_COUNT) as _, worker: 0 },
+        caller: Caller { address: Address { node: NodeId(serial % FRONT_COUNT), worker: 0 }, call: CallId(serial) },
+        request: DataRequest { database: DatabaseId(serial), epoch: 1, operation },
+    }
+}
+
+struct Model {
+    admission: StoreAdmission,
+    now_us: u64,
+    /// The latest first.
+    iteration_durations_us: [u64; 2],
+    last_serial: u64,
+}
+
+#[derive(Debug, Default)]
+struct Report {
+    run_serials: Vec<u64>,
+    refusal_count: usize,
+    max_waiting_count: usize,
+    /// When each first occurred.
+    congested_at_us: Option<u64>,
+    queued_at_us: Option<u64>,
+    refused_at_us: Option<u64>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let admission = StoreAdmission::with_budget(AdmissionSettings::default(), 2 << 30);
+        Self { admission, now_us: 0, iteration_durations_us: [0; 2], last_serial: 0 }
+    }
+
+    fn submit_request(&mut self, client: ClientRequest, in_progress_count: Option<usize>) -> Verdict {
+        self.admission.submit_request(Instant::from_micros(self.now_us), client, in_progress_count)
+    }
+
+    /// An iteration reads at most 256 requests, as the buffers of real sockets bound it too.
+    fn run_load(&mut self, load_percent: u64, duration_ms: u64) -> Report {
+        let (mut report, start_us, first_serial) = (Report::default(), self.now_us, self.last_serial);
+        while self.now_us < start_us + duration_ms * 1000 {
+            let arrived_serial = first_serial + (self.now_us - start_us) * CAPACITY * load_percent / 100_000_000;
+            let mut verdicts = Vec::new();
+            while self.last_serial < arrived_serial && verdicts.len() < 256 {
+                self.last_serial += 1;
+                verdicts.push(self.submit_request(build_read(self.last_serial, 100), Some(0)));
+            }
+            let delay = Duration::from_micros(self.iteration_durations_us[0].min(self.iteration_durations_us[1]));
+            verdicts.extend(self.admission.poll_verdicts(Instant::from_micros(self.now_us), delay));
+            let mut duration_us = ITERATION_COST_US;
+            for verdict in verdicts {
+                match verdict {
+                    Verdict::Run(client) => {
+                        duration_us += REQUEST_COST_US;
+                        report.run_serials.push(client.caller.call.0);
+                    }
+                    Verdict::Wait => _ = report.queued_at_us.get_or_insert(self.now_us),
+                    Verdict::Refuse(..) => {
+                        (duration_us, report.refusal_count) = (duration_us + REFUSAL_COST_US, report.refusal_count + 1);
+                        report.refused_at_us.get_or_insert(self.now_us);
+                    }
+                }
+            }
+            report.congested_at_us = report.congested_at_us.or(self.admission.is_congested().then_some(self.now_us));
+            report.max_waiting_count = report.max_waiting_count.max(self.admission.control.get_waiting_count());
+            self.iteration_durations_us = [duration_us, self.iteration_durations_us[0]];
+            self.now_us += duration_us;
+        }
+        report
+    }
+
+    /// Returns a model in which new requests wait.
+    fn start_backlog() -> Self {
+        let mut model = Self::new();
+        assert!(model.run_load(200, 300).queued_at_us.is_some());
+        model
+    }
+}
+
+#[test]
+fn keep_goodput_and_bound_the_queue_with_many_fronts_and_shards() {
+    let mut model = Model::new();
+    let steady = model.run_load(70, 1000);
+    assert_eq!((steady.congested_at_us, steady.queued_at_us, steady.refusal_count), (None, None, 0));
+
+    let Report { congested_at_us, queued_at_us, refused_at_us, .. } = model.run_load(200, 10_000);
+    assert!(None < congested_at_us && congested_at_us < queued_at_us && queued_at_us < refused_at_us);
+    let Report { run_serials, refusal_count, max_waiting_count, .. } = model.run_load(200, 1000);
+    let goodput = run_serials.len() as u64;
+    assert!(goodput >= CAPACITY * 9 / 10 && refusal_count > 0, "goodput={goodput} refusal_count={refusal_count}");
+    assert!(max_waiting_count as u64 <= CAPACITY / 10, "max_waiting_count={max_waiting_count}");
+
+    model.run_load(70, 1000);
+    let recovered = model.run_load(70, 1000);
+    assert_eq!((recovered.max_waiting_count, recovered.refusal_count), (0, 0));
+    model.run_load(0, 3000);
+    assert_eq!((model.admission.get_deadline(), model.admission.waiting_bytes), (None, 0));
+}
+
+#[test]
+fn run_a_resent_request_once_and_a_cancelled_one_never() {
+    const RESENT: u64 = 1 << 40;
+    const CANCELLED: u64 = RESENT + 1;
+    let mut model = Model::start_backlog();
+    for serial in [RESENT, RESENT, CANCELLED] {
+        assert!(matches!(model.submit_request(build_read(serial, 100), Some(0)), Verdict::Wait));
+    }
+    let mut cancel = build_read(CANCELLED, 0);
+    cancel.request.operation = DataOperation::Cancel { call: CallId(CANCELLED) };
+    assert!(matches!(model.submit_request(cancel, None), Verdict::Run(_)));
+    let serials = model.run_load(0, 3000).run_serials;
+    assert_eq!(Vec::from_iter(serials.into_iter().filter(|serial| *serial >= RESENT)), [RESENT]);
+}
+
+#[test]
+fn never_delay_admitted_work_or_a_large_command() {
+    let mut model = Model::start_backlog();
+    assert!(matches!(model.submit_request(build_read(1 << 40, 100), None), Verdict::Run(_)));
+    assert!(matches!(model.submit_request(build_read(1 << 41, 1 << 20), Some(0)), Verdict::Run(_)));
+}
+
+#[test]
+fn return_the_callers_of_a_shard_that_is_no_longer_led() {
+    let mut model = Model::start_backlog();
+    let callers = model.admission.remove_shard(build_read(5, 0).shard);
+    assert!(!callers.is_empty() && callers.iter().all(|caller| caller.call.0 % SHARD_COUNT == 5));
+    let serials = model.run_load(0, 3000).run_serials;
+    assert!(!serials.is_empty() && serials.iter().all(|serial| serial % SHARD_COUNT != 5));
+}
+
+#[test]
+fn bound_the_queue_memory_and_keep_half_for_databases_without_a_waiting_request() {
+    let mut model = Model::start_backlog();
+    let max_bytes = model.admission.max_waiting_bytes;
+    let mut serials = 1 << 40..;
+    // Each database sends `request_count` requests, which are too few to make it concurrent.
+    let mut fill_queue = |request_count: u64| {
+        let refusal = serials.by_ref().take(4096).find_map(|serial| {
+            let mut client = build_read(serial, 60 << 10);
+            client.request.database = DatabaseId(serial - serial % request_count);
+            match model.submit_request(client, Some(0)) {
+                Verdict::Refuse(_, response) => Some(response),
+                _ => None,
+            }
+        });
+        (refusal, model.admission.waiting_bytes * 100 / max_bytes)
+    };
+    let result = fill_queue(2);
+    assert!(matches!(result, (Some(DataResponse::Overloaded), 50)), "{result:?}");
+    let result = fill_queue(1);
+    assert!(matches!(result, (Some(DataResponse::WorkerOverloaded), 100)), "{result:?}");
+}
