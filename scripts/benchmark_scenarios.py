@@ -74,15 +74,18 @@ class Benchmark:
         if generator.returncode != 0:
             raise SystemExit(f"`hearthdb bench run {options}` exited with status {generator.returncode}")
         report: Report = json.loads(output)
+        if self.arguments.timeline and "steady" in report["series"]:
+            print("  p99_ms by second:", *(f"{p99_ms:.0f}" for p99_ms in list_latencies_by_second(report, "p99_ms")))
         return report
 
     def run_steady_load(self, options: str) -> Report:
         return self.run_load(f"--rate {self.get_rate()} --seconds {self.arguments.seconds} {options}")
 
-    def run_event(self, duration_s: int, options: str) -> Report:
+    def run_event(self, duration_s: int, options: str, observe_load: Callable[[], None] = lambda: None) -> Report:
         options += f" --event-at-seconds {EVENT_START_S} --event-seconds {duration_s}"
         return self.run_load(
-            f"--rate {self.get_rate()} --seconds {EVENT_START_S + duration_s + RECOVERY_DURATION_S} {options}"
+            f"--rate {self.get_rate()} --seconds {EVENT_START_S + duration_s + RECOVERY_DURATION_S} {options}",
+            observe_load,
         )
 
 
@@ -225,18 +228,37 @@ def measure_front_isolation(program: list[str], benchmark: Benchmark) -> list[Fi
     return [Figure("failed_percent", 100 * failed_fraction, maximum=1)]
 
 
+def count_admission_waiters(node: dict[str, Any]) -> float:
+    with open_url(node["metrics_url"]) as response:
+        lines = response.read().decode().splitlines()
+    return sum(
+        float(line.split()[-1]) for line in lines if line.startswith(f"hearthdb_{node['role']}_admission_waiters")
+    )
+
+
 def measure_overload(benchmark: Benchmark) -> list[Figure]:
     saturation = benchmark.run_load(f"--seconds {benchmark.arguments.seconds}")["series"]["steady"][
         "commits_per_second"
     ]
     options = f"--burst-rate {round(2 * saturation)} --queue-timeout-ms 100"
-    report = benchmark.run_event(BURST_DURATION_S, options)
+    waiter_counts: list[float] = []
+
+    def sample_waiter_counts() -> None:
+        """Skips the first half of the burst, in which the nodes still queue it as a short one."""
+        time.sleep(WARMUP_S + EVENT_START_S + BURST_DURATION_S // 2)
+        for _ in range(BURST_DURATION_S // 2):
+            waiter_counts.append(sum(map(count_admission_waiters, list_nodes(benchmark.directory))))
+            time.sleep(1)
+
+    report = benchmark.run_event(BURST_DURATION_S, options, sample_waiter_counts)
     _, burst, _ = report["series"]["steady"]["phases"]
     p99_by_second = list_latencies_by_second(report, "p99_ms")[EVENT_START_S + BURST_DURATION_S :]
     return [
         Figure("saturation", saturation),
         Figure("goodput_percent", 100 * burst["commits_per_second"] / saturation, minimum=90),
         Figure("recovery_s", compute_recovery_s(p99_by_second), maximum=2),
+        Figure("max_admission_waiters", max(waiter_counts)),
+        Figure("attempts_per_commit", report["series"]["steady"]["attempts_per_commit"]),
     ]
 
 
@@ -303,6 +325,7 @@ def main() -> None:
     parser.add_argument("--load-arguments", default="--databases 100000 --database-kb 64")
     parser.add_argument("--move-load-arguments", default="--databases 1000", help="half of these databases move")
     parser.add_argument("--cluster-arguments", default="", help="for example '--set limits.enable_repair=false'")
+    parser.add_argument("--timeline", action="store_true", help="also print the p99 of every second")
     arguments = parser.parse_args()
     layouts = [
         ("us-east", arguments.load_arguments, [name for name in arguments.scenarios if name != "moves"]),

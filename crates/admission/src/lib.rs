@@ -66,7 +66,7 @@ pub struct AdmissionSettings {
 impl Default for AdmissionSettings {
     fn default() -> Self {
         Self {
-            overload_target: Duration::from_millis(3),
+            overload_target: Duration::from_millis(8),
             fairness_target: Duration::from_micros(500),
             max_burst_wait: Duration::from_secs(3),
         }

@@ -225,6 +225,9 @@ pub enum DataResponse {
     Overloaded,
     /// Like `Overloaded`, but the cause is the load of all databases on the leader's thread.
     WorkerOverloaded,
+    /// This delivery of a `Read`, `Write` or `Begin` was not executed, because it has waited long for admission. The next
+    /// delivery of its statement does not wait.
+    Admitted,
     /// This delivery of a `Write` was not executed. Its claim names the leader's term.
     StaleTerm,
     /// This delivery of a `Read`, `Write` or `Begin` under a staged name was not executed, because the leader may have

@@ -5,22 +5,28 @@
 //! # Invariants
 //! - No service has seen a waiting request, so waiting is like a delay in the network.
 //! - A `Caller` waits at most once: a resend is dropped, and a `Cancel` discards the request.
+//! - A request that has waited for `MAX_UNCONFIRMED_WAIT` does not run. Its front gets `DataResponse::Admitted` instead, and
+//!   checks the credential and the client again before it resends the request.
 
 use crate::settings::StoreSettings;
 use hearthdb_admission::{
     AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RefusalCause, RequestCounts,
 };
-use hearthdb_base::{Instant, ShardId};
+use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::service::Caller;
 use metrics::{Counter, Gauge, counter, gauge};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// As many as a database's scheduler holds.
 const MAX_DATABASE_QUEUE_LENGTH: usize = 4096;
 /// A larger command runs on a job thread, and its database's scheduler bounds the waiting ones.
 const MAX_QUEUED_COMMAND_BYTES: usize = 64 << 10;
+/// Longer than a request waits in a standing overload, where another round trip would cost goodput.
+const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(500);
+/// How long the resend after `DataResponse::Admitted` is awaited.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 const QUEUE_BUDGET_DIVISOR: usize = 16;
 const MIN_QUEUE_LIMIT_BYTES: usize = 8 << 20;
 
@@ -30,7 +36,14 @@ pub(crate) struct ClientRequest {
     pub request: DataRequest,
 }
 
+/// A database and a `Statement::cursor_id`, which all deliveries of a statement share.
+type StatementKey = (DatabaseId, i64);
+
 impl ClientRequest {
+    fn get_statement_key(&self) -> StatementKey {
+        (self.request.database, self.request.operation.get_statement().map_or(0, |statement| statement.cursor_id))
+    }
+
     fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + self.request.operation.get_statement().map_or(0, |statement| statement.command.len())
     }
@@ -40,13 +53,22 @@ impl ClientRequest {
 pub(crate) enum Verdict {
     Run(ClientRequest),
     Wait,
-    Refuse(Caller, DataResponse),
+    /// The request does not run.
+    Respond(Caller, DataResponse),
+}
+
+impl Verdict {
+    pub fn get_request(&self) -> Option<&ClientRequest> {
+        if let Self::Run(client) = self { Some(client) } else { None }
+    }
 }
 
 pub(crate) struct StoreAdmission {
     control: AdmissionControl<ClientRequest>,
-    /// Lacks the callers of cancelled requests that `control` still holds.
-    waiting_callers: FxHashSet<Caller>,
+    /// With their arrival times. Lacks the callers of cancelled requests that `control` still holds.
+    waiting_callers: FxHashMap<Caller, Instant>,
+    /// The statements that were answered with `DataResponse::Admitted`, and when.
+    grants: FxHashMap<StatementKey, Instant>,
     waiting_bytes: usize,
     max_waiting_bytes: usize,
     /// The requests that have run in this iteration of the event loop.
@@ -70,7 +92,8 @@ impl StoreAdmission {
     fn with_budget(settings: AdmissionSettings, budget_bytes: usize) -> Self {
         Self {
             control: AdmissionControl::new(settings, MAX_DATABASE_QUEUE_LENGTH),
-            waiting_callers: FxHashSet::default(),
+            waiting_callers: FxHashMap::default(),
+            grants: FxHashMap::default(),
             waiting_bytes: 0,
             max_waiting_bytes: MIN_QUEUE_LIMIT_BYTES.max(budget_bytes / QUEUE_BUDGET_DIVISOR),
             current_requests: RequestCounts::default(),
@@ -89,7 +112,7 @@ impl StoreAdmission {
 
     /// Returns when `poll_verdicts` must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let needs_control = !self.control.is_idle() || self.published_waiter_count > 0;
+        let needs_control = !self.control.is_idle() || self.published_waiter_count > 0 || !self.grants.is_empty();
         self.control.get_deadline().or(needs_control.then_some(self.next_control_time))
     }
 
@@ -98,12 +121,15 @@ impl StoreAdmission {
         let (caller, database, size_bytes) = (client.caller, client.request.database, client.get_memory_bytes());
         if let DataOperation::Cancel { call } = client.request.operation {
             self.waiting_callers.remove(&Caller { call, ..caller });
-        } else if self.waiting_callers.contains(&caller) {
+        } else if self.waiting_callers.contains_key(&caller) {
             return Verdict::Wait;
         }
         let Some(in_progress_count) = in_progress_count.filter(|_| size_bytes <= MAX_QUEUED_COMMAND_BYTES) else {
             return self.start_request(client);
         };
+        if !self.grants.is_empty() && self.grants.remove(&client.get_statement_key()).is_some() {
+            return self.start_request(client);
+        }
         // Half of the memory is kept for databases that have nothing waiting.
         if self.waiting_bytes >= self.max_waiting_bytes / 2 && self.control.count_waiting_requests(database) > 0 {
             return self.refuse_request(caller, RefusalCause::Database);
@@ -117,7 +143,7 @@ impl StoreAdmission {
             Decision::Admitted(client) => self.start_request(client),
             Decision::Refused(_, cause) => self.refuse_request(caller, cause),
             Decision::Queued => {
-                self.waiting_callers.insert(caller);
+                self.waiting_callers.insert(caller, now);
                 self.waiting_bytes += size_bytes;
                 Verdict::Wait
             }
@@ -131,14 +157,24 @@ impl StoreAdmission {
         let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count: newer.1.max(older.1) };
         let mut verdicts = Vec::new();
         for client in self.control.poll_admitted(now, load) {
-            verdicts.extend(self.end_wait(&client).then(|| self.start_request(client)));
+            match self.end_wait(&client) {
+                Some(arrival_time) if now - arrival_time < MAX_UNCONFIRMED_WAIT => {
+                    verdicts.push(self.start_request(client))
+                }
+                Some(_) => {
+                    self.grants.insert(client.get_statement_key(), now);
+                    verdicts.push(Verdict::Respond(client.caller, DataResponse::Admitted));
+                }
+                None => {}
+            }
         }
         if now >= self.next_control_time {
             self.next_control_time = now + CONTROL_INTERVAL;
             for client in self.control.remove_expired(now) {
                 verdicts
-                    .extend(self.end_wait(&client).then(|| self.refuse_request(client.caller, RefusalCause::Database)));
+                    .extend(self.end_wait(&client).map(|_| self.refuse_request(client.caller, RefusalCause::Database)));
             }
+            self.grants.retain(|_, time| now - *time < GRANT_TIMEOUT);
             let waiter_count = self.control.get_waiting_count();
             let previous_count = std::mem::replace(&mut self.published_waiter_count, waiter_count);
             self.waiters.increment(waiter_count as f64 - previous_count as f64);
@@ -155,11 +191,11 @@ impl StoreAdmission {
     /// Discards the waiting requests for `shard`, and returns their callers.
     pub fn remove_shard(&mut self, shard: ShardId) -> Vec<Caller> {
         let clients = self.control.remove_matching(|client| client.shard == shard);
-        clients.into_iter().filter(|client| self.end_wait(client)).map(|client| client.caller).collect()
+        clients.into_iter().filter(|client| self.end_wait(client).is_some()).map(|client| client.caller).collect()
     }
 
-    /// Returns false if the request has been cancelled.
-    fn end_wait(&mut self, client: &ClientRequest) -> bool {
+    /// Returns the request's arrival time, or `None` if it has been cancelled.
+    fn end_wait(&mut self, client: &ClientRequest) -> Option<Instant> {
         self.waiting_bytes -= client.get_memory_bytes();
         self.waiting_callers.remove(&client.caller)
     }
@@ -171,7 +207,7 @@ impl StoreAdmission {
 
     fn refuse_request(&self, caller: Caller, cause: RefusalCause) -> Verdict {
         self.refusals.increment(1);
-        Verdict::Refuse(
+        Verdict::Respond(
             caller,
             match cause {
                 RefusalCause::Database => DataResponse::Overloaded,

@@ -187,12 +187,7 @@ impl Leaders {
             return;
         }
         let mut batch = std::mem::take(&mut self.request_batch);
-        for step in PrefetchStep::ALL {
-            for ClientRequest { shard, request, .. } in &batch {
-                self.get_service(*shard)
-                    .inspect(|service| service.prefetch_request(&*host.engine, *shard, request, step));
-            }
-        }
+        self.prefetch_requests(host, batch.iter());
         let now = context.get_time();
         for client in batch.drain(..) {
             let service = self.get_service(client.shard);
@@ -203,11 +198,25 @@ impl Leaders {
         self.request_batch = batch;
     }
 
+    fn prefetch_requests<'a>(&self, host: &Host, clients: impl Iterator<Item = &'a ClientRequest> + Clone) {
+        for step in PrefetchStep::ALL {
+            for ClientRequest { shard, request, .. } in clients.clone() {
+                self.get_service(*shard)
+                    .inspect(|service| service.prefetch_request(&*host.engine, *shard, request, step));
+            }
+        }
+    }
+
     /// Ends an iteration's requests: handles the batched ones, and those whose wait for admission has ended.
     pub fn flush_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
         self.handle_request_batch(context, host);
-        for verdict in self.admission.poll_verdicts(context.get_time(), context.get_queue_delay()) {
-            self.apply_verdict(context, host, verdict);
+        let mut verdicts = self.admission.poll_verdicts(context.get_time(), context.get_queue_delay()).into_iter();
+        while verdicts.len() > 0 {
+            let batch = verdicts.as_slice().iter().take(MAX_PREFETCHED_REQUEST_COUNT);
+            self.prefetch_requests(host, batch.filter_map(Verdict::get_request));
+            for verdict in verdicts.by_ref().take(MAX_PREFETCHED_REQUEST_COUNT) {
+                self.apply_verdict(context, host, verdict);
+            }
         }
         self.pending_work.is_congested = self.admission.is_congested();
     }
@@ -218,7 +227,7 @@ impl Leaders {
                 self.handle_request(context, host, shard, caller, Request::Data(request))
             }
             Verdict::Wait => {}
-            Verdict::Refuse(caller, response) => send_response(context, caller, Response::Data(response), None),
+            Verdict::Respond(caller, response) => send_response(context, caller, Response::Data(response), None),
         }
     }
 

@@ -172,11 +172,12 @@ impl ServingCopy {
             && self.unsent_replies.get_unsent_bytes() == 0
     }
 
-    /// Returns `None` for a resent `Begin`, and for a retry, which its retry queue paces and keeps a turn for.
+    /// Returns `None` for a resent `Begin`, and for a retry, which its retry queue paces and keeps a turn for. Open
+    /// transactions do not count, because those of slow clients are no load.
     pub fn count_work_before_admission(&self, operation: &DataOperation) -> Option<usize> {
         let is_exempt = matches!(operation, DataOperation::Begin { id, .. }
             if self.priorities.retries.has_retry(id.session) || self.find_transaction_of(operation).is_some());
-        (!is_exempt).then(|| self.transactions.len() + self.versions.get_pending_commit_count())
+        (!is_exempt).then(|| self.versions.get_pending_commit_count())
     }
 
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {

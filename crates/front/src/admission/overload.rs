@@ -97,10 +97,12 @@ impl FrontWorker {
     pub(crate) fn handle_leader_overload(
         &mut self,
         context: &mut dyn Context,
-        operation: Box<Operation>,
+        mut operation: Box<Operation>,
         shard: ShardId,
     ) {
-        if matches!(operation.action, DataOperation::Write { .. }) {
+        if matches!(operation.action, DataOperation::Write { .. })
+            && !std::mem::replace(&mut operation.delivery.was_refused, true)
+        {
             self.admission.record_refused_write(self.now, shard);
         }
         self.shed_operation(context, operation);

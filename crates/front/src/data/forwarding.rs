@@ -391,7 +391,7 @@ impl FrontWorker {
                 self.record_copy_token(route.database, copy_token);
                 self.send_operation(context, operation, route);
             }
-            DataResponse::StaleTerm | DataResponse::RepeatedWrite { .. } => {
+            DataResponse::StaleTerm | DataResponse::RepeatedWrite { .. } | DataResponse::Admitted => {
                 self.send_operation(context, operation, route)
             }
             DataResponse::Overloaded => self.shed_operation(context, operation),

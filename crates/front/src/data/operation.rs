@@ -44,6 +44,8 @@ pub struct DeliveryState {
     pub required_database: Option<DatabaseId>,
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
+    /// A store has refused this write for the load of its thread.
+    pub was_refused: bool,
     pub first_send_time: Option<Instant>,
     pub(super) write_deliveries: WriteDeliveries,
     pub(super) needs_schema_definition: bool,

@@ -23,7 +23,7 @@ fn start_burst(command: &Document) -> (Fixture, Vec<ConnectionId>) {
     front.context.queue_delay = std::time::Duration::from_millis(20);
     front.advance_time(1);
     front.answer_call(build_closed());
-    front.advance_time(100);
+    front.advance_time(200);
     connections.iter().for_each(|connection| submit_command(&mut front, *connection, command));
     assert!(front.store_calls.len() < BURST_REQUEST_COUNT / 2, "the front does not limit its rate");
     (front, connections)
@@ -68,4 +68,30 @@ fn repeat_a_write_that_an_overloaded_leader_refuses_and_refuse_a_new_one_instead
 
     front.send_command(second_connection, build_insert());
     assert_eq!(front.store_calls.len(), 2);
+}
+
+#[test]
+fn refuse_only_one_new_write_for_the_repeated_refusals_of_a_write() {
+    let (mut front, first_connection) = start_front();
+    let second_connection = front.connect_user("alice");
+    front.send_command(first_connection, build_insert());
+    for _ in 0..3 {
+        front.answer_call(DataResponse::WorkerOverloaded);
+        front.advance_time(50);
+    }
+    front.send_command(second_connection, build_insert());
+    assert!(front.poll_reply(second_connection).is_some());
+    front.send_command(second_connection, build_insert());
+    assert!(front.poll_reply(second_connection).is_none() && front.store_calls.len() == 2);
+}
+
+#[test]
+fn resend_a_request_that_a_leader_has_admitted() {
+    let (mut front, connection) = start_front();
+    front.send_command(connection, build_find());
+    let get_cursor_id = |front: &Fixture| Some(front.store_calls.front()?.operation.get_statement()?.cursor_id);
+    let cursor_id = get_cursor_id(&front).expect("the front has sent the statement");
+    front.answer_call(DataResponse::Admitted);
+    assert_eq!(get_cursor_id(&front), Some(cursor_id));
+    assert!(front.poll_reply(connection).is_none());
 }

@@ -12,6 +12,7 @@ const REFUSAL_COST_US: u64 = 2;
 const ITERATION_COST_US: u64 = 100;
 /// Requests per second if iterations had no fixed cost.
 const CAPACITY: u64 = 1_000_000 / REQUEST_COST_US;
+const MAX_READ_COUNT: usize = 1024;
 const FRONT_COUNT: u64 = 400;
 const SHARD_COUNT: u64 = 192;
 
@@ -32,11 +33,14 @@ struct Model {
     /// The latest first.
     iteration_durations_us: [u64; 2],
     last_serial: u64,
+    /// These arrive again in the next iteration.
+    resent_serials: Vec<u64>,
 }
 
 #[derive(Debug, Default)]
 struct Report {
     run_serials: Vec<u64>,
+    granted_serials: Vec<u64>,
     refusal_count: usize,
     max_waiting_count: usize,
     /// When each first occurred.
@@ -48,20 +52,25 @@ struct Report {
 impl Model {
     fn new() -> Self {
         let admission = StoreAdmission::with_budget(AdmissionSettings::default(), 2 << 30);
-        Self { admission, now_us: 0, iteration_durations_us: [0; 2], last_serial: 0 }
+        Self { admission, now_us: 0, iteration_durations_us: [0; 2], last_serial: 0, resent_serials: Vec::new() }
     }
 
     fn submit_request(&mut self, client: ClientRequest, in_progress_count: Option<usize>) -> Verdict {
         self.admission.submit_request(Instant::from_micros(self.now_us), client, in_progress_count)
     }
 
-    /// An iteration reads at most 256 requests, as the buffers of real sockets bound it too.
+    /// An iteration reads at most `MAX_READ_COUNT` new requests, as the buffers of real sockets bound it too.
     fn run_load(&mut self, load_percent: u64, duration_ms: u64) -> Report {
         let (mut report, start_us, first_serial) = (Report::default(), self.now_us, self.last_serial);
         while self.now_us < start_us + duration_ms * 1000 {
             let arrived_serial = first_serial + (self.now_us - start_us) * CAPACITY * load_percent / 100_000_000;
             let mut verdicts = Vec::new();
-            while self.last_serial < arrived_serial && verdicts.len() < 256 {
+            for serial in std::mem::take(&mut self.resent_serials) {
+                verdicts.push(self.submit_request(build_read(serial, 100), Some(0)));
+                assert!(matches!(verdicts.last(), Some(Verdict::Run(_))), "the resend of serial={serial} waits");
+            }
+            let resent_count = verdicts.len();
+            while self.last_serial < arrived_serial && verdicts.len() < resent_count + MAX_READ_COUNT {
                 self.last_serial += 1;
                 verdicts.push(self.submit_request(build_read(self.last_serial, 100), Some(0)));
             }
@@ -75,7 +84,12 @@ impl Model {
                         report.run_serials.push(client.caller.call.0);
                     }
                     Verdict::Wait => _ = report.queued_at_us.get_or_insert(self.now_us),
-                    Verdict::Refuse(..) => {
+                    Verdict::Respond(caller, DataResponse::Admitted) => {
+                        duration_us += REFUSAL_COST_US;
+                        report.granted_serials.push(caller.call.0);
+                        self.resent_serials.push(caller.call.0);
+                    }
+                    Verdict::Respond(..) => {
                         (duration_us, report.refusal_count) = (duration_us + REFUSAL_COST_US, report.refusal_count + 1);
                         report.refused_at_us.get_or_insert(self.now_us);
                     }
@@ -92,7 +106,7 @@ impl Model {
     /// Returns a model in which new requests wait.
     fn start_backlog() -> Self {
         let mut model = Self::new();
-        assert!(model.run_load(200, 300).queued_at_us.is_some());
+        assert!(model.run_load(200, 500).queued_at_us.is_some());
         model
     }
 }
@@ -133,6 +147,18 @@ fn run_a_resent_request_once_and_a_cancelled_one_never() {
 }
 
 #[test]
+fn ask_the_front_to_resend_only_after_a_long_wait() {
+    let mut model = Model::start_backlog();
+    assert!(model.run_load(0, 3000).granted_serials.is_empty());
+    let mut report = model.run_load(200, 2000);
+    let Report { run_serials, granted_serials, .. } = model.run_load(0, 6000);
+    report.run_serials.extend(run_serials);
+    let last_serial = *granted_serials.last().expect("a backlog of 2 s has long waits");
+    assert_eq!(report.run_serials.iter().filter(|serial| **serial == last_serial).count(), 1);
+    assert!(model.admission.grants.is_empty());
+}
+
+#[test]
 fn never_delay_admitted_work_or_a_large_command() {
     let mut model = Model::start_backlog();
     assert!(matches!(model.submit_request(build_read(1 << 40, 100), None), Verdict::Run(_)));
@@ -159,7 +185,7 @@ fn bound_the_queue_memory_and_keep_half_for_databases_without_a_waiting_request(
             let mut client = build_read(serial, 60 << 10);
             client.request.database = DatabaseId(serial - serial % request_count);
             match model.submit_request(client, Some(0)) {
-                Verdict::Refuse(_, response) => Some(response),
+                Verdict::Respond(_, response) => Some(response),
                 _ => None,
             }
         });
