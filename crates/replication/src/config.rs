@@ -8,8 +8,10 @@ pub struct ReplicationConfig {
     /// The log's directory, relative to the data directory. Each worker has its own.
     pub log_directory: String,
     pub heartbeat_interval: Duration,
-    /// A follower campaigns after this long without a message from its leader. A leader steps down after twice this
-    /// long without replies from a quorum.
+    /// A follower campaigns after this long without a message from its leader.
+    pub leader_timeout: Duration,
+    /// The timeout of a vote, and of a follower's reply. A leader steps down after twice this long without replies from
+    /// a quorum.
     pub election_timeout: Duration,
     /// The interval between the campaigns of successive voters. It should exceed two round trips and two syncs.
     pub campaign_stagger: Duration,
@@ -46,6 +48,7 @@ impl ReplicationConfig {
         Self {
             log_directory,
             heartbeat_interval: Duration::from_millis(150),
+            leader_timeout: Duration::from_millis(600),
             election_timeout: Duration::from_millis(750),
             campaign_stagger: Duration::from_millis(40),
             max_append_bytes: 512 << 10,
@@ -68,6 +71,7 @@ impl ReplicationConfig {
     pub fn for_wide_area(log_directory: String) -> Self {
         Self {
             heartbeat_interval: Duration::from_millis(200),
+            leader_timeout: Duration::from_millis(1500),
             election_timeout: Duration::from_millis(1500),
             campaign_stagger: Duration::from_millis(350),
             max_append_bytes: 4 << 20,

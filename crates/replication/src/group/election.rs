@@ -188,8 +188,8 @@ impl Group {
     pub(super) fn has_active_leader(&self, host: &Host) -> bool {
         match self.role {
             Role::Leader(_) => true,
-            // Shorter than the election timeout, because the followers' last contacts differ by up to a heartbeat.
-            Role::Follower { contact_time: Some(time), .. } => host.now - time < host.config.election_timeout * 2 / 3,
+            // Shorter than `leader_timeout`, because the followers' last contacts differ by up to a heartbeat.
+            Role::Follower { contact_time: Some(time), .. } => host.now - time < host.config.leader_timeout * 2 / 3,
             _ => false,
         }
     }

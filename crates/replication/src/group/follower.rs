@@ -27,7 +27,7 @@ impl Group {
             self.write_state(host);
         }
         self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };
-        self.campaign_time = host.now + host.config.election_timeout;
+        self.campaign_time = host.now + host.config.leader_timeout;
         (self.pre_vote_count, self.vote_count) = (0, 0);
         self.cancel_quorum_override();
     }
