@@ -354,6 +354,9 @@ fn create_second_history(seed: u64, entry_count: usize) -> (Cluster, Disk) {
         [A, B, C].into_iter().for_each(|node| cluster.restart_node(node));
         cluster.wait_for_convergence(SHARD);
     }
+    // Each entry stores the commit index of its time, so only a further entry shows a restarted C that it has commits.
+    cluster.commit_entries(SHARD, 1);
+    cluster.wait_for_convergence(SHARD);
     let first_disk = cluster.get_node(C).disk.copy_disk();
     [A, B, C].into_iter().for_each(|node| cluster.crash_node(node));
     cluster.history = Default::default();
