@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -116,10 +116,12 @@ def test_single_front_serves_requests_through_a_pause_of_all_stores(cluster: Clu
     for store in stores:
         cluster.pause_node(store.name)
     with ThreadPoolExecutor() as executor:
-        requests = [
-            executor.submit(request)
-            for request in (entries.find_one, lambda: entries.insert_one({"_id": 1}), run_transaction)
+        operations: list[Callable[[], object]] = [
+            entries.find_one,
+            lambda: entries.insert_one({"_id": 1}),
+            run_transaction,
         ]
+        requests = [executor.submit(operation) for operation in operations]
         time.sleep(PAUSE_DURATION_S)
         for store in stores:
             cluster.resume_node(store.name)

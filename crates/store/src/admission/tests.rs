@@ -106,7 +106,7 @@ impl Model {
     /// Returns a model in which new requests wait.
     fn start_backlog() -> Self {
         let mut model = Self::new();
-        assert!(model.run_load(200, 500).queued_at_us.is_some());
+        assert!(model.run_load(200, 300).queued_at_us.is_some());
         model
     }
 }
