@@ -2,10 +2,11 @@
 //! those, `commands` runs it on the front, or `data` forwards it to a store under the checks of `session`.
 
 pub mod continuation;
+mod isolation;
 mod session_checks;
 mod shutdown;
 
-use crate::admission::{AdmissionControl, CONTROL_INTERVAL};
+use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
@@ -72,6 +73,7 @@ pub struct SharedState {
     pub(crate) slow_log_limiter: SlowLogLimiter,
     pub(crate) listing_schedule: ListingSchedule,
     pub(crate) fail_point: Mutex<FailPoint>,
+    redirection: Arc<Mutex<isolation::Redirection>>,
 }
 
 impl SharedState {
@@ -93,6 +95,7 @@ impl SharedState {
             slow_log_limiter: SlowLogLimiter::default(),
             listing_schedule: ListingSchedule::default(),
             fail_point: Mutex::default(),
+            redirection: Arc::default(),
             settings,
         })
     }
@@ -130,10 +133,11 @@ pub struct FrontWorker {
     /// A copy of `SharedState::logins`, whose limit is the effective `max_connections`.
     pub(crate) logins: Arc<FairPool>,
     pub(crate) continuations: Continuations,
-    pub(crate) admission: AdmissionControl<Box<Operation>>,
+    pub(crate) admission: FrontAdmission,
     next_control_time: Instant,
     next_maintenance_time: Instant,
     pub(crate) shutdown: Option<Shutdown>,
+    pub(crate) isolation: isolation::IsolationMonitor,
     pub(crate) reply_encoder: ReplyEncoder,
     pub(crate) metrics: FrontMetrics,
 }
@@ -163,10 +167,11 @@ impl FrontWorker {
             memory_waiters: Vec::new(),
             logins: shared.logins.get_or_init(|| FairPool::new(max_connection_count, COUNT_SHARE_FACTOR)).clone(),
             continuations: Continuations::default(),
-            admission: AdmissionControl::new(&settings.options),
+            admission: FrontAdmission::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
             shutdown: None,
+            isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
             reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
             metrics: FrontMetrics::new(),
             shared,
@@ -305,7 +310,10 @@ impl Worker for FrontWorker {
             Event::Message { from, message } => drop(self.router.handle_message(context, from, message)),
             Event::ClientConnected(connection) => self.accept_connection(context, connection),
             Event::ClientDisconnected(connection) => self.release_connection(connection),
-            Event::PeerDisconnected(node) => self.router.handle_peer_disconnected(context, node),
+            Event::PeerDisconnected(node) => {
+                self.isolation.record_reset(self.now);
+                self.router.handle_peer_disconnected(context, node)
+            }
             Event::JobCompleted { job, output } => self.resume_job(context, job, output),
             Event::ShutdownRequested => self.start_shutdown(),
         }
@@ -354,6 +362,8 @@ impl Worker for FrontWorker {
             )
             .is_ok()
         });
+        let has_proof = self.directory.has_revocation_proof(now);
+        self.isolation.update_state(&self.router, self.shared.settings.region, has_proof, now);
         let region_map = self.router.get_region_map(self.shared.settings.region);
         let query_deadline = self.route_queries.flush_queries(context, region_map, now);
         let has_progressed = self.handle_completions(context);
