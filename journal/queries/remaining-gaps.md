@@ -10,7 +10,7 @@ half, so only larger changes are evidence.
 | | The same with `$lookup`, and with a second `$unwind` | 5,044 and 3,139 | 38 to 53, and 34 to 42 | About 6,500 |
 | Fixed-point functions | `$sqrt`, `$ln` and `$sin` of 10,000 decimals | 148, 1,969 and 687 | 38, 53 and 43 | 35 to 40 |
 | Charging by elements read | `$map` of 20,000 with `$arrayElemAt`, and with `$slice` | 12 and 23 | 9.6 and 20 | 4.0 and 7.2 |
-| Operands without calls, and direct sums | The same | 9.6 and 20 | MAPAFTER | |
+| Operands without calls, and direct sums | The same | 9.6 and 20 | 7.8 and 15 | |
 | Exclusions first | A common word without another, in 4 MB | 4.4 | 2.4 | 100 |
 | A sort from an index | The newest 20 with a common word | 5.4 | 1.9 | 9 |
 | No sort, and compact candidates | The count of a common word | 3.0 | 1.9 | 9 |
@@ -46,5 +46,6 @@ Wrong guess: the candidates' hash table was a quarter of the profile, but replac
 An upload of 40 MB took 1,879 ms against MongoDB's 193 ms, and had seemed slower than under abacb91. It was not: one comparison gave 39 and
 1,263 ms at 4 and 40 MB, against 185 and 1,597 ms for abacb91. Three replicas had been compared with one. 74% of the stores' CPU time was
 the kernel clearing pages (`init_pages_in_batches`, `post_alloc_hook`), for memory that a new process touches for the first time. Memory for
-4 MB is reused, and so the time grows faster than the file. A MongoDB replica set shows the same: 36 to 45 ms and 367 to 848 ms, against
-35 to 36 ms and 528 to 1,322 ms here. Nothing was changed.
+4 MB is reused, and so the time grows faster than the file. A MongoDB replica set shows the same: 36 to 81 ms and 348 to 848 ms in three runs, against
+32 to 36 ms and 528 to 1,322 ms here. The ratios at 40 MB were 1.4, 1.6 and 3.0. Nothing was changed; fewer copies of a large write on its
+way through the front, the log and the replicas would be the next step.
