@@ -36,6 +36,6 @@ front with fewer operations in progress, and the held requests count as such.
 
 ## What remains
 
-The requests that reach the front first wait for the 1.6 s in which it finds the region unreachable. They first waited 5 s, the time that a restart
+The requests that reach the front first wait until it finds the region unreachable: at most 1.8 s in one run with PyMongo. They first waited 5 s, the time that a restart
 of all stores may take. But a restart resets connections and a partition does not, so without a reset only the retry is held. A driver
-with retries disabled therefore fails after 1.6 s instead of 5 s if all stores are paused. A write that is not retryable still gets 133 or 6.
+with retries disabled therefore fails after about 2 s instead of 5 s if all stores are paused. A write that is not retryable still gets 133 or 6.

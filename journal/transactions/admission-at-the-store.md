@@ -1,12 +1,11 @@
 # Admission at the store
 
-**Reverted.** Commits 624f053 and dedd9ac built it, and d1e3083 has its manual. No target matched the goodput of the fronts' limiters, so
-those remain, and so does the problem below.
+Built in 624f053 and dedd9ac with a target of 3 ms, reverted in ab1fcfb, and restored with a target of 8 ms.
 
 ## Problem
 
-[The controller](../front/overload.md) runs on each front thread, once per shard, on the larger of the front's and the leader's
-queue delay. Each instance has a minimum rate of 100/s, and acts only with 16 requests in flight on its thread. At twice the saturation
+[The controller](../front/overload.md) ran on each front thread, once per shard, on the larger of the front's and the leader's
+queue delay. Each instance had a minimum rate of 100/s, and acted only with 16 requests in flight on its thread. At twice the saturation
 it refused 76,095 requests with 2 fronts and 6 shards, and none with 192 shards or with 32 fronts. Thousands of transactions were then open
 on the stores, and only the clients' connections bounded them.
 
@@ -19,11 +18,11 @@ on the stores, and only the clients' connections bounded them.
 | The same controller on every event loop, on that loop's own delay | Built. A store thread sees all of its load, and responses need no delay field. |
 
 A store exempts the retry after a conflict, which its retry queue already paces. While its delay is above the target it reports elevated
-write pressure, so moves and large commits give way 60 ms before any transaction waits.
+write pressure, so moves and large commits give way 20 target delays before any transaction waits.
 
 **A store's refusal of a single write is not final,** because a duplicate of the request may run. The front therefore repeats it, and would
-never shed writes. Remembering refusals at the store would also reject the driver's retry, which has the same `txnNumber`. Instead each
-refusal makes the front refuse one new write to that shard, which no store has seen.
+never shed writes. Remembering refusals at the store would also reject the driver's retry, which has the same `txnNumber`. Instead a write's
+first refusal makes the front refuse one new write to that shard, which no store has seen.
 
 ## Measurements
 
@@ -61,16 +60,49 @@ and a burst of 14 s at twice its own saturation. The steady load was 18,000/s.
 | Fronts, 3 ms | 35,610; 35,697 | 5.8/15.7; 6.2/13.9 | 35,109 | 1 s | 5,050 | 30 |
 | Stores, 16 ms | 32,216; 31,866 | 7.1/16.6; 6.5/13.3 | 28,826 | 1 s | 3,104 | 63 |
 
+At 8 ms, saturation and goodput lie inside the wide range of the fronts' limiters, about 5% below their mean, and appends are 20% fewer. At
+3 ms and at 16 ms, goodput is lower.
+
+### The restored version
+
+One run of each, with `scripts/benchmark_scenarios.py`. On 9 dedicated cores in the default layout, beside 14,700/s:
+
+| Scenario | Result | Bystanders' p99, ms |
+| --- | --- | --- |
+| Twice the saturation of 29,931/s | Goodput of 98.9%, back in 1 s. Up to 5,426 requests waited, less than `max_burst_wait_ms` allows, and a commit took 1.0 attempts. | |
+| `append` | 3,711/s; 2,725/s with a fairness target of 100 us | 180; 33 |
+| `read_append` | 2,433/s; 2,541/s | 61; 13 |
+| `rmw` | 211/s | 14 |
+
+No writer starved. Beside the appends, one or two seconds of eight had a p99 of 100 to 220 ms, and the others at most 32 ms. We have not found
+their cause, so the fairness target stays at 500 us.
+
+The other layouts again had three stores on **one** core, and the generator on one, on a busy machine. Each cell has the commits per second during
+the burst, their share of that cluster's saturation, and the most requests that waited for admission.
+
+| Variant | 192 shards | 32 fronts |
+| --- | --- | --- |
+| Limiters at the fronts | 7,630; 125%; 44 | 7,345; 94%; 60 |
+| At the stores, 8 ms | 6,578; 74%; 1,500 | 5,434; 68%; 5,539 |
+| At the stores, 24 ms, which is 8 ms of a third of a core | 7,705; 110%; 838 | 7,711; 114%; 0 |
+
+A sole store on a whole core reached 87% and 97% at 8 ms, but no request waited, so those runs did not overload it.
+
 ## Decision
 
-At 8 ms, saturation and goodput lie inside the wide range of the fronts' limiters, about 5% below their mean, and appends are 20% fewer. At
-3 ms and at 16 ms, goodput is lower. Two runs cannot show that 8 ms is free, and none showed a gain. The layouts that it was built for,
-192 shards and 32 fronts, were not measured on dedicated cores. A second attempt should start there, at 8 ms, and also address these:
+Restored at 8 ms, because it limits the load in layouts in which the fronts' limiters did not act. **A goodput of 90% is shown only for the default
+layout.** A store with a third of a core misses it at the default target. 192 shards and 32 fronts remain to be measured on dedicated cores.
 
-- A request can wait for up to 10 s after the front's last check of its credential, and `currentOp` and `killOp` do not see it.
-- The front counts a waiting request as delivered, so a crash of the store makes its outcome unknown, and is evidence for quarantine.
-- After a wait above 250 ms, the session claim's lease has ended, so the commit costs another round of messages during the overload.
-- Each repeated refusal of one write makes the front refuse another new write.
+| Finding of the first review | Resolution |
+| --- | --- |
+| A request could run 10 s after the front's last check of its credential. | After 500 ms it no longer runs. It keeps its position, and its front then gets `Admitted`, checks again and resends it. |
+| Each repeated refusal of one write made the front refuse another new write. | Only the first does. |
+| `currentOp` and `killOp` do not see a waiting request. | Unchanged, and documented. |
+| A crash of the store counts as a lost leader for a waiting request, and can make its outcome unknown. | Unchanged. The same holds for a request in the store's socket. |
+| After a wait above 250 ms, the session claim's lease has ended. | Unchanged. The claim also preceded the wait at the front. |
+
+Open transactions no longer make a database concurrent, because those of slow clients would give the busiest personal databases the
+lower target. That is reasoned, and not measured.
 
 ## Wrong guesses
 
