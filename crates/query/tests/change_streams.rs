@@ -213,6 +213,24 @@ fn expire_events_only_by_the_clocks_of_a_majority() {
 }
 
 #[test]
+fn keep_recording_after_a_watch_on_a_clock_that_is_behind() {
+    let mut database = Database::default();
+    database.context.now_ms = 1_800_000_000_000;
+    // The first watch starts the recording. The commit's time does not follow the wrong clock.
+    for elapsed_minutes in [0, 70] {
+        database.context.now_ms += (elapsed_minutes - 1440) * MINUTE_MS;
+        database.maintenance = Some(Maintenance::RecordWatch);
+        database.run_maintenance_step();
+        database.context.now_ms += 1440 * MINUTE_MS;
+        seal_commit(&mut database);
+        run_sweep(&mut database, 0);
+        insert_document(&mut database);
+        assert!(count_event_rows(&database) >= 2, "elapsed_minutes={elapsed_minutes}");
+        read_events(&mut database, &mut None).unwrap();
+    }
+}
+
+#[test]
 fn expire_events_whose_commit_times_are_ahead_of_the_clock() {
     let mut database = Database::default();
     database.context.now_ms += 1440 * MINUTE_MS;

@@ -65,16 +65,37 @@ impl Statement<'_> {
 
     /// Requests `Maintenance::RecordWatch` if recording has not started, or could otherwise stop.
     pub(super) fn request_recording(&self) -> Result<()> {
-        let is_recent = |time_ms: i64| self.context.now_ms.abs_diff(time_ms) < WATCH_TIME_PRECISION_MS as u64;
+        let is_recent = |time_ms: i64| time_ms > self.context.now_ms - WATCH_TIME_PRECISION_MS;
         if !self.is_recording_changes() || !self.read_watch_time_ms()?.is_some_and(is_recent) {
             self.maintenance.set(Some(Maintenance::RecordWatch));
         }
         Ok(())
     }
 
+    /// The stored time never decreases, because a leader that hears no other replica can have a clock that is far behind.
     pub fn record_watch(&self) -> Result<()> {
         self.start_recording()?;
-        self.keyspace.put(Bytes::from_static(WATCH_TIME_KEY), encode_row(&self.context.now_ms))
+        let time_ms = self.read_watch_time_ms()?.unwrap_or(i64::MIN).max(self.context.now_ms);
+        self.keyspace.put(Bytes::from_static(WATCH_TIME_KEY), encode_row(&time_ms))
+    }
+
+    /// Returns whether the oldest commit has started the recording at `min_time_ms` or later. Unlike the first watch time,
+    /// its time is at least that of the shard's earlier commits.
+    fn has_started_since(&self, min_time_ms: i64, end_time: CommitTime) -> Result<bool> {
+        let mut has_started = false;
+        self.keyspace.visit_rows(
+            &mut build_commit_range(CommitTime::default(), end_time),
+            false,
+            1,
+            |key, value| {
+                let time_ms = decode_commit_key(key).to_unix_ms();
+                has_started = decode_row::<CommitRow>(&value)?.start.is_some()
+                    && time_ms >= min_time_ms
+                    && !self.is_far_ahead(time_ms);
+                Ok(false)
+            },
+        )?;
+        Ok(has_started)
     }
 
     /// Deletes one step's share of the expired commits, or with `erases_all` of all commits. Returns whether some remain.
@@ -86,6 +107,7 @@ impl Statement<'_> {
         if self.is_recording_changes()
             && !self.borrow_metadata().get_records().iter().any(|record| record.requires_recording())
             && self.read_watch_time_ms()? < Some(time_ms - DEFAULT_RETENTION_MS - WATCH_TIME_PRECISION_MS)
+            && !self.has_started_since(time_ms - DEFAULT_RETENTION_MS, row.head.time.get_successor())?
         {
             // The empty commit moves the head past the position of every stream.
             self.update_draft(|_| Ok(()))?;
