@@ -142,6 +142,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
 - [One region on 3 to 24 separate stores](performance/scaling-out.md): which costs grow with the number of machines.
 - [One write per remote node](performance/relayed-messages.md): relaying between the workers of a node.
+- [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
 - [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md): alternating runs of both versions.
