@@ -2,14 +2,12 @@
 //!
 //! An iteration waits in `epoll_pwait2`, reads once from each ready socket, handles the inbox, calls `Worker::flush`,
 //! and writes once to each connection that has output. `pacing` decides what it does in between.
-//! With few ready peers, the replies to one are written as soon as its input is handled, so that it works meanwhile.
 
 use crate::clock;
 use crate::context::LoopContext;
 use crate::inbox::Command;
 use crate::loop_profile::{LoopProfile, Step};
 use crate::pacing::{Pacer, Pause, read_cpu_wait};
-use crate::peers::MAX_DIRECT_WRITE_COUNT;
 use crate::stream::Token;
 use anyhow::bail;
 use hearthdb_base::Instant;
@@ -40,7 +38,6 @@ pub struct EventLoop {
     input: Vec<u8>,
     short_input: Vec<u8>,
     uses_short_reads: bool,
-    replies_immediately: bool,
     pacer: Pacer,
     profile: LoopProfile,
     is_shutting_down: bool,
@@ -58,7 +55,6 @@ impl EventLoop {
             input: Vec::with_capacity(INPUT_BUFFER_BYTES),
             short_input: Vec::with_capacity(SHORT_READ_BYTES),
             uses_short_reads: false,
-            replies_immediately: false,
             pacer,
             is_shutting_down: false,
         })
@@ -73,16 +69,11 @@ impl EventLoop {
             let start_time = self.profile.start_iteration();
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
-            let mut ready_peer_count =
-                commands.iter().filter(|command| matches!(command, Command::DeliverFrames(_))).count();
             for event in &events {
-                match event.data.into() {
-                    Token::Client(index) => self.context.clients.prefetch_client(index),
-                    Token::Peer(_) => ready_peer_count += 1,
-                    Token::Inbox => {}
+                if let Token::Client(index) = event.data.into() {
+                    self.context.clients.prefetch_client(index);
                 }
             }
-            self.replies_immediately = ready_peer_count <= MAX_DIRECT_WRITE_COUNT;
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
             for epoll::Event { data, flags, .. } in events.drain(..) {
                 self.handle_readiness(data.into(), flags);
@@ -174,14 +165,8 @@ impl EventLoop {
             Token::Peer(index) => {
                 self.profile.start_step(Step::SocketRead);
                 self.input.clear();
-                let initial_length = self.context.peers.get_unsent_length(index);
                 self.context.peers.handle_readiness(index, flags, &mut self.input);
                 self.deliver_peer_events();
-                // Output that precedes the input is no reply, and more of it usually follows in this iteration.
-                if self.replies_immediately && self.context.peers.get_unsent_length(index) > initial_length {
-                    self.profile.start_step(Step::SocketWrite);
-                    self.context.peers.write_connection(index, &self.poller);
-                }
             }
         }
     }

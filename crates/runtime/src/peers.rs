@@ -13,7 +13,7 @@
 
 mod relay;
 
-pub use relay::{MAX_DIRECT_WRITE_COUNT, RelayedFrames};
+pub use relay::RelayedFrames;
 
 use crate::clock;
 use crate::connector::{Connector, PEER_STALL_TIMEOUT};
@@ -465,9 +465,7 @@ impl Peers {
     /// Writes once to each connection that has new output or has become writable.
     pub fn write_connections(&mut self, poller: &OwnedFd) {
         self.send_changed_report();
-        if self.pending_indexes.len() > MAX_DIRECT_WRITE_COUNT {
-            self.combine_output();
-        }
+        self.combine_output();
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
             self.write_connection(index, poller);
@@ -476,13 +474,8 @@ impl Peers {
         self.metrics.sent_messages.increment(mem::take(&mut self.metrics.unreported_message_count));
     }
 
-    /// Returns the number of bytes that the next write to the connection at `index` would send.
-    pub fn get_unsent_length(&self, index: usize) -> usize {
-        self.connections.get(index).map_or(0, |connection| connection.stream.get_unsent_length())
-    }
-
     /// Writes once to the connection at `index`, if it has new output or has become writable.
-    pub fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
+    fn write_connection(&mut self, index: usize, poller: &OwnedFd) {
         let Some(Connection {
             stream,
             message_bytes,

@@ -9,7 +9,7 @@
 //! - Only small messages between a front and a store are relayed. A later message of their link may overtake them, which
 //!   the protocol allows, but which would make a follower reject appends.
 //! - A relayed message is delivered only while its own link has a connection to the process that sent it. If that
-//!   connection or the carrier has closed, the sender gets `PeerDisconnected`.
+//!   connection or the carrier has closed, the sender sees that as it would for a direct message.
 
 use super::{Connection, Link, LinkKey, Peers};
 use crate::frame::{Frame, decode_frame, encode_frame};
@@ -19,8 +19,8 @@ use hearthdb_protocol::worker::Event;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
-/// An iteration with at most this many peers to answer writes to each directly.
-pub const MAX_DIRECT_WRITE_COUNT: usize = 4;
+/// An iteration that has output for at most this many connections writes to each.
+const MAX_DIRECT_WRITE_COUNT: usize = 4;
 /// Above this size, two more copies cost as much as the write that they save.
 const MAX_RELAYED_BYTES: usize = 32 << 10;
 
@@ -52,6 +52,9 @@ fn get_carrier_rank(local: Address, remote: Address) -> u64 {
 impl Peers {
     /// Moves the output of each node's pending connections to one of them.
     pub(super) fn combine_output(&mut self) {
+        if self.pending_indexes.len() <= MAX_DIRECT_WRITE_COUNT {
+            return;
+        }
         let is_front = self.connector.authenticator.peer_address.is_empty();
         let mut candidates = Vec::with_capacity(self.pending_indexes.len());
         for &index in &self.pending_indexes {
@@ -64,6 +67,7 @@ impl Peers {
             }
         }
         candidates.sort_unstable();
+        // A new connection may have the index of one that was closed in this iteration.
         candidates.dedup();
         if candidates.len() <= MAX_DIRECT_WRITE_COUNT {
             return;
