@@ -9,6 +9,8 @@ RUN cargo build --release --locked --package hearthdb
 
 FROM debian:bookworm-slim
 COPY --from=build /source/target/release/hearthdb /usr/local/bin/hearthdb
+# The client of S3 archives verifies servers with these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 RUN install --directory --mode 0700 --owner 10001 --group 10001 /var/lib/hearthdb
 USER 10001:10001
 VOLUME /var/lib/hearthdb

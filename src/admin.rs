@@ -1,5 +1,6 @@
 //! The subcommands that send control commands to a front. See `docs/reference/cli.md`.
 
+mod archive;
 mod bulk;
 mod databases;
 mod listing;
@@ -20,7 +21,7 @@ use listing::{ListArgs, print_listing};
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
     /// Show the catalog, regions, stores and moves, and why anything waits
-    #[command(aliases = ["describe-cluster", "describeCluster", "describe-catalog", "describeCatalog"])]
+    #[command(aliases = ["describe-cluster", "describeCluster", "describe-catalog", "describeCatalog", "describeArchives"])]
     Status(Remote<status::StatusArgs>),
     /// Exit with code 1 if stopping a store or catalog node would leave a shard without a quorum
     CheckStop(Remote<NameArg>),
@@ -45,6 +46,15 @@ pub enum AdminCommand {
     /// Delete a database and all of its data
     #[command(alias = "dropDatabase")]
     DropDatabase(Remote<NameArg>),
+    /// Restore a database from the continuous backup, as it was at a given time
+    #[command(alias = "restoreDatabase")]
+    RestoreDatabase(Remote<archive::RestoreDatabaseArgs>),
+    /// Restore a dropped database from the continuous backup, as it was at the drop
+    #[command(alias = "undropDatabase")]
+    UndropDatabase(Remote<NameArg>),
+    /// Drop a database, and destroy the keys of its continuous backup
+    #[command(alias = "eraseDatabase")]
+    EraseDatabase(Remote<NameArg>),
     /// Create or change a schema, and thereby every database that names it
     #[command(alias = "applySchema")]
     ApplySchema(Remote<databases::SchemaArgs>),
@@ -84,7 +94,7 @@ pub enum AdminCommand {
     /// Add a catalog node, or replace one by another in any region
     #[command(alias = "addCatalogNode")]
     AddCatalogNode(Remote<regions::CatalogNodeArgs>),
-    /// Change the replica count or the minimum shard count of a region, or drain it
+    /// Change the replica count, the minimum shard count or the continuous backup of a region, or drain it
     #[command(alias = "configureRegion")]
     ConfigureRegion(Remote<regions::ConfigureArgs>),
     /// Move all replicas off a store, so that it can be switched off
@@ -123,6 +133,9 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::ListMoves(remote) => print_listing(remote, &listing::MOVES).await,
         AdminCommand::CancelMove(remote) => run_name_command(remote, "cancelMove").await,
         AdminCommand::DropDatabase(remote) => remote.run_with(databases::drop_database).await,
+        AdminCommand::RestoreDatabase(remote) => remote.run_with(archive::restore_database).await,
+        AdminCommand::UndropDatabase(remote) => run_name_command(remote, "undropDatabase").await,
+        AdminCommand::EraseDatabase(remote) => run_name_command(remote, "eraseDatabase").await,
         AdminCommand::ApplySchema(remote) => remote.run_with(databases::apply_schema).await,
         AdminCommand::ListSchemas(remote) => print_listing(remote, &listing::SCHEMAS).await,
         AdminCommand::ListSchemaFailures(remote) => print_listing(remote, &listing::SCHEMA_FAILURES).await,

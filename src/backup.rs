@@ -9,6 +9,7 @@ mod fill;
 mod fuzz_tests;
 mod insert_window;
 mod pipes;
+mod region_restore;
 mod restore;
 mod schemas;
 mod snapshot;
@@ -16,6 +17,7 @@ mod staging;
 mod users;
 
 pub use dump::{BackupArgs, write_backup};
+pub use region_restore::parse_time;
 pub use restore::{RestoreArgs, restore_backup};
 
 use bson::{DateTime, Document, RawDocumentBuf, Timestamp};

@@ -7,6 +7,7 @@
 //! DIR/network.*       injected delay and isolation
 //! DIR/control.sock    requests to the launcher
 //! DIR/config/         a configuration file per node, secrets and certificates
+//! DIR/archive/        the regions' continuous backups, and beside it their master key, archive.key
 //! DIR/logs/NODE.log
 //! DIR/NODE/           the node's data directory, which holds nothing else
 //! ```
@@ -103,6 +104,9 @@ pub struct StartArgs {
     /// Use TLS for clients and mutual TLS between nodes, with generated certificates
     #[arg(long)]
     tls: bool,
+    /// Back every region up continuously into DIR/archive, with the master key DIR/archive.key
+    #[arg(long)]
+    archive: bool,
     /// Accept configureFailPoint, which the drivers' test suites need
     #[arg(long)]
     enable_test_commands: bool,

@@ -1,5 +1,6 @@
 //! The configuration of a node: a TOML file, overridden by flags. See `docs/reference/configuration.md`.
 
+mod archive;
 mod container;
 mod cpu_list;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod source;
 mod tests;
 mod topology;
 
+pub use archive::{ArchiveOptions, load_master_key};
 pub use container::ContainerLimits;
 pub use cpu_list::{CpuList, parse_range};
 pub use source::{ConfigError, ConfigSource, KeyError, Override};
@@ -64,6 +66,7 @@ pub struct NodeConfig {
     pub raft_log: LogSettings,
     pub placement: PlacementSettings,
     pub catalog: CatalogOptions,
+    pub archive: ArchiveOptions,
 }
 
 impl NodeConfig {

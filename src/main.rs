@@ -13,6 +13,7 @@ mod init;
 mod input;
 mod log_writer;
 mod node;
+mod object_storage;
 mod output;
 mod quorum_override;
 mod remote;

@@ -66,6 +66,7 @@ pub fn create_store_factory(
         map_cache: Default::default(),
         placement: config.placement.clone(),
         log: config.raft_log.clone(),
+        archive: Some(config.archive.build_settings()?),
         loss_declaration: LossDeclaration::default(),
         allows_sole_voters: config.allow_sole_voters,
     };

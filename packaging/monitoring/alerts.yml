@@ -47,6 +47,15 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "Deleted data may outlast storage.erasure_deadline_seconds." }
+      - alert: HearthDBArchiveBehind
+        expr: hearthdb_archive_lag_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The continuous backup lacks the recent commits of a shard. hearthdb status says why." }
+      - alert: HearthDBArchiveGap
+        expr: increase(hearthdb_archive_gaps_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A spool has overflowed, so a period of the continuous backup cannot be restored." }
       - alert: HearthDBCertificateExpiring
         expr: hearthdb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }

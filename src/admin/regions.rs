@@ -29,7 +29,7 @@ pub struct CatalogNodeArgs {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("change").required(true).args(["replicas", "min_shards", "draining"]))]
+#[command(group = clap::ArgGroup::new("change").required(true).args(["replicas", "min_shards", "draining", "archive", "no_archive"]))]
 pub struct ConfigureArgs {
     name: String,
     /// The replicas per shard: an odd number, at least 3
@@ -41,6 +41,15 @@ pub struct ConfigureArgs {
     /// Refuse new databases and incoming moves
     #[arg(long)]
     draining: Option<bool>,
+    /// Back the region up continuously to s3://BUCKET/PREFIX or file:///DIRECTORY
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// How long the archive keeps earlier states [default: 1209600, 14 days]
+    #[arg(long, requires = "archive")]
+    retention_seconds: Option<u32>,
+    /// Stop the continuous backup, and leave its objects
+    #[arg(long)]
+    no_archive: bool,
 }
 
 #[derive(clap::Args)]
@@ -114,7 +123,14 @@ pub async fn add_catalog_node(connection: &Connection, args: CatalogNodeArgs) ->
 
 pub async fn configure_region(connection: &Connection, args: ConfigureArgs) -> anyhow::Result<()> {
     let (replica_count, shard_count) = (args.replicas.map(i64::from), args.min_shards.map(i64::from));
-    let command = doc! {"configureRegion": args.name, "replicas": replica_count, "minShards": shard_count, "draining": args.draining};
+    let archive = args.archive.map(|url| doc! {"url": url, "retentionSeconds": args.retention_seconds.map(i64::from)});
+    let command = doc! {
+        "configureRegion": args.name,
+        "replicas": replica_count,
+        "minShards": shard_count,
+        "draining": args.draining,
+        "archive": if args.no_archive { false.into() } else { bson::Bson::from(archive.map(remove_null_fields)) },
+    };
     run_and_print(connection, remove_null_fields(command)).await
 }
 

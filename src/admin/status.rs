@@ -1,6 +1,7 @@
 //! `status` and `describe-region`.
 
 use super::NameArg;
+use super::archive::{is_archive_healthy, print_archive};
 use super::listing::SCHEMA_FAILURES;
 use crate::output::{format_fields, format_size, format_value, list_documents, print_line, print_reply, print_table};
 use crate::remote::Connection;
@@ -12,7 +13,7 @@ const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store and every shard are healthy, no schema adoption fails, no index is damaged, and no certificate is about to expire
+    /// Exit with code 1 unless the catalog, every store, shard and archive are healthy, no schema adoption fails, no index is damaged, and no certificate is about to expire
     #[arg(long)]
     check: bool,
 }
@@ -27,6 +28,7 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
     if !catalog.contains_key("error") {
         let reply = connection.run_admin_command(doc! {"listMoves": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
         status.insert("moves", reply.get("moves"));
+        status.extend(connection.run_admin_command(doc! {"describeArchives": 1}).await?);
     }
     let failure_count = catalog.get_i64("schemaFailureCount").unwrap_or(0);
     if failure_count > 0 {
@@ -35,6 +37,7 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
     }
     let is_healthy = is_catalog_healthy(&catalog)
         && failure_count == 0
+        && list_documents(&status, "archives").all(is_archive_healthy)
         && expiring_nodes.is_empty()
         && list_documents(&status, "regions").all(is_region_healthy);
     if connection.prints_json {
@@ -59,6 +62,10 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         for region in list_documents(&status, "regions") {
             print_line("")?;
             print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(region, shard))?;
+        }
+        for archive in list_documents(&status, "archives") {
+            print_line("")?;
+            print_archive(archive)?;
         }
     }
     ensure!(is_healthy || !args.check, "the cluster is not healthy");

@@ -17,6 +17,7 @@ use super::fill::{
     DocumentCounts, build_indexes, create_collections, insert_documents, restore_timestamp, wait_for_adoption,
 };
 use super::insert_window::InsertWindow;
+use super::region_restore::{RegionRestoreOptions, restore_region};
 use super::schemas::read_newest_schemas;
 use super::staging::{MissingRegionError, NameExistsError, StagedDatabase, StagingOptions};
 use super::users::restore_users;
@@ -155,8 +156,10 @@ pub struct RestoreArgs {
     #[command(flatten)]
     names: DatabaseNames,
     /// The backup file, a pipe, or - for standard input. Without names, all its databases and schemas are restored
-    #[arg(long, short, value_name = "FILE")]
-    input: PathBuf,
+    #[arg(long, short, value_name = "FILE", required_unless_present = "archive")]
+    input: Option<PathBuf>,
+    #[command(flatten)]
+    source: super::region_restore::ArchiveSourceArgs,
     /// Restore one database under this name, beside the live one
     #[arg(long = "as", value_name = "NAME")]
     new_name: Option<String>,
@@ -184,6 +187,12 @@ pub struct RestoreArgs {
     /// The number of databases to restore at a time
     #[arg(long, default_value_t = DEFAULT_CONCURRENCY)]
     concurrency: NonZeroUsize,
+}
+
+impl RestoreArgs {
+    fn get_input_path(&self) -> &std::path::Path {
+        self.input.as_deref().expect("only --archive replaces --input")
+    }
 }
 
 #[derive(Default, serde::Serialize)]
@@ -230,12 +239,18 @@ struct Restorer<'a> {
 }
 
 pub async fn restore_backup(connection: &Connection, mut args: RestoreArgs) -> anyhow::Result<()> {
-    let _spooled_input = super::pipes::spool_input_stream(&mut args.input).context("cannot read the input")?;
+    let spooled_input = args.input.as_mut().map(super::pipes::spool_input_stream).transpose();
+    let _spooled_input = spooled_input.context("cannot read the input")?;
     let selected_names = select_names(&args)?;
     ensure!(
         !args.with_users || selected_names.is_none(),
         "--with-users restores a whole backup; omit the names and --as"
     );
+    if let (Some(_), Some(region)) = (&args.source.archive, &args.region) {
+        let (source, with_users, concurrency) = (&args.source, args.with_users, args.concurrency.get());
+        let options = RegionRestoreOptions { source, region, names: selected_names, with_users, concurrency };
+        return restore_region(connection, options).await;
+    }
     let archive = open_archive(&args)?;
     let region_names = connection.list_region_names().await?;
     if let Some(region) = &args.region {
@@ -296,7 +311,8 @@ pub async fn restore_backup(connection: &Connection, mut args: RestoreArgs) -> a
 }
 
 fn open_archive(args: &RestoreArgs) -> anyhow::Result<ArchiveReader> {
-    ArchiveReader::open(&args.input).with_context(|| format!("cannot read {}", args.input.display()))
+    let input = args.get_input_path();
+    ArchiveReader::open(input).with_context(|| format!("cannot read {}", input.display()))
 }
 
 /// Returns `None` for the whole backup.
@@ -653,7 +669,7 @@ impl Restorer<'_> {
                 }
                 break schema;
             }
-            let read_schemas = || read_newest_schemas(self.args.input.clone());
+            let read_schemas = || read_newest_schemas(self.args.get_input_path().to_owned());
             let newest = self.newest_backup_schemas.get_or_try_init(read_schemas).await?.get(name);
             let newest = newest.filter(|newest| newest.version > definition.version).unwrap_or(definition);
             let collections = Document::try_from(newest.collections.clone())?;

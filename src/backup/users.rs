@@ -13,6 +13,16 @@ use std::pin::pin;
 /// A user takes at least 200 bytes, so an entry stays below the 10,000 items of a bulk command.
 const MAX_ENTRY_BYTES: usize = 256 << 10;
 
+/// Converts an item of `usersInfo` to one of `createUsers`.
+pub fn build_user_record(user: &Document) -> anyhow::Result<Document> {
+    Ok(remove_null_fields(doc! {
+        "user": user.get_str("user")?,
+        "credentials": user.get_document("credentials")?,
+        "roles": user.get_array("roles")?,
+        "autoCreateRegion": user.get("autoCreateRegion"),
+    }))
+}
+
 /// Returns the number of users.
 pub async fn dump_users(connection: &Connection, archive: &mut ArchiveWriter) -> anyhow::Result<i64> {
     let command = doc! {"usersInfo": 1, "showCredentials": true, "limit": MAX_PAGE_SIZE};
@@ -21,12 +31,7 @@ pub async fn dump_users(connection: &Connection, archive: &mut ArchiveWriter) ->
     while let Some(first_user) = &next_user {
         let (mut entry, mut entry_bytes) = (EntryWriter::new(EntryKind::Users, first_user.get_str("user")?), 0);
         while let Some(user) = next_user.take_if(|_| entry_bytes < MAX_ENTRY_BYTES) {
-            let record = RawDocumentBuf::try_from(remove_null_fields(doc! {
-                "user": user.get_str("user")?,
-                "credentials": user.get_document("credentials")?,
-                "roles": user.get_array("roles")?,
-                "autoCreateRegion": user.get("autoCreateRegion"),
-            }))?;
+            let record = RawDocumentBuf::try_from(build_user_record(&user)?)?;
             entry.write_record(&record)?;
             entry_bytes += record.as_bytes().len();
             user_count += 1;
@@ -51,10 +56,22 @@ pub async fn restore_users(
     has_missing_database: bool,
 ) -> anyhow::Result<ImportedUsers> {
     let mut users = Vec::new();
+    while entry.has_record()? {
+        users.push(Document::try_from(entry.read_record()?)?);
+    }
+    create_missing_users(connection, users, map_region, has_missing_database).await
+}
+
+/// `users` are items of `createUsers`.
+pub async fn create_missing_users(
+    connection: &Connection,
+    mut users: Vec<Document>,
+    map_region: impl Fn(&str) -> String,
+    has_missing_database: bool,
+) -> anyhow::Result<ImportedUsers> {
     // Automatic creation would take the name of a database that a later restore can still bring back.
     let mut omitted_regions = BTreeMap::new();
-    while entry.has_record()? {
-        let mut user = Document::try_from(entry.read_record()?)?;
+    for user in &mut users {
         if let Ok(region) = user.get_str("autoCreateRegion").map(&map_region) {
             if has_missing_database {
                 user.remove("autoCreateRegion");
@@ -63,7 +80,6 @@ pub async fn restore_users(
                 user.insert("autoCreateRegion", region);
             }
         }
-        users.push(user);
     }
     let reply = connection.run_idempotent_command(doc! {"createUsers": &users}).await?;
     let mut failures = Vec::new();

@@ -21,6 +21,8 @@ const DESCRIPTION_FILE: &str = "cluster.json";
 const LAYOUT_FILE: &str = "layout.json";
 const PENDING_INIT_FILE: &str = "init-pending";
 const NETWORK_FILE: &str = "network.json";
+const ARCHIVE_DIRECTORY: &str = "archive";
+const ARCHIVE_KEY_FILE: &str = "archive.key";
 const SECRET_FILE: &str = "config/cluster.secret";
 const ROOT_PASSWORD_FILE: &str = "config/root.password";
 
@@ -52,10 +54,16 @@ impl ClusterFiles {
         remove_description(&args.dir);
         fs::create_dir_all(args.dir.join("logs"))?;
         Secret::load_or_create(&args.dir.join(SECRET_FILE))?;
+        // Every cluster has one, so that `configureRegion` can start an archive at any time.
+        Secret::load_or_create(&args.dir.join(ARCHIVE_KEY_FILE))?;
         let root_password = Secret::load_or_create(&args.dir.join(ROOT_PASSWORD_FILE))?;
         let hosts = [Ipv4Addr::LOCALHOST.to_string(), "localhost".to_owned()];
         let tls = args.tls.then(|| issue_certificate(&args.dir.join("config"), "node", &hosts)).transpose()?;
         Ok(Self { args, root_password, tls, _lock: lock })
+    }
+
+    pub fn build_archive_url(&self) -> String {
+        format!("file://{}", self.args.dir.join(ARCHIVE_DIRECTORY).display())
     }
 
     pub fn load_or_create_layout(&self) -> anyhow::Result<Layout> {
@@ -164,6 +172,7 @@ impl ClusterFiles {
             Override::new("data_dir", self.get_data_path(node)),
             Override::new("secret_file", dir.join(SECRET_FILE)),
             Override::new("root_password_file", dir.join(ROOT_PASSWORD_FILE)),
+            Override::new("archive.key_file", dir.join(ARCHIVE_KEY_FILE)),
             Override::new("network_conditions_file", self.get_network_path()),
             Override::new("threads", thread_count),
             Override::new("cpus", cpus),

@@ -10,8 +10,11 @@ use super::process::{NodeProcess, POLL_INTERVAL};
 use crate::admin::build_add_region_command;
 use crate::config::ConfigSource;
 use crate::init::{accept_existing_groups, bootstrap_groups};
+use crate::output::list_documents;
 use crate::quorum_override::{LossArgs, declare_loss};
+use crate::remote::Connection;
 use anyhow::{Context, ensure};
+use bson::doc;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
@@ -77,6 +80,7 @@ impl Launcher {
     async fn serve_cluster(self: &Rc<Self>, layout: Layout, listener: UnixListener) -> anyhow::Result<()> {
         self.wait_for_previous_nodes(&layout).await;
         self.start_new_nodes(layout.clone()).await?;
+        self.start_archives().await?;
         self.is_serving.set(true);
         println!("The cluster in {} is serving. Press Ctrl-C to stop it.", self.files.args.dir.display());
         for region in layout.iterate_active_regions() {
@@ -239,7 +243,25 @@ impl Launcher {
         Client::connect(&uri).await?.start_session().run_command("admin", &command).await?;
         self.files.write_pending_init(Some(region))?;
         self.start_new_nodes(layout).await?;
+        self.start_archives().await?;
         Ok(self.build_region_uri(region))
+    }
+
+    /// With `--archive`, gives an archive to each region that has none.
+    async fn start_archives(&self) -> anyhow::Result<()> {
+        let regions = Vec::from_iter(self.layout.borrow().iterate_active_regions().cloned());
+        let start_archive = async |region: &String| {
+            let connection =
+                Connection { client: Client::connect(&self.build_region_uri(region)).await?, prints_json: false };
+            let reply = connection.run_idempotent_command(doc! {"describeArchives": 1}).await?;
+            if list_documents(&reply, "archives").all(|archive| archive.get_str("region").ok() != Some(region)) {
+                let command = doc! {"configureRegion": region, "archive": {"url": self.files.build_archive_url()}};
+                connection.run_idempotent_command(command).await?;
+            }
+            anyhow::Ok(())
+        };
+        let starts = regions.iter().filter(|_| self.files.args.archive).map(start_archive);
+        try_join_all(starts).await.map(drop).context("cannot start the archive")
     }
 
     fn build_region_uri(&self, region: &str) -> String {

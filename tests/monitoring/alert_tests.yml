@@ -84,6 +84,22 @@ tests:
         exp_samples: [{ labels: '{instance="failing"}', value: 1 }]
   - interval: 1m
     input_series:
+      - { series: 'hearthdb_archive_lag_seconds{job="hearthdb", instance="healthy", shard="1-2"}', values: "3x60" }
+      - { series: 'hearthdb_archive_lag_seconds{job="hearthdb", instance="failing", shard="1-2"}', values: "0+60x60" }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HearthDBArchiveBehind", alertstate="firing"})
+        eval_time: 59m
+        exp_samples: [{ labels: '{instance="failing"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'hearthdb_archive_gaps_total{job="hearthdb", instance="healthy"}', values: "0x60" }
+      - { series: 'hearthdb_archive_gaps_total{job="hearthdb", instance="failing"}', values: "0x30 1x29" }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HearthDBArchiveGap", alertstate="firing"})
+        eval_time: 59m
+        exp_samples: [{ labels: '{instance="failing"}', value: 1 }]
+  - interval: 1m
+    input_series:
       - { series: 'hearthdb_certificate_expiry_timestamp_seconds{job="hearthdb", instance="healthy"}', values: "9e6x60" }
       - { series: 'hearthdb_certificate_expiry_timestamp_seconds{job="hearthdb", instance="failing"}', values: "9e5x60" }
     promql_expr_test:

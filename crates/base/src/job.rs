@@ -20,6 +20,8 @@ pub enum JobClass {
     Query,
     /// Checkpoints, compaction and bulk transfers.
     Background,
+    /// Requests to the object store of the archive, which can wait for seconds.
+    Archive,
 }
 
 /// Unique within one start of one worker.

@@ -5,6 +5,7 @@
 //! - A reply to a command is sent only after every write that the command could have read is applied.
 //! - Memory depends on the operations in progress, not on the number of databases, users or queued moves.
 
+mod archives;
 mod commands;
 mod databases;
 mod dropped_sessions;

@@ -53,7 +53,10 @@ pub fn validate_database_name(name: &str) -> Result<(), CommandError> {
 pub fn require_role(user: &User, role: Role, database_name: &str, command_name: &str) -> Result<(), CommandError> {
     debug_assert!(role >= Role::Read, "{role:?} is not a role on data");
     validate_database_name(database_name).or_else(|_| validate_database_name(get_original_name(database_name)))?;
-    if command_name.starts_with("restore") && !database_name.starts_with(STAGED_NAME_PREFIX) {
+    if command_name.starts_with("restore")
+        && command_name != "restoreDatabase"
+        && !database_name.starts_with(STAGED_NAME_PREFIX)
+    {
         let message = format!("{command_name} may only be run against a staged database, not {database_name}");
         return Err(CommandError::new(ErrorCode::Unauthorized, message));
     }

@@ -8,6 +8,7 @@ pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
 pub use users::{Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId};
 
+use crate::archive::RegionArchive;
 use crate::data::{Home, TransactionId};
 use crate::lifecycle::{DatabaseStatus, MoveId};
 use crate::topology::{NodeDescriptor, Topology};
@@ -79,6 +80,7 @@ pub enum EntryKey {
     DeferredDropCount(ShardId),
     /// The index is below the shard's `DeferredDropCount`.
     DeferredDrop(ShardId, u64),
+    Archives,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub enum Entry {
     DeferredDropCount(u64),
     /// A database that has lost its name, and that its fenced home has yet to drop.
     DeferredDrop(DatabaseId, Home),
+    /// Absent if no region has one.
+    Archives(Vec<RegionArchive>),
 }
 
 impl Entry {
@@ -109,6 +113,10 @@ impl Entry {
 
     pub fn into_fenced_shards(self) -> Option<Vec<ShardId>> {
         if let Self::FencedShards(shards) = self { Some(shards) } else { None }
+    }
+
+    pub fn into_archives(self) -> Option<Vec<RegionArchive>> {
+        if let Self::Archives(archives) = self { Some(archives) } else { None }
     }
 
     pub fn into_topology(self) -> Option<Arc<Topology>> {
@@ -151,6 +159,8 @@ pub enum Command {
     RemoveRegion { name: String },
     /// Replies `Done` once the topology lists `node`, in the place of the node `replaced_name` if that is given.
     AddCatalogNode { node: Box<NodeDescriptor>, replaced_name: Option<String> },
+    /// Replies `Done`. `None` stops the region's continuous backup.
+    ConfigureArchive { region: String, archive: Option<Box<RegionArchive>> },
 }
 
 impl Command {
@@ -163,6 +173,7 @@ impl Command {
             | Self::MoveDatabase { name, .. }
             | Self::CancelMove { name } => EntryKey::Route(name.clone()),
             Self::CommitStagedDatabase { staged_name } => EntryKey::Route(get_original_name(staged_name).to_owned()),
+            Self::ConfigureArchive { .. } => EntryKey::Archives,
             Self::ApplySchema { name, .. } => EntryKey::Schema(name.clone()),
             Self::ChangeUser { name, .. } => EntryKey::User(name.clone()),
             Self::SetRegionDraining { .. } | Self::RemoveRegion { .. } | Self::AddCatalogNode { .. } => {
@@ -243,6 +254,8 @@ pub enum Query {
     ListSchemaFailures(PageRequest),
     /// Replies `Status`.
     GetStatus,
+    /// Replies `Archives`.
+    ListArchives,
     /// Replies `Done`, or is `Pending` while the catalog has yet to create `database` on its shard.
     ConfirmCreation { database: DatabaseId },
     /// Replies `Resubmit`, without a reservation, if a command with `order` on one of `names` would have a conflict, and
@@ -270,6 +283,7 @@ pub enum Reply {
     Status(CatalogStatus),
     /// `None` means that the database is dropped or being dropped.
     Location(Option<DatabaseLocation>),
+    Archives(Vec<RegionArchive>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -292,6 +306,8 @@ pub struct DatabaseDescription {
     pub moving_to: Option<String>,
     /// Set only by `DescribeDatabase`, if the database has a schema and its home answers.
     pub status: Option<DatabaseStatus>,
+    /// Those of all regions. Set only by `DescribeDatabase`.
+    pub archives: Vec<RegionArchive>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,7 +37,7 @@ pub struct LifecycleRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LifecycleOperation {
-    /// Creates the database at epoch 1, unless the shard has seen its id before.
+    /// Creates the database at epoch 1, unless the shard has seen its id before. `name` can be a staged name.
     Create {
         name: String,
     },

@@ -83,6 +83,8 @@ pub enum Request {
     Activity(ActivityRequest),
     /// For any shard. Answered with `Nodes`.
     DescribeNodes,
+    /// For a data shard.
+    Archive(Box<crate::archive::ArchiveRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +104,7 @@ pub enum Response {
     /// sent to another leader if this one is lost. Repeated for each resend.
     LongRunning,
     Nodes(crate::node_report::NodeListing),
+    Archive(crate::archive::ArchiveResponse),
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.

@@ -22,6 +22,8 @@ pub const THREAD_STACK_BYTES: usize = 8 << 20;
 /// The query pool grows to this multiple of `query_threads` for databases that have no running job. The kernel then
 /// shares the CPUs between them, so a short statement does not wait for the long statements of other databases.
 const QUERY_OVERFLOW_FACTOR: usize = 8;
+/// They mostly wait for the network, and start on demand.
+const ARCHIVE_THREADS: NonZeroU16 = NonZeroU16::new(32).unwrap();
 
 pub const WORK_CLOCK: WorkClock =
     WorkClock { get_time: clock::get_time, get_thread_cpu_time: clock::get_thread_cpu_time };
@@ -38,6 +40,7 @@ pub struct JobPools {
     read: Arc<JobPool>,
     query: Arc<JobPool>,
     background: Arc<JobPool>,
+    archive: Arc<JobPool>,
     /// Frees memory, so it must not queue behind other work.
     drop: Arc<JobPool>,
 }
@@ -48,12 +51,14 @@ impl JobPools {
         let read = JobPool::new("read", settings.read_threads.unwrap_or(MAX_DEFAULT_READ_THREADS), 1, Priority::Normal);
         let query = JobPool::new("query", settings.query_threads, QUERY_OVERFLOW_FACTOR, Priority::Niced);
         let background = JobPool::new("background", settings.background_threads, 1, Priority::Niced);
+        let archive = JobPool::new("archive", ARCHIVE_THREADS, 1, Priority::Niced);
         let drop = JobPool::new("drop", settings.background_threads, 1, Priority::Niced);
         std::iter::repeat_with(move || Self {
             log: JobPool::new("log", NonZeroU16::MIN, 1, Priority::Normal),
             read: read.clone(),
             query: query.clone(),
             background: background.clone(),
+            archive: archive.clone(),
             drop: drop.clone(),
         })
     }
@@ -70,6 +75,7 @@ impl JobPools {
             JobClass::Read => &self.read,
             JobClass::Query => &self.query,
             JobClass::Background => &self.background,
+            JobClass::Archive => &self.archive,
         };
         pool.submit_job(job.owner, QueuedJob::Run { id, job, inbox });
     }

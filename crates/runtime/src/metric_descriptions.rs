@@ -3,6 +3,7 @@
 /// Prometheus computes no increase from the first sample of a series, so an alert would miss the first event. These are
 /// the counters without labels whose handles are created at an event.
 const RARE_COUNTERS: &[&str] = &[
+    "archive_gaps_total",
     "client_evictions_total",
     "directory_snapshot_rows_total",
     "dropped_log_lines_total",
@@ -26,6 +27,12 @@ const RARE_COUNTERS: &[&str] = &[
 /// In the order of the names, which omit `hearthdb_`.
 const DESCRIPTIONS: &[(&str, &str)] = &[
     ("active_databases", "The databases that have state in the memory of this store's leaders."),
+    ("archive_base_bytes_total", "Compressed bytes of base images uploaded to the archive."),
+    ("archive_commit_bytes_total", "Uncompressed bytes of commits uploaded to the archive."),
+    ("archive_gaps_total", "Spools that were discarded because they were full. Each leaves a gap in the archive."),
+    ("archive_lag_seconds", "How far a shard's archive is behind the present. Only the leader reports it."),
+    ("archive_spool_bytes", "A shard's commits that wait for their upload. Only the leader reports them."),
+    ("archive_upload_failures_total", "Uploads to the archive that have failed."),
     ("background_statements_total", "Statements that were started again on a job thread."),
     ("build_info", "Always 1. The label names the release."),
     ("catalog_databases", "The cluster's databases. Only the catalog's leader reports them."),

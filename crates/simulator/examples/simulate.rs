@@ -25,25 +25,32 @@ struct Arguments {
     /// Enable a deliberate bug, for example NoFsync
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
+    /// Back every region up continuously, and check restores
+    #[arg(long)]
+    archive: bool,
     /// Log faults (warn), nodes (info), client requests (debug) or all messages (trace)
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seeds, faults, planted_bug, log } = Arguments::parse();
+    let Arguments { first_seed, seeds, faults, planted_bug, archive, log } = Arguments::parse();
     match log {
         Some(level) => tracing_subscriber::fmt().with_max_level(level).without_time().with_ansi(false).init(),
         None => std::panic::set_hook(Box::new(|panic| PANIC_LOCATION.set(panic.location().map(ToString::to_string)))),
     }
     let (mut counts, mut failed_count) = (BTreeMap::<String, u64>::new(), 0);
-    run_seeds(first_seed..first_seed + seeds, &RunOptions { faults, planted_bug }, |seed, result| match result {
-        Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
-        Err(problem) => {
-            failed_count += 1;
-            println!("seed {seed} failed: {problem:.3000} {}", PANIC_LOCATION.take().unwrap_or_default());
-        }
-    });
+    run_seeds(
+        first_seed..first_seed + seeds,
+        &RunOptions { faults, planted_bug, has_archive: archive },
+        |seed, result| match result {
+            Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
+            Err(problem) => {
+                failed_count += 1;
+                println!("seed {seed} failed: {problem:.3000} {}", PANIC_LOCATION.take().unwrap_or_default());
+            }
+        },
+    );
     println!("{counts:?}\n{} passed, {failed_count} failed", seeds - failed_count);
     if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

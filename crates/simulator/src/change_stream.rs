@@ -1,5 +1,6 @@
 //! Clients that follow a change stream through any front, and the check of their events against the committed history.
 
+use crate::archive::check_restore_times;
 use crate::driver::{Driver, Failure, RECOVERY_TIMEOUT, list_documents};
 use crate::history::{Exposure, History, Key, Lists, Outcome, Value};
 use crate::network::{MILLISECOND, SECOND};
@@ -174,6 +175,8 @@ pub async fn verify_streams(driver: &mut Driver, database: &str, final_lists: &L
         if let Err(problem) = check_events(&record, &simulation.history.borrow(), database, final_lists) {
             panic!("change stream of {database}: {problem}");
         }
+        let events = record.events.iter().map(|event| (event.time, event.key, event.index));
+        check_restore_times(&simulation, database, events);
         simulation.count_event(if record.is_lost { "StreamErased" } else { "StreamVerified" });
     }
 }

@@ -3,6 +3,7 @@
 //! Each key holds a list to which transactions append unique values. The final list therefore gives the order of the
 //! key's versions, and each read names the version that it saw.
 
+use crate::archive::RestoreRecord;
 use crate::change_stream::StreamRecord;
 use crate::network::MILLISECOND;
 use crate::node::compute_unix_time_ms;
@@ -99,6 +100,7 @@ pub struct DatabaseHistory {
     pub forbids_compaction: bool,
     pub may_be_compacted: bool,
     pub streams: Vec<StreamRecord>,
+    pub restores: Vec<RestoreRecord>,
     pub last_value: Value,
     pub first_region: &'static str,
     pub move_requests: Vec<MoveRequest>,

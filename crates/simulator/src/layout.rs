@@ -37,6 +37,7 @@ pub struct Layout {
     pub work_unit: u64,
     /// Whether the schema has a TTL index.
     pub has_ttl_index: bool,
+    pub archive: Option<hearthdb_archive::ArchiveSettings>,
     thread_count: u8,
     max_burst_wait_ms: u16,
     pub limits: Limits,
@@ -76,6 +77,7 @@ impl Layout {
             topology,
             added_region,
             has_added_region: false,
+            archive: None,
             replica_count,
             home_region_count: choose_value(random, &[1, 2, 2, 3]),
             may_change_replica_count: random.random_bool(0.3),
@@ -174,6 +176,7 @@ impl Layout {
             map_cache,
             placement: self.placement.clone(),
             log: self.log.clone(),
+            archive: self.archive.clone(),
             catalog: (node.role == NodeRole::Catalog).then(|| self.catalog.clone()),
             loss_declaration: LossDeclaration { lost_nodes: lost_nodes.to_vec(), lost_regions: Vec::new() },
             allows_sole_voters: false,

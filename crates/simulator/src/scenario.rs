@@ -1,6 +1,7 @@
 //! The course of one seed: start the cluster, run load and faults, wait for recovery, check the history.
 
 use crate::Random;
+use crate::archive;
 use crate::change_stream::watch_database;
 use crate::control::{self, SCHEMA_NAME, choose_home_region, create_root_driver};
 use crate::counters::Counters;
@@ -43,6 +44,8 @@ pub struct RunOptions {
     /// Empty lets the seed choose.
     pub faults: Vec<Fault>,
     pub planted_bug: Option<PlantedBug>,
+    /// Backs every region up continuously, with outages of the object store, and checks restores.
+    pub has_archive: bool,
 }
 
 /// Returns the violated promise, or the message of a node's panic.
@@ -51,7 +54,7 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> Result<Report, String> {
     let run = || {
         let counters = Counters::default();
         let simulation = Simulation::new(World::new(Random::seed_from_u64(seed), counters.clone()));
-        simulation.spawn_task(run_scenario(simulation.clone(), options.faults.clone()));
+        simulation.spawn_task(run_scenario(simulation.clone(), options.clone()));
         metrics::with_local_recorder(&counters, || simulation.run_tasks());
         let trace_hash = simulation.get_world().network.get_trace_hash();
         let mut counts = simulation.history.take().counts;
@@ -85,10 +88,11 @@ pub fn run_seeds(
     });
 }
 
-async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
+async fn run_scenario(simulation: Rc<Simulation>, RunOptions { mut faults, has_archive, .. }: RunOptions) {
     if faults.is_empty() {
         faults = draw_faults(&simulation);
     }
+    let object_store = has_archive.then(|| archive::create_object_store(&simulation));
     let mut driver = start_cluster(&simulation).await;
     let names = create_databases(&mut driver, &faults).await;
     if faults.contains(&Fault::RemoveRegion) {
@@ -99,6 +103,9 @@ async fn run_scenario(simulation: Rc<Simulation>, mut faults: Vec<Fault>) {
     let erasure_deadline_seconds = simulation.get_world().layout.storage.erasure_deadline_seconds;
     let checks_erasure = erasure_deadline_seconds == SHORT_ERASURE_DEADLINE_SECONDS;
 
+    if let Some(object_store) = object_store {
+        archive::start_archive_clients(&simulation, object_store, &names, end_time);
+    }
     start_data_clients(&simulation, &names, end_time);
     start_control_clients(&simulation, &names, has_loss, end_time);
     // After a short retention of outcomes, a network duplicate may insert a deleted document again.

@@ -1,5 +1,6 @@
 //! The checks that follow the last fault.
 
+use crate::archive::verify_restores;
 use crate::change_stream::verify_streams;
 use crate::checker::check_database;
 use crate::driver::{DATABASE_LOST, Driver, RECOVERY_TIMEOUT, get_integer, list_documents};
@@ -52,6 +53,9 @@ pub async fn verify_database(driver: &mut Driver, name: &str) {
     let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
     let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
     parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
+    if simulation.get_world().layout.archive.is_some() {
+        verify_restores(driver, name, &final_lists).await;
+    }
     verify_streams(driver, name, &final_lists).await;
     let retention = simulation.get_world().layout.limits.outcome_retention_ms * MILLISECOND;
     if let Err(problem) =

@@ -30,9 +30,9 @@ const MAX_SEARCH_SEED_COUNT: u64 = 300;
 const RARE_EVENT: &str = "Error462";
 
 /// Panics unless all of `seeds` pass, and adds their events to `counts`.
-fn check_seeds(seeds: Range<u64>, counts: &mut BTreeMap<String, u64>) {
+fn check_seeds(seeds: Range<u64>, options: &RunOptions, counts: &mut BTreeMap<String, u64>) {
     let mut failures = Vec::new();
-    run_seeds(seeds, &RunOptions::default(), |seed, result| match result {
+    run_seeds(seeds, options, |seed, result| match result {
         Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
         Err(problem) => failures.push((seed, problem)),
     });
@@ -42,15 +42,28 @@ fn check_seeds(seeds: Range<u64>, counts: &mut BTreeMap<String, u64>) {
 #[test]
 fn keep_every_promise_on_fixed_seeds() {
     let (mut seed_count, mut counts) = (100, BTreeMap::new());
-    check_seeds(0..seed_count, &mut counts);
+    check_seeds(0..seed_count, &RunOptions::default(), &mut counts);
     assert!(counts["Committed"] > 10_000, "the faults starve the workload: {counts:?}");
     let fault_names = Fault::VARIANTS.iter().map(|fault| format!("{fault:?}"));
     for name in fault_names.chain(EXPECTED_EVENTS.iter().chain(COVERAGE_COUNTERS).map(ToString::to_string)) {
         while counts.get(&name).is_none_or(|count| *count == 0) {
             assert!(name == RARE_EVENT && seed_count < MAX_SEARCH_SEED_COUNT, "{name} never occurred: {counts:?}");
-            check_seeds(seed_count..seed_count + 20, &mut counts);
+            check_seeds(seed_count..seed_count + 20, &RunOptions::default(), &mut counts);
             seed_count += 20;
         }
+    }
+}
+
+#[test]
+fn restore_the_committed_state_from_the_archive() {
+    let mut counts = BTreeMap::new();
+    check_seeds(0..30, &RunOptions { has_archive: true, ..RunOptions::default() }, &mut counts);
+    let get_count = |name: &str| counts.get(name).copied().unwrap_or(0);
+    assert!(get_count("ArchiveRestored") > get_count("ArchiveRefused"), "most times must be restorable: {counts:?}");
+    for name in
+        ["ArchiveRefused", "ArchiveOutage", "ArchiveUndropped", "ArchiveTimeChecked", "ArchiveLatestChecked", "Moved"]
+    {
+        assert!(get_count(name) > 0, "{name} never occurred: {counts:?}");
     }
 }
 
@@ -80,7 +93,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
 #[test]
 fn detect_every_planted_bug() {
     for &bug in PlantedBug::ALL {
-        let options = RunOptions { faults: list_exposing_faults(bug), planted_bug: Some(bug) };
+        let options = RunOptions { faults: list_exposing_faults(bug), planted_bug: Some(bug), ..RunOptions::default() };
         let seed = (0..MAX_SEARCH_SEED_COUNT).find(|seed| run_seed(*seed, &options).is_err());
         let seed = seed.unwrap_or_else(|| panic!("{MAX_SEARCH_SEED_COUNT} seeds pass with {options:?}"));
         let options = RunOptions { planted_bug: None, ..options };

@@ -19,7 +19,7 @@ use crate::image::lazy_image::LazyImage;
 use crate::resources::Sizes;
 use crate::row_map::Row;
 use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
-use crate::table::merge::MergeOutput;
+use crate::table::merge::{MergeInput, MergeOutput, visit_merged_rows};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{FormatError, KeyspaceId, ReadMode, ScanRange};
 use bytes::{Buf, Bytes};
@@ -57,6 +57,24 @@ pub fn encode_staged_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<
         builder.add_row(key, value).expect("PartWriter does not fail");
     }
     builder.finish().expect("PartWriter does not fail").finish()
+}
+
+/// Returns the rows that `encode_staged_parts` has encoded. Call it from a job.
+pub fn decode_staged_parts(parts: Vec<Bytes>) -> Result<Vec<(Bytes, Option<Bytes>)>, crate::ReadError> {
+    let (mut joined, mut rows) = (JoinedParts::default(), Vec::new());
+    for part in parts {
+        let offset = joined.length;
+        joined.length += part.len() as u64;
+        joined.parts.push((offset, part));
+    }
+    let decode_rows = || -> Result<_> {
+        let run = StagedRun::open(joined, 0)?;
+        visit_merged_rows(vec![MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, &[])?], |key, value| {
+            rows.push((Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)));
+            Ok(ControlFlow::Continue(()))
+        })
+    };
+    decode_rows().map(|_| rows).map_err(|error| crate::ReadError::Damaged(error.to_string()))
 }
 
 #[derive(Default)]

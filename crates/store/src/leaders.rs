@@ -44,7 +44,8 @@ impl Leaders {
             held_requests: Vec::new(),
             request_batch: Vec::with_capacity(MAX_PREFETCHED_REQUEST_COUNT),
             has_placement_response: false,
-            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
+            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone())
+                .with_archive(settings.archive.clone()),
         }
     }
 

@@ -39,6 +39,8 @@ pub struct StoreSettings {
     pub map_cache: MapCache,
     pub placement: PlacementSettings,
     pub log: LogSettings,
+    /// `None` if the driver has no object storage.
+    pub archive: Option<hearthdb_archive::ArchiveSettings>,
     /// Required on a catalog node.
     pub catalog: Option<CatalogSettings>,
     /// Empty unless `hearthdb override-quorum` has preceded this start.

@@ -17,6 +17,7 @@ use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_reco
 use crate::state::write_set::append_write;
 use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
+use hearthdb_protocol::catalog::{StagedName, get_original_name};
 use hearthdb_protocol::data::{Home, TransactionId};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::message::Response;
@@ -54,6 +55,7 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
 impl Database {
     pub fn load_record(&mut self, shard: &mut Shard<'_>) -> Result<(), Blocked> {
         shard.state.commit_clock.load_ceiling(shard.context)?;
+        shard.state.load_archiver(shard.context, shard.resources)?;
         let key = DatabaseRecord::build_key(shard.database);
         let snapshot = shard.context.get_snapshot(RECORD_KEYSPACE);
         self.record = read_or_prefetch(&snapshot, move |snapshot, mode| {
@@ -78,7 +80,7 @@ impl Database {
     }
 
     /// Like `propose_record`. What `write_rows` adds is atomic with the record.
-    fn propose_record_with_rows(
+    pub fn propose_record_with_rows(
         &mut self,
         shard: &mut Shard<'_>,
         mut record: DatabaseRecord,
@@ -92,7 +94,9 @@ impl Database {
         // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
         let unix_time_ms = shard.context.get_unix_time_ms();
         shard.state.commit_clock.allocate_commit_time(unix_time_ms);
-        self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch| {
+        let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged);
+        self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch, _| {
+            archive_rows.write_rows(batch);
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
             if previous.has_partial_copy() != self.record.has_partial_copy() {
                 write_partial_copy_row(batch, database, self.record.has_partial_copy());
@@ -256,7 +260,8 @@ impl Database {
             return Ok(());
         }
         let (keyspace, start_index) = (shard.allocate_keyspace(), shard.context.get_applied_index());
-        let mut record = DatabaseRecord { name: name.to_owned(), ..DatabaseRecord::default() };
+        self.is_staged = StagedName::parse(name).is_some();
+        let mut record = DatabaseRecord { name: get_original_name(name).to_owned(), ..DatabaseRecord::default() };
         record.activate_copy(keyspace, 1, start_index);
         let writes = build_inherited_records(sessions, LogPosition { epoch: 1, index: start_index }, |_| Ok(None))
             .expect("a new database reads no stored row");

@@ -31,6 +31,11 @@ impl WorkerResources {
         Self::with_store_memory(limits, StoreMemory::default())
     }
 
+    pub fn with_archive(self, settings: Option<hearthdb_archive::ArchiveSettings>) -> Self {
+        settings.into_iter().for_each(|settings| drop(self.0.archive.set(settings)));
+        self
+    }
+
     pub fn with_store_memory(limits: Limits, store_memory: StoreMemory) -> Self {
         Self(Rc::new(Resources {
             limits: Arc::new(limits),
@@ -38,6 +43,7 @@ impl WorkerResources {
             reported_summary_bytes: Cell::new(0),
             max_summary_bytes: Cell::new(store_memory.summaries.replace_part(0, 0)),
             store_memory,
+            archive: Default::default(),
             reported_bytes: Cell::new(0),
             other_worker_bytes: Cell::new(0),
             statement_bytes_gauge: gauge!("hearthdb_statement_bytes"),
@@ -68,6 +74,7 @@ impl WorkerResources {
 }
 
 pub(crate) struct Resources {
+    pub archive: std::cell::OnceCell<hearthdb_archive::ArchiveSettings>,
     pub limits: Arc<Limits>,
     pub summary_bytes: Rc<Account>,
     /// This worker's part of the store's total of summaries, and its limit, at the latest `report_memory`.

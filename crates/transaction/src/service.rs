@@ -9,6 +9,7 @@ use crate::state::database::Database;
 use crate::summary::Summaries;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
+use hearthdb_archive::{Archiver, ShardClock};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
@@ -179,6 +180,19 @@ impl DataService {
         }
     }
 
+    fn call_archiver(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        call: impl FnOnce(&mut Archiver, &mut dyn LeaderContext, &mut dyn ShardClock),
+    ) {
+        self.state.call_archiver(|archiver, clock| call(archiver, context, clock));
+        while let Some((id, keyspace)) = self.state.archiver.as_mut().and_then(|archiver| archiver.take_restored_copy())
+        {
+            let task = Task::new(TaskKind::InstallRestoredCopy(keyspace));
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
+        }
+    }
+
     fn fire_database_timers(&mut self, context: &mut dyn LeaderContext, now: Instant) {
         for _ in 0..MAX_FIRED_TIMER_COUNT {
             let Some(&Reverse((deadline, id))) = self.timers.peek().filter(|Reverse((deadline, _))| *deadline <= now)
@@ -337,6 +351,13 @@ impl ShardService for DataService {
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
             Request::Activity(request) => return self.handle_activity(context, caller, request),
+            Request::Archive(request) => {
+                // Until the archiver exists, the request is ignored, and its caller resends it.
+                self.state.start_archiver(context, &self.resources.0);
+                return self.call_archiver(context, |archiver, context, clock| {
+                    archiver.handle_request(context, clock, caller, *request)
+                });
+            }
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
             }
@@ -369,6 +390,7 @@ impl ShardService for DataService {
         }
         self.store_queued_parts(context);
         self.state.commit_clock.handle_applied(proposal);
+        self.call_archiver(context, |archiver, context, clock| archiver.handle_applied(context, clock, proposal));
         self.resume_watchers(context);
     }
 
@@ -380,6 +402,10 @@ impl ShardService for DataService {
             });
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
+        } else {
+            self.call_archiver(context, |archiver, context, clock| {
+                archiver.handle_response(context, clock, call, result.ok())
+            });
         }
     }
 
@@ -393,6 +419,8 @@ impl ShardService for DataService {
         } else if self.sweep.owns_job(job) {
             let ids = self.sweep.finish_job(context, output);
             self.visit_databases(context, ids);
+        } else {
+            self.call_archiver(context, |archiver, context, clock| archiver.handle_job(context, clock, job, output));
         }
     }
 
@@ -418,6 +446,10 @@ impl ShardService for DataService {
             context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
+        if self.resources.0.archive.get().is_some() {
+            self.state.start_archiver(context, &self.resources.0);
+        }
+        self.call_archiver(context, Archiver::handle_timer);
         self.run_kill_pass(context);
         self.resume_watchers(context);
     }
@@ -448,6 +480,7 @@ impl ShardService for DataService {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
+        callers.extend(state.archiver.into_iter().flat_map(|archiver| archiver.stop()));
         callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(kill_requests.iter().map(|request| request.caller));

@@ -20,6 +20,7 @@ use std::time::Duration;
 /// The samples of the applied index per retention period of the outcome records.
 const INDEX_SAMPLE_COUNT: u32 = 128;
 /// A keyspace id is the term followed by a counter of this many bits, so no leader reuses another's ids.
+/// The archiver allocates the upper half of the counter's range.
 const KEYSPACE_SERIAL_BITS: u32 = 36;
 
 /// Whether a response needs a term probe.
@@ -55,6 +56,8 @@ pub(crate) struct ShardState {
     pub schema_cache: SchemaCache,
     pub commit_clock: CommitClock,
     pub watchers: Watchers,
+    /// Exists before the term's first commit.
+    pub archiver: Option<Box<hearthdb_archive::Archiver>>,
     last_serial: u64,
     last_keyspace_serial: u64,
     index_samples: VecDeque<(Instant, u64)>,
@@ -121,7 +124,7 @@ impl<'a> Shard<'a> {
         self.state.last_keyspace_serial += 1;
         let (term, serial) = (self.context.get_term(), self.state.last_keyspace_serial);
         assert!(
-            term >> (64 - KEYSPACE_SERIAL_BITS) == 0 && serial >> KEYSPACE_SERIAL_BITS == 0,
+            term >> (64 - KEYSPACE_SERIAL_BITS) == 0 && serial >> (KEYSPACE_SERIAL_BITS - 1) == 0,
             "keyspace id overflow: term={term} serial={serial}"
         );
         KeyspaceId(term << KEYSPACE_SERIAL_BITS | serial)
@@ -135,9 +138,13 @@ impl<'a> Shard<'a> {
     }
 
     /// Like `propose`, for the commit that has the latest time of `ShardState::commit_clock`.
-    pub fn propose_timed(&mut self, unix_time_ms: i64, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
+    pub fn propose_timed(
+        &mut self,
+        unix_time_ms: i64,
+        write: impl FnOnce(&mut WriteBatch, &mut ShardState),
+    ) -> ProposalId {
         let (proposal, batch) = self.context.extend_proposal();
-        write(batch);
+        write(batch, self.state);
         self.state.commit_clock.record_proposal(proposal, batch, unix_time_ms);
         self.notify_when_applied(proposal)
     }

@@ -34,6 +34,7 @@ pub(crate) enum TaskKind {
     Maintain(MaintenanceStep),
     /// A visit of the shard's `Sweep`.
     Sweep,
+    InstallRestoredCopy(hearthdb_storage::KeyspaceId),
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +57,10 @@ impl Task {
     pub fn get_caller(&self) -> Option<Caller> {
         match self.kind {
             TaskKind::Data(caller, _) | TaskKind::Lifecycle(caller, _) | TaskKind::Transfer(caller, _) => Some(caller),
-            TaskKind::AdoptSchema { .. } | TaskKind::Maintain(_) | TaskKind::Sweep => None,
+            TaskKind::AdoptSchema { .. }
+            | TaskKind::Maintain(_)
+            | TaskKind::Sweep
+            | TaskKind::InstallRestoredCopy(_) => None,
         }
     }
 

@@ -214,6 +214,9 @@ impl Catalog {
             }
             Command::ChangeUser { name, change, .. } => self.change_user(context, name, change),
             Command::AddRegion { name, stores } => self.add_region(context, name, stores),
+            Command::ConfigureArchive { region, archive } => {
+                self.configure_archive(context, region, archive.as_deref())
+            }
             Command::SetRegionDraining { name, is_draining } => self.set_draining(name, *is_draining),
             Command::RemoveRegion { name } => self.remove_region(context, name),
             Command::AddCatalogNode { node, replaced_name } => self.add_catalog_node(node, replaced_name.as_deref()),

@@ -35,6 +35,7 @@ pub fn describe_database(
         route,
         moving_to: moving_to.map(|region| get_region_name(topology, region).to_owned()),
         status: None,
+        archives: Vec::new(),
     }
 }
 

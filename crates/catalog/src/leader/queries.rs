@@ -8,6 +8,7 @@ use super::tasks::Step;
 use super::{Catalog, send_pending};
 use crate::rows::{Row, Table, decode_value, encode_entry_key, get_entry_feed, read_entry, read_value, scan_rows};
 use hearthdb_base::Instant;
+use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{
     CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag, MAX_PAGE_ITEMS,
     MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, STAGED_NAME_PREFIX,
@@ -28,6 +29,10 @@ fn build_response(reply: Reply) -> Response {
 
 fn get_entry_snapshots(context: &mut dyn LeaderContext, metadata: &Metadata) -> PerFeed<Arc<dyn Snapshot>> {
     PerFeed::from_fn(|feed| context.get_snapshot(metadata.get_entries_table(feed).get_keyspace()))
+}
+
+fn read_archives(control: &dyn Snapshot, mode: ReadMode) -> Result<Vec<RegionArchive>, ReadError> {
+    Ok(read_entry(control, &EntryKey::Archives, mode)?.and_then(Entry::into_archives).unwrap_or_default())
 }
 
 /// Reads a page of the rows whose keys are `tag` followed by a name. Blocks.
@@ -121,9 +126,14 @@ impl Catalog {
                     };
                     let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
                     let moving_to = moves.last().map(|last_move| last_move.to_region);
-                    Ok(build_response(Reply::Database(Box::new(describe_database(&topology, &name, route, moving_to)))))
+                    let mut description = describe_database(&topology, &name, route, moving_to);
+                    description.archives = read_archives(&*snapshots.control, mode)?;
+                    Ok(build_response(Reply::Database(Box::new(description))))
                 });
             }
+            Query::ListArchives => self.reader.answer_point_reads(context, caller, move |mode| {
+                Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
+            }),
             Query::ListDatabases(request) => self.reader.answer_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
                     let route = entry.into_route().filter(|_| !name.starts_with(STAGED_NAME_PREFIX))?;

@@ -10,7 +10,7 @@ use super::regions::Regions;
 use super::state::{RegionPair, State};
 use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Refusal, Route, get_original_name};
+use hearthdb_protocol::catalog::{Refusal, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::{CallId, Request};
@@ -143,7 +143,7 @@ impl Task {
         let Home { shard, epoch } = self.home;
         match self.step {
             Step::Create => {
-                let name = get_original_name(&self.name).to_owned();
+                let name = self.name.clone();
                 match self.sessions.is_empty() {
                     true => (shard, LifecycleOperation::Create { name }),
                     false => (shard, LifecycleOperation::CreateSuccessor { name, sessions: self.sessions.clone() }),

@@ -108,7 +108,9 @@ define_enum_layout!(EntryKey {
     4 => FencedShards,
     5 => DeferredDropCount(shard),
     6 => DeferredDrop(shard, index),
+    7 => Archives,
 });
+define_struct_layout!(hearthdb_protocol::archive::RegionArchive { region, url, retention_seconds });
 define_struct_layout!(Change { key, entry, names_sequence });
 define_struct_layout!(FeedBatch { previous_sequence, last_sequence, changes });
 define_struct_layout!(SnapshotPosition { min_sequence, max_sequence, last_user_change_sequence });
@@ -153,6 +155,7 @@ impl Layout for Entry {
             Self::FencedShards(shards) => write_variant(output, 5, shards),
             Self::DeferredDropCount(count) => write_variant(output, 6, count),
             Self::DeferredDrop(database, home) => write_variant(output, 7, &(*database, *home)),
+            Self::Archives(archives) => write_variant(output, 8, archives),
         }
     }
 
@@ -166,6 +169,7 @@ impl Layout for Entry {
             5 => Layout::read(input).map(Self::FencedShards),
             6 => Layout::read(input).map(Self::DeferredDropCount),
             7 => Layout::read(input).map(|(database, home)| Self::DeferredDrop(database, home)),
+            8 => Layout::read(input).map(Self::Archives),
             _ => None,
         }
     }
@@ -191,7 +195,7 @@ impl Layout for DatabaseDescription {
 
     fn read(input: &mut &[u8]) -> Option<Self> {
         let ((name, route), (region, moving_to)) = Layout::read(input)?;
-        (u8::read(input)? == 0).then_some(Self { name, route, region, moving_to, status: None })
+        (u8::read(input)? == 0).then_some(Self { name, route, region, moving_to, status: None, archives: Vec::new() })
     }
 }
 

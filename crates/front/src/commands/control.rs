@@ -1,6 +1,7 @@
 //! The control commands, which the catalog or a region's placement shard answers.
 //! `docs/reference/commands.md` describes them.
 
+mod archive;
 mod audit;
 mod bulk;
 mod databases;
@@ -13,7 +14,7 @@ mod users;
 
 pub use audit::find_control_command_name;
 pub use late_commands::RequestOrigin;
-pub use users::build_role_array;
+pub use users::{build_role_array, build_user_description};
 
 use super::parser::Command;
 use crate::authorization::{require_admin_database, require_any_role};
@@ -69,6 +70,9 @@ pub fn find_control_handler(name: &str) -> Option<(RequestKind, ControlHandler)>
         "renewStagedDatabase" | "commitStagedDatabase" | "abortStagedDatabase" => {
             (Write, staging::change_staged_database)
         }
+        "restoreDatabase" | "undropDatabase" => (Write, archive::restore_database),
+        "eraseDatabase" => (Write, archive::erase_database),
+        "describeArchives" => (Read, archive::describe_archives),
         "applySchema" => (Write, databases::apply_schema),
         "listDatabases" => (Read, listing::list_databases),
         "listMoves" => (Read, listing::list_moves),

@@ -31,6 +31,17 @@ pub fn call_shard(
     request: Request,
     receive: Continuation<CallResult>,
 ) {
+    call_shard_with_timeout(worker, context, shard, request, CALL_TIMEOUT, receive);
+}
+
+pub fn call_shard_with_timeout(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    shard: ShardId,
+    request: Request,
+    timeout: Duration,
+    receive: Continuation<CallResult>,
+) {
     let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
         let result = result.map_err(|error| {
             let message = format!("shard {shard} in region {}: {error}", worker.get_region_name(shard.region));
@@ -38,7 +49,7 @@ pub fn call_shard(
         });
         receive(worker, context, result);
     }));
-    let options = CallOptions { timeout: CALL_TIMEOUT, expects_claim: false };
+    let options = CallOptions { timeout, expects_claim: false };
     worker.router.start_call(context, shard, request, options, owner);
 }
 
@@ -51,12 +62,11 @@ pub fn call_data_shards(
     request: Request,
     finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Vec<(ShardId, CallResult)>, CommandError>) + 'static,
 ) {
-    let deadline = worker.now + MAP_TIMEOUT;
-    await_data_shards(worker, context, region, deadline, move |worker, context, shards| {
-        if shards.is_empty() {
-            let message = format!("the front knows no shard of region {}", worker.get_region_name(region));
-            return finish(worker, context, Err(CommandError::new(ErrorCode::HostUnreachable, message)));
-        }
+    list_data_shards(worker, context, region, move |worker, context, shards| {
+        let shards = match shards {
+            Ok(shards) => shards,
+            Err(error) => return finish(worker, context, Err(error)),
+        };
         let receivers =
             split_continuation(shards.len(), |worker, context, results| finish(worker, context, Ok(results)));
         for (shard, receive) in shards.into_iter().zip(receivers) {
@@ -65,6 +75,22 @@ pub fn call_data_shards(
             };
             call_shard(worker, context, shard, request.clone(), Box::new(receive));
         }
+    });
+}
+
+/// Passes at least one shard, or an error, to `resume`.
+pub fn list_data_shards(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Vec<ShardId>, CommandError>) + 'static,
+) {
+    await_data_shards(worker, context, region, worker.now + MAP_TIMEOUT, move |worker, context, shards| {
+        if shards.is_empty() {
+            let message = format!("the front knows no shard of region {}", worker.get_region_name(region));
+            return resume(worker, context, Err(CommandError::new(ErrorCode::HostUnreachable, message)));
+        }
+        resume(worker, context, Ok(shards));
     });
 }
 

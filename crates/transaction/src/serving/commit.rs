@@ -74,7 +74,7 @@ impl ServingCopy {
                 let interruption = Interruption::NeedsQueryThread;
                 return Err(self.start_commit_job(shard, id.session, progress.id, ProgramKind::Encode, interruption));
             }
-            self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
+            self.write_priority.stage_writes(shard, self.identity, progress.id, writes)?;
         }
 
         let transaction = self.transactions.remove(&id.session).expect("the transaction was found above");
@@ -160,7 +160,7 @@ impl ServingCopy {
         let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= staged_part_count.is_some();
         let staged_part_count = staged_part_count.unwrap_or(0);
-        let proposal = shard.propose_timed(stamp.unix_time_ms, |batch| {
+        let proposal = shard.propose_timed(stamp.unix_time_ms, |batch, state| {
             match writes.get_encoded() {
                 Some(encoded) if encoded.parts.len() == staged_part_count => {
                     batch.commit_staged(keyspace, staged_part_count);
@@ -179,6 +179,7 @@ impl ServingCopy {
             if writes.should_purge {
                 batch.purge_keyspace(keyspace);
             }
+            state.archive_commit(batch, self.identity, &writes, staged_part_count);
         });
         self.executor.record_commit(&writes, proposal);
         stamp.record_proposal(shard, proposal, &mut self.executor);

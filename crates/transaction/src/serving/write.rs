@@ -187,7 +187,7 @@ impl ServingCopy {
                 }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
             } else if !is_rejected {
-                self.write_priority.stage_writes(shard, self.identity.keyspace, progress.id, writes)?;
+                self.write_priority.stage_writes(shard, self.identity, progress.id, writes)?;
             }
         }
         if let Some(finished) = take_finished_statement(progress)? {

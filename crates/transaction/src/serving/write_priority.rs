@@ -13,13 +13,13 @@ use super::ServingCopy;
 use crate::priority::{Footprint, Priorities};
 use crate::shard::Shard;
 use crate::state::read_set::ReadSet;
+use crate::state::record::ActivatedCopy;
 use crate::state::versions::{Conflict, Pin, ValidationPosition, Versions};
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, TaskId};
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
-use hearthdb_storage::KeyspaceId;
 use std::time::Duration;
 
 /// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
@@ -113,7 +113,7 @@ impl WritePriority {
     pub fn stage_writes(
         &mut self,
         shard: &mut Shard<'_>,
-        keyspace: KeyspaceId,
+        copy: ActivatedCopy,
         task: TaskId,
         writes: &WriteSet,
     ) -> Result<(), Blocked> {
@@ -141,7 +141,8 @@ impl WritePriority {
             holder.reserved_part_at = None;
             holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
             let part_index = holder.staged_part_count;
-            holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
+            shard.archive_part(copy, part_index, part);
+            holder.last_part_proposal = shard.propose(|batch| batch.stage_part(copy.keyspace, term, part_index, part));
             holder.staged_part_count += 1;
             shard.state.unapplied_parts.push_back(holder.last_part_proposal);
         }

@@ -36,6 +36,8 @@ pub(crate) struct Database {
     /// The newest record, valid once `is_loaded`.
     pub record: DatabaseRecord,
     pub is_loaded: bool,
+    /// Whether the creation is that of a staged database. It is not stored, and valid only for that proposal.
+    pub is_staged: bool,
     /// The unapplied proposal that changes the record.
     pub record_proposal: Option<ProposalId>,
     pub ownership_check: OwnershipCheck,
@@ -68,6 +70,7 @@ impl Database {
         Self {
             record: DatabaseRecord::default(),
             is_loaded: false,
+            is_staged: false,
             record_proposal: None,
             ownership_check: OwnershipCheck::default(),
             copy: None,
@@ -355,6 +358,7 @@ impl Database {
                 Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),
                 None => Ok(()),
             },
+            TaskKind::InstallRestoredCopy(keyspace) => self.install_restored_copy(shard, *keyspace, &task.progress),
             TaskKind::Sweep => {
                 self.copy.iter_mut().for_each(|copy| copy.request_sweep(shard));
                 Ok(())

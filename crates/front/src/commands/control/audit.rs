@@ -19,8 +19,11 @@ use std::fmt::{self, Write};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-const LOGGED_FIELDS: [&str; 23] = [
+const LOGGED_FIELDS: [&str; 28] = [
     "address",
+    "archive",
+    "as",
+    "atTime",
     "autoCreateRegion",
     "cancel",
     "db",
@@ -34,10 +37,12 @@ const LOGGED_FIELDS: [&str; 23] = [
     "replace",
     "replaces",
     "replicas",
+    "retentionSeconds",
     "role",
     "roles",
     "schema",
     "showCredentials",
+    "source",
     "stores",
     "toRegion",
     "user",

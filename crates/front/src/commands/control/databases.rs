@@ -88,7 +88,13 @@ pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request:
         {
             error.truncate(error.find(':').unwrap_or(0));
         }
-        respond(worker, context, result.and_then(build_reply_fields));
+        match result {
+            Ok(Reply::Database(description)) => {
+                let fields = build_description(&description);
+                super::archive::append_restore_times(worker, context, description, fields, true, respond);
+            }
+            result => respond(worker, context, result.and_then(build_reply_fields)),
+        }
     });
     Ok(())
 }
@@ -132,6 +138,7 @@ pub fn build_description(description: &DatabaseDescription) -> RawDocumentBuf {
         "region": description.region.as_str(),
         "epoch": route.home.epoch as i64,
         "state": if description.moving_to.is_some() { "moving" } else { "active" },
+        "incarnation": route.database.0 as i64,
         "shard": route.home.shard.to_string(),
     };
     reply.append(cstr!("schema"), route.schema.as_deref().map_or(RawBsonRef::Null, RawBsonRef::String));
@@ -172,7 +179,7 @@ fn run_owner_command(
     run_bulk_command(worker, context, client, items, request.respond)
 }
 
-fn require_owner(user: &User, database_name: &str, command_name: &str) -> Result {
+pub fn require_owner(user: &User, database_name: &str, command_name: &str) -> Result {
     require_role(user, Role::DbOwner, database_name, command_name)?;
     check_not_reserved(database_name)
 }

@@ -164,6 +164,9 @@ pub fn add_catalog_node(worker: &mut FrontWorker, context: &mut dyn Context, req
 
 pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     request.require_root()?;
+    if Arguments(&request.command.body).get_optional::<bson::RawBsonRef<'_>>("archive")?.is_some() {
+        return super::archive::configure_archive(worker, context, request);
+    }
     let arguments = Arguments::from_command(&request.command.body, &["replicas", "minShards", "draining"])?;
     let region = find_region(worker.router.get_topology(), arguments.get_required("configureRegion")?)?;
     let change = match (
@@ -186,7 +189,7 @@ pub fn configure_region(worker: &mut FrontWorker, context: &mut dyn Context, req
         _ => {
             return Err(CommandError::new(
                 ErrorCode::BadValue,
-                "configureRegion takes one of replicas, minShards and draining",
+                "configureRegion takes one of replicas, minShards, draining and archive",
             ));
         }
     };

@@ -87,6 +87,7 @@ impl TestStore {
             limits: Default::default(),
             storage: Default::default(),
             memory: StoreMemory::new(1 << 30),
+            archive: None,
             unwritten_bytes: Default::default(),
             link_meter: Default::default(),
             route_view: Default::default(),

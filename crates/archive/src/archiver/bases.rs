@@ -1,0 +1,220 @@
+//! Uploads base images, independently of the rounds, so that a large database does not delay the log.
+//!
+//! A copy that arrives with data is uploaded from a snapshot of that moment. The other images come from the stored queue:
+//! those that a failover or the scan has left, those whose changes exceed their size, and those of past periods.
+
+use super::spool::Spool;
+use super::{ShardClock, take_output};
+use crate::base_image::{BasePosition, BaseWriter};
+use crate::crypto::Nonces;
+use crate::error::Result;
+use crate::layout::Descriptor;
+use crate::object_store::Bucket;
+use crate::state::{
+    Checkpoint, END_TAG, FIRST_BASE_PERIOD, LARGE_CHANGE_PERIOD, STREAM_TAG, build_queue_prefix, build_stream_key,
+    decode_value, get_key_stream, read_value, scan_page,
+};
+use bytes::Bytes;
+use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::archive::{LogId, StreamId};
+use hearthdb_protocol::service::LeaderContext;
+use hearthdb_storage::{KeyspaceId, ReadMode, Snapshot};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const BATCH_IMAGE_COUNT: usize = 32;
+/// Further arrivals get their first image from the queue, so their streams start a little later.
+const MAX_PINNED_COUNT: usize = 1024;
+/// The images of past periods are not urgent, so each batch is followed by a pause of this multiple of its duration.
+const PERIOD_PAUSE_FACTOR: u32 = 3;
+
+pub(super) struct PendingBase {
+    pub log: LogId,
+    pub stream: StreamId,
+    pub queue_key: Vec<u8>,
+    /// `None` if the job must read it, and check that the stream has not ended.
+    pub descriptor: Option<Descriptor>,
+    /// Unless it is 0, a larger database needs no image yet.
+    pub changed_bytes: u64,
+    pub position: BasePosition,
+    pub snapshot: Arc<dyn Snapshot>,
+}
+
+pub(super) struct DatabaseSize {
+    pub stream: StreamId,
+    pub size_bytes: u64,
+    pub has_new_base: bool,
+}
+
+/// `rows` is as old as the snapshots of the `bases` that have no descriptor.
+fn upload_bases(
+    bucket: &Bucket,
+    nonces: &mut Nonces,
+    rows: &dyn Snapshot,
+    bases: &[PendingBase],
+) -> Result<Vec<DatabaseSize>> {
+    let (mut writer, mut sizes) = (BaseWriter::new(bucket, nonces, bases[0].log), Vec::new());
+    for PendingBase { stream, descriptor, changed_bytes, position, snapshot, .. } in bases {
+        let descriptor = match descriptor {
+            Some(descriptor) => Some(descriptor.clone()),
+            None if rows.get(&build_stream_key(END_TAG, *stream), ReadMode::Blocking)?.is_some() => None,
+            None => read_value(rows, &build_stream_key(STREAM_TAG, *stream))?,
+        };
+        let Some(descriptor) = descriptor else { continue };
+        let size_bytes = snapshot.estimate_size_bytes(ReadMode::Blocking)?;
+        let has_new_base = *changed_bytes == 0 || *changed_bytes >= size_bytes;
+        if has_new_base {
+            writer.add_image(*stream, &descriptor, *position, Some(&**snapshot))?;
+        }
+        sizes.push(DatabaseSize { stream: *stream, size_bytes, has_new_base });
+    }
+    writer.upload_batch().map(|()| sizes)
+}
+
+enum Step {
+    /// Reads the first rows of the queue before the period that starts at `period_sequence`.
+    Reading {
+        period_sequence: u64,
+    },
+    Uploading {
+        queue_keys: Vec<Vec<u8>>,
+        started_at: Instant,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct BaseUploader {
+    pinned_bases: VecDeque<PendingBase>,
+    job: Option<(JobId, LogId, Step)>,
+    should_check_queue: bool,
+    has_first_bases: bool,
+    paused_until: Instant,
+    /// The latest check has omitted the past periods.
+    is_resume_pending: bool,
+}
+
+impl BaseUploader {
+    pub fn add_pinned_base(&mut self, base: Option<PendingBase>) {
+        self.pinned_bases.extend(base.filter(|_| self.pinned_bases.len() < MAX_PINNED_COUNT));
+    }
+
+    pub fn request_queue_check(&mut self, has_new_streams: bool) {
+        self.should_check_queue = true;
+        self.has_first_bases |= has_new_streams;
+    }
+
+    /// Returns whether streams wait for their first image.
+    pub fn has_first_bases(&self) -> bool {
+        self.has_first_bases
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.job.as_ref().is_some_and(|(own, ..)| *own == job)
+    }
+
+    pub fn advance_work(&mut self, context: &mut dyn LeaderContext, spool: &Spool, is_upload_failing: bool) {
+        let log = spool.get_log();
+        self.pinned_bases.retain(|base| log.is_some_and(|log| log.id == base.log) && !base.snapshot.is_revoked());
+        let Some(log) = log.filter(|_| self.job.is_none() && !is_upload_failing) else { return };
+        if !self.pinned_bases.is_empty() {
+            let bases = self.pinned_bases.drain(..self.pinned_bases.len().min(BATCH_IMAGE_COUNT)).collect();
+            self.start_upload(context, spool, bases);
+        } else if (self.should_check_queue || (self.is_resume_pending && context.get_time() >= self.paused_until))
+            && spool.is_root_applied()
+        {
+            let is_paused = context.get_time() < self.paused_until;
+            self.should_check_queue = false;
+            self.is_resume_pending = is_paused;
+            let end_period = if is_paused { LARGE_CHANGE_PERIOD + 1 } else { log.get_period_number() };
+            let rows = context.get_snapshot(log.rows);
+            let (start, end) = (build_queue_prefix(FIRST_BASE_PERIOD), build_queue_prefix(end_period));
+            let job = Job::new(JobClass::Read, move || scan_page(&*rows, &start, &end, BATCH_IMAGE_COUNT));
+            let period_sequence = if is_paused { 0 } else { log.period.sequence };
+            self.job = Some((context.spawn_job(job), log.id, Step::Reading { period_sequence }));
+        }
+    }
+
+    fn start_upload(&mut self, context: &mut dyn LeaderContext, spool: &Spool, bases: Vec<PendingBase>) {
+        let log = spool.get_log().expect("the bases belong to the log");
+        let (rows, mut nonces) = (context.get_snapshot(log.rows), Nonces::generate(context));
+        let queue_keys = bases.iter().map(|base| base.queue_key.clone()).collect();
+        let job = spool.spawn_job(context, log, move |bucket| {
+            let bucket = bucket?;
+            bucket.prepare_manifest(&mut nonces)?;
+            upload_bases(&bucket, &mut nonces, &*rows, &bases)
+        });
+        self.job = Some((job, log.id, Step::Uploading { queue_keys, started_at: context.get_time() }));
+    }
+
+    pub fn handle_job(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &mut Spool,
+        output: JobOutput,
+    ) -> Vec<DatabaseSize> {
+        let (_, log, step) = self.job.take().expect("the uploader owns the job");
+        let Some(rows) = spool.find_log(log).map(|log| log.rows) else { return Vec::new() };
+        let result = match step {
+            Step::Reading { period_sequence } => take_output::<Result<_>>(output)
+                .and_then(|page| self.handle_page(context, clock, spool, page, period_sequence))
+                .map(|()| Vec::new()),
+            Step::Uploading { queue_keys, started_at } => {
+                take_output::<Result<Vec<DatabaseSize>>>(output).inspect(|_| {
+                    spool.propose(context, |batch| queue_keys.iter().for_each(|key| batch.delete(rows, key)));
+                    self.should_check_queue = true;
+                    if queue_keys[0] >= build_queue_prefix(LARGE_CHANGE_PERIOD + 1) {
+                        let now = context.get_time();
+                        self.paused_until = now + (now - started_at) * PERIOD_PAUSE_FACTOR;
+                    }
+                })
+            }
+        };
+        // The queue keeps its rows, and the next round requests another check.
+        result.unwrap_or_else(|error| {
+            metrics::counter!("hearthdb_archive_upload_failures_total").increment(1);
+            tracing::warn!(shard = %context.get_shard(), %error, "cannot upload base images");
+            Vec::new()
+        })
+    }
+
+    fn handle_page(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &mut Spool,
+        page: Vec<(Bytes, Bytes)>,
+        period_sequence: u64,
+    ) -> Result {
+        // A round may have added streams since the page was read.
+        self.has_first_bases = (self.has_first_bases && self.should_check_queue)
+            || page.first().is_some_and(|(key, _)| key.starts_with(&build_queue_prefix(FIRST_BASE_PERIOD)));
+        let (time, log) =
+            (clock.get_applied_time(context), spool.root.log.as_mut().expect("the caller has found the log"));
+        if page.is_empty() {
+            if period_sequence > log.checkpoints.back().unwrap_or(&log.horizon).sequence {
+                log.checkpoints.push_back(Checkpoint { time, sequence: period_sequence });
+                spool.propose_root(context, |_| {});
+            }
+            return Ok(());
+        }
+        // Every uploaded segment is applied, so a commit that the snapshots lack is in a later one.
+        let position = BasePosition { time, first_sequence: log.next_sequence };
+        let bases = page.into_iter().map(|(key, value)| {
+            let (stream, changed_bytes) = (get_key_stream(&key), decode_value(&value)?);
+            let snapshot = context.get_snapshot(KeyspaceId(stream.keyspace));
+            Ok(PendingBase {
+                log: log.id,
+                stream,
+                queue_key: key.to_vec(),
+                descriptor: None,
+                changed_bytes,
+                position,
+                snapshot,
+            })
+        });
+        let bases = bases.collect::<Result<_>>()?;
+        self.start_upload(context, spool, bases);
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! Follows the region's archive setting, which the directory has from the catalog.
+
+use super::spool::Spool;
+use hearthdb_base::{Instant, ShardId};
+use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::LeaderContext;
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) fn start_lookup(context: &mut dyn LeaderContext, keys: Vec<EntryKey>) -> CallId {
+    let request = Request::Directory(DirectoryRequest::Lookup { history_number: 0, keys });
+    context.start_call(ShardId::for_directory(context.get_shard().region), request, LOOKUP_TIMEOUT)
+}
+
+#[derive(Default)]
+pub(super) struct ConfigurationWatch {
+    call: Option<CallId>,
+    next_lookup_at: Instant,
+    /// The highest position of a response in this term.
+    position: (u64, u64),
+}
+
+impl ConfigurationWatch {
+    pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
+        if context.get_time() >= self.next_lookup_at {
+            self.start_lookup(context, spool);
+        }
+    }
+
+    pub fn start_lookup(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
+        if self.call.is_none() && (spool.has_master_key() || spool.get_log().is_some()) {
+            self.call = Some(start_lookup(context, vec![EntryKey::Archives]));
+            self.next_lookup_at = context.get_time() + POLL_INTERVAL;
+        }
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.call == Some(call)
+    }
+
+    pub fn handle_response(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, response: Option<Response>) {
+        self.call = None;
+        let Some(Response::Directory(DirectoryResponse::Entries { history, mut entries, control_sequence, .. })) =
+            response
+        else {
+            return;
+        };
+        // A directory that is being rebuilt can be behind its predecessor.
+        let position = (history.number, control_sequence);
+        if position < self.position.max(spool.root.configuration_position) {
+            return;
+        }
+        self.position = position;
+        let Some(region) = context.get_topology().get_region(context.get_shard().region) else { return };
+        let archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
+        let archive = archives.into_iter().find(|archive| archive.region == region.name);
+        if archive.as_ref() == spool.get_log().map(|log| &log.archive) {
+            return;
+        }
+        spool.root.configuration_position = position;
+        match (&mut spool.root.log, archive) {
+            (Some(log), Some(archive)) if log.archive.url == archive.url => {
+                log.archive = archive;
+                spool.propose_root(context, |_| {});
+            }
+            (_, archive) => spool.replace_log(context, archive, true),
+        }
+    }
+}

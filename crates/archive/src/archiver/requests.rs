@@ -1,0 +1,88 @@
+//! The requests that only read or change the object store, and that any data shard can therefore serve.
+
+use super::{send_response, take_output};
+use crate::crypto::Nonces;
+use crate::error::{ArchiveError, Result};
+use crate::history::{History, erase_streams};
+use crate::object_store::{ArchiveSettings, Bucket};
+use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan};
+use hearthdb_protocol::service::{Caller, LeaderContext};
+use std::collections::BTreeMap;
+
+const MAX_RUNNING_COUNT: usize = 1024;
+/// All of them together get one owner's share of the pool, so that they cannot starve the uploads.
+pub(super) const JOB_OWNER: DatabaseId = DatabaseId(0);
+
+fn run_request(
+    settings: Option<&ArchiveSettings>,
+    request: ArchiveRequest,
+    mut nonces: Nonces,
+    now_ms: i64,
+) -> Result<ArchiveResponse> {
+    Ok(match request {
+        ArchiveRequest::Prepare(archive) => {
+            Bucket::open(settings, &archive, None)?.prepare_manifest(&mut nonces)?;
+            ArchiveResponse::Done
+        }
+        ArchiveRequest::Describe(query) => {
+            ArchiveResponse::Window(History::read_history(settings, &query).find_window(now_ms)?)
+        }
+        ArchiveRequest::Locate(query, point) => {
+            let plan = History::read_history(settings, &query).build_plan(point, now_ms)?;
+            ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
+        }
+        ArchiveRequest::Erase { query, current_logs } => {
+            let key_counts = query.archives.iter().map(|archive| {
+                erase_streams(
+                    &Bucket::open(settings, archive, query.master_key)?,
+                    &mut nonces,
+                    &query.name,
+                    &current_logs,
+                )
+            });
+            ArchiveResponse::Erased { key_count: key_counts.sum::<Result<_>>()? }
+        }
+        ArchiveRequest::GetStatus | ArchiveRequest::Flush | ArchiveRequest::Restore(..) => {
+            unreachable!("{request:?} needs no job")
+        }
+    })
+}
+
+#[derive(Default)]
+pub(super) struct RequestJobs(BTreeMap<JobId, Caller>);
+
+impl RequestJobs {
+    pub fn start_request(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        settings: Option<ArchiveSettings>,
+        caller: Caller,
+        request: ArchiveRequest,
+    ) {
+        if self.0.values().any(|running| *running == caller) {
+            return;
+        }
+        if self.0.len() >= MAX_RUNNING_COUNT {
+            let error = ArchiveError::Unavailable(format!("{MAX_RUNNING_COUNT} requests already wait for it"));
+            return send_response(context, caller, ArchiveResponse::Refused(error.to_refusal()));
+        }
+        let (nonces, now_ms) = (Nonces::generate(context), context.get_unix_time_ms());
+        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now_ms));
+        self.0.insert(context.spawn_job(job.with_owner(JOB_OWNER)), caller);
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        self.0.contains_key(&job)
+    }
+
+    pub fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
+        let response =
+            take_output::<Result<_>>(output).unwrap_or_else(|error| ArchiveResponse::Refused(error.to_refusal()));
+        send_response(context, self.0.remove(&job).expect("the job is running"), response);
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.0.into_values()
+    }
+}

@@ -1,0 +1,215 @@
+//! Fills a new keyspace from the archive, one large commit at a time, for a staged database of the shard.
+//!
+//! # Invariants
+//! - The keyspace is in `ShardRoot::partial_copies` until it serves or is dropped.
+//! - A database is filled at most once, so a delayed request cannot overwrite it after it has taken its name.
+
+use super::requests::JOB_OWNER;
+use super::spool::Spool;
+use super::{CopyChangeRows, ShardFormat, send_response, take_output};
+use crate::error::{ArchiveError, Result};
+use crate::object_store::Bucket;
+use crate::restore::RestoreReader;
+use crate::state::{ROOT_KEY, ROOT_KEYSPACE, build_restore_key, encode_value};
+use bytes::Bytes;
+use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_document::ErrorCode;
+use hearthdb_protocol::archive::{ArchiveResponse, RestorePlan};
+use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
+use hearthdb_storage::{KeyspaceId, ReadMode, encode_staged_parts};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Per shard. Each holds its database's changes since the base image in memory.
+const MAX_RUNNING_COUNT: usize = 8;
+/// The caller then renews the lease of the staged database, and asks again.
+const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
+
+struct Chunk {
+    parts: Vec<Bytes>,
+    /// `None` after the last chunk.
+    reader: Option<Box<RestoreReader>>,
+}
+
+fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Option<Chunk>> {
+    let mut rows = reader.read_chunk()?;
+    rows.iter_mut().for_each(|(key, value)| (format.adapt_row)(key, value));
+    let parts = match rows.is_empty() {
+        true => Vec::new(),
+        false => encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], Some(&value[..])))),
+    };
+    Ok(Some(Chunk { parts, reader: (!reader.is_finished()).then_some(reader) }))
+}
+
+enum Stage {
+    Queued(Box<RestorePlan>),
+    Reading(JobId),
+    /// Waits for the previous chunk, and for room in the log.
+    Loaded(Chunk),
+    /// Waits until the last chunk is applied.
+    Written,
+    Installing,
+    /// The response follows once the latest proposal is applied.
+    Finished(ArchiveResponse),
+}
+
+struct Restore {
+    stage: Stage,
+    keyspace: Option<KeyspaceId>,
+    last_proposal: ProposalId,
+    caller: Option<(Caller, Instant)>,
+}
+
+impl Restore {
+    fn fail_restore(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, refusal: Refusal) {
+        if let Some(keyspace) = self.keyspace.take() {
+            spool.root.partial_copies.retain(|partial| *partial != keyspace);
+            self.last_proposal = spool.propose_root(context, |batch| batch.drop_keyspace(keyspace));
+        }
+        self.stage = Stage::Finished(ArchiveResponse::Refused(refusal));
+    }
+
+    fn start_reading(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        spool: &Spool,
+        database: DatabaseId,
+        plan: Box<RestorePlan>,
+    ) {
+        let (settings, format, root) = (spool.settings.clone(), spool.format, context.get_snapshot(ROOT_KEYSPACE));
+        let job = Job::new(JobClass::Archive, move || {
+            if root.get(&build_restore_key(database), ReadMode::Blocking)?.is_some() {
+                return Ok(None);
+            }
+            let bucket = Bucket::open(settings.as_ref(), &plan.archive, plan.master_key)?;
+            read_chunk(Box::new(RestoreReader::open(bucket, &plan)?), format)
+        });
+        self.stage = Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)));
+    }
+
+    fn write_chunk(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, Chunk { parts, reader }: Chunk) {
+        let keyspace = *self.keyspace.get_or_insert_with(|| {
+            let keyspace = spool.allocate_keyspace();
+            spool.root.partial_copies.push(keyspace);
+            spool.propose_root(context, |_| {});
+            keyspace
+        });
+        let term = context.get_term();
+        for (part_index, part) in parts.iter().enumerate() {
+            spool.propose(context, |batch| batch.stage_part(keyspace, term, part_index, part));
+        }
+        if !parts.is_empty() {
+            self.last_proposal = spool.propose(context, |batch| batch.commit_staged(keyspace, parts.len()));
+        }
+        let format = spool.format;
+        let start_job = |reader| {
+            let job = Job::new(JobClass::Archive, move || read_chunk(reader, format));
+            Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)))
+        };
+        self.stage = reader.map_or(Stage::Written, start_job);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Restores {
+    restores: BTreeMap<DatabaseId, Restore>,
+    restored_copies: Vec<(DatabaseId, KeyspaceId)>,
+}
+
+impl Restores {
+    pub fn is_empty(&self) -> bool {
+        self.restores.is_empty()
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        database: DatabaseId,
+        plan: RestorePlan,
+    ) {
+        let restore = self.restores.entry(database).or_insert_with(|| Restore {
+            stage: Stage::Queued(Box::new(plan)),
+            keyspace: None,
+            last_proposal: ProposalId::default(),
+            caller: None,
+        });
+        if restore.caller.is_none_or(|(waiting, _)| waiting != caller) {
+            restore.caller = Some((caller, context.get_time() + MAX_RESPONSE_DELAY));
+        }
+    }
+
+    pub fn handle_job(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, job: JobId, output: JobOutput) {
+        let is_owner = |restore: &&mut Restore| matches!(restore.stage, Stage::Reading(own) if own == job);
+        let Some(restore) = self.restores.values_mut().find(is_owner) else { return };
+        match take_output::<Result<Option<Chunk>>>(output) {
+            Ok(Some(chunk)) => restore.stage = Stage::Loaded(chunk),
+            Ok(None) => restore.stage = Stage::Finished(ArchiveResponse::Done),
+            Err(error) => restore.fail_restore(context, spool, error.to_refusal()),
+        }
+    }
+
+    pub fn advance_restores(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool) {
+        let is_running = |restore: &&Restore| !matches!(restore.stage, Stage::Queued(_) | Stage::Finished(_));
+        let (mut running_count, now) = (self.restores.values().filter(is_running).count(), context.get_time());
+        self.restores.retain(|database, restore| {
+            let is_applied = spool.is_applied(restore.last_proposal);
+            match (std::mem::replace(&mut restore.stage, Stage::Installing), context.get_write_pressure()) {
+                (Stage::Queued(plan), _) if running_count < MAX_RUNNING_COUNT => {
+                    running_count += 1;
+                    restore.start_reading(context, spool, *database, plan);
+                }
+                (Stage::Loaded(_), WritePressure::DiskFull) => {
+                    let message = "the stores of the region have no disk space for the restored database".to_owned();
+                    restore.fail_restore(
+                        context,
+                        spool,
+                        Refusal { code: ErrorCode::OutOfDiskSpace.get_number(), message },
+                    );
+                }
+                (Stage::Loaded(chunk), WritePressure::None) if is_applied => restore.write_chunk(context, spool, chunk),
+                (Stage::Written, _) if is_applied => {
+                    self.restored_copies.extend(restore.keyspace.map(|keyspace| (*database, keyspace)))
+                }
+                (Stage::Finished(response), _) if is_applied => {
+                    restore.caller.inspect(|(caller, _)| send_response(context, *caller, response));
+                    return false;
+                }
+                (stage, _) => restore.stage = stage,
+            }
+            if let Some((caller, _)) = restore.caller.take_if(|(_, deadline)| now >= *deadline) {
+                send_response(context, caller, ArchiveResponse::Pending);
+            }
+            true
+        });
+    }
+
+    pub fn take_restored_copy(&mut self) -> Option<(DatabaseId, KeyspaceId)> {
+        self.restored_copies.pop()
+    }
+
+    /// Returns the rows for the proposal that makes the restored copy of `database` serve.
+    pub fn prepare_installation(&mut self, spool: &mut Spool, database: DatabaseId) -> CopyChangeRows {
+        let restore = self.restores.get_mut(&database).expect("the restore waits for its installation");
+        let keyspace = restore.keyspace.take();
+        spool.root.partial_copies.retain(|partial| Some(*partial) != keyspace);
+        let rows = [(ROOT_KEY.to_vec(), encode_value(&spool.root)), (build_restore_key(database), Vec::new())];
+        CopyChangeRows(rows.map(|(key, value)| (ROOT_KEYSPACE, key, value)).into())
+    }
+
+    /// Drops the copy unless it has been installed.
+    pub fn finish_restore(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, database: DatabaseId) {
+        let restore = self.restores.get_mut(&database).expect("the restore waits for its installation");
+        if restore.keyspace.is_some() {
+            let error = ArchiveError::Unavailable("the staged database has expired; repeat the restore".to_owned());
+            return restore.fail_restore(context, spool, error.to_refusal());
+        }
+        (restore.last_proposal, restore.stage) =
+            (spool.propose_root(context, |_| {}), Stage::Finished(ArchiveResponse::Done));
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.restores.into_values().filter_map(|restore| Some(restore.caller?.0))
+    }
+}

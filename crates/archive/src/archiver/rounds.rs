@@ -1,0 +1,417 @@
+//! Runs one upload after another.
+//!
+//! A round seals the spool, reads which streams are new, asks the directory whether those have their names, and uploads.
+//! Its last proposal drops the uploaded spools. A round that fails, or whose term ends, changes nothing and is repeated.
+
+use super::bases::DatabaseSize;
+use super::configuration::start_lookup;
+use super::spool::{Spool, start_stream};
+use super::{CopyChangeRows, ListedCopy, ShardClock, ShardFormat, send_response, take_output};
+use crate::crypto::Nonces;
+use crate::error::{ArchiveError, Result};
+use crate::layout::{Descriptor, Origin};
+use crate::state::{
+    Checkpoint, END_TAG, STREAM_TAG, UNPUBLISHED_TAG, build_stream_key, get_key_stream, read_value, scan_page,
+};
+use crate::upload::{ChangeTracker, RowWrite, Upload};
+use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_protocol::archive::{ArchiveResponse, ArchiveStatus, LogId, StreamId};
+use hearthdb_protocol::catalog::{DirectoryResponse, Entry, EntryKey};
+use hearthdb_protocol::message::{CallId, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
+use hearthdb_storage::{ReadMode, Snapshot};
+use metrics::{Gauge, counter, gauge};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The streams that one round starts, and that it publishes.
+const PAGE_STREAM_COUNT: usize = 512;
+const MAX_ROUND_SPOOL_COUNT: usize = 4;
+/// A round follows the start or the end of a stream within this time.
+const EARLY_ROUND_DELAY: Duration = Duration::from_millis(500);
+
+/// What a round reads before it asks the directory.
+#[derive(Default)]
+struct Survey {
+    unpublished_streams: Vec<(StreamId, Descriptor)>,
+    /// The key at which the next page of them starts.
+    next_key: Option<Vec<u8>>,
+    /// The copies without a stream in one page of the shard's records.
+    copies: Vec<ListedCopy>,
+    next_database: Option<DatabaseId>,
+}
+
+fn read_survey(
+    rows: &dyn Snapshot,
+    start_key: &[u8],
+    scan: Option<(&dyn Snapshot, DatabaseId)>,
+    format: ShardFormat,
+) -> Result<Survey> {
+    let mut page = scan_page(rows, start_key, &[UNPUBLISHED_TAG + 1], PAGE_STREAM_COUNT + 1)?;
+    let next_key = page.get(PAGE_STREAM_COUNT).map(|(key, _)| key.to_vec());
+    let mut survey = Survey { next_key, ..Survey::default() };
+    page.truncate(PAGE_STREAM_COUNT);
+    for stream in page.iter().map(|(key, _)| get_key_stream(key)) {
+        let has_ended = rows.get(&build_stream_key(END_TAG, stream), ReadMode::Blocking)?.is_some();
+        let descriptor = read_value::<Descriptor>(rows, &build_stream_key(STREAM_TAG, stream))?;
+        let descriptor =
+            descriptor.filter(|descriptor| !has_ended || matches!(descriptor.origin, Origin::Created | Origin::Moved));
+        survey.unpublished_streams.extend(descriptor.map(|descriptor| (stream, descriptor)));
+    }
+    if let Some((records, first_database)) = scan {
+        let copies;
+        (copies, survey.next_database) = (format.list_copies)(records, first_database, PAGE_STREAM_COUNT)?;
+        for copy in copies {
+            let read_row = |tag| rows.get(&build_stream_key(tag, copy.stream), ReadMode::Blocking);
+            if read_row(STREAM_TAG)?.is_none() && read_row(END_TAG)?.is_none() {
+                survey.copies.push(copy);
+            }
+        }
+    }
+    Ok(survey)
+}
+
+enum Stage {
+    Sealing(ProposalId),
+    Surveying(JobId),
+    Confirming(CallId),
+    Uploading(JobId),
+}
+
+struct Round {
+    log: LogId,
+    /// The first `spool_count` sealed spools have the commits before this time.
+    watermark: CommitTime,
+    spool_count: usize,
+    is_scanning: bool,
+    survey: Survey,
+    stage: Stage,
+}
+
+struct Gauges {
+    lag: Gauge,
+    spool: Gauge,
+}
+
+/// Only the leader reports a shard.
+impl Drop for Gauges {
+    fn drop(&mut self) {
+        self.lag.set(0);
+        self.spool.set(0);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    round: Option<Round>,
+    next_round_at: Instant,
+    /// The log whose manifest and streams the next two fields describe.
+    prepared_log: Option<LogId>,
+    tracker: ChangeTracker,
+    next_unpublished_key: Option<Vec<u8>>,
+    /// The latest round has started streams, which the next one publishes.
+    has_scanned_streams: bool,
+    pub database_sizes: Vec<DatabaseSize>,
+    /// Each waits for a head whose watermark is after its time.
+    flushes: BTreeMap<Caller, CommitTime>,
+    error: Option<ArchiveError>,
+    gauges: Option<Gauges>,
+}
+
+impl Rounds {
+    pub fn has_scanned_streams(&self) -> bool {
+        self.has_scanned_streams
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some()
+    }
+
+    pub fn build_status(&self, context: &dyn LeaderContext, spool: &Spool, has_first_bases: bool) -> ArchiveStatus {
+        let Some(log) = spool.get_log() else { return ArchiveStatus::default() };
+        let archived_time_ms = log.watermark.to_unix_ms() - 1;
+        ArchiveStatus {
+            log: Some((log.id, log.archive.clone())),
+            archived_time_ms,
+            lag_ms: (context.get_unix_time_ms() - archived_time_ms).max(0) as u64,
+            spool_bytes: spool.compute_size_bytes(),
+            has_gap: !log.is_recording,
+            is_initializing: log.scan_position.is_some() || self.has_scanned_streams || has_first_bases,
+            error: self.error.as_ref().map(ToString::to_string),
+        }
+    }
+
+    pub fn publish_gauges(&mut self, context: &dyn LeaderContext, spool: &Spool) {
+        let status = self.build_status(context, spool, false);
+        let gauges = self.gauges.get_or_insert_with(|| Gauges {
+            lag: gauge!("hearthdb_archive_lag_seconds", "shard" => context.get_shard().to_string()),
+            spool: gauge!("hearthdb_archive_spool_bytes", "shard" => context.get_shard().to_string()),
+        });
+        gauges.lag.set(status.lag_ms as f64 / 1000.0);
+        gauges.spool.set(status.spool_bytes as f64);
+    }
+
+    pub fn request_early_round(&mut self, context: &dyn LeaderContext) {
+        if !self.is_failing() {
+            self.next_round_at = self.next_round_at.min(context.get_time() + EARLY_ROUND_DELAY);
+        }
+    }
+
+    pub fn add_flush(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &mut Spool,
+        caller: Caller,
+    ) {
+        if spool.get_log().is_none() {
+            return context
+                .send_unconfirmed_response(caller, Response::Archive(ArchiveResponse::Status(Default::default())));
+        }
+        // The round's proposal proves that no later leader has had commits before the request.
+        self.flushes.entry(caller).or_insert_with(|| clock.allocate_watermark(context));
+        self.next_round_at = Instant::default();
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.flushes.into_keys()
+    }
+
+    pub fn owns_job(&self, job: JobId) -> bool {
+        matches!(self.round, Some(Round { stage: Stage::Surveying(own) | Stage::Uploading(own), .. }) if own == job)
+    }
+
+    pub fn owns_call(&self, call: CallId) -> bool {
+        matches!(self.round, Some(Round { stage: Stage::Confirming(own), .. }) if own == call)
+    }
+
+    pub fn advance_round(&mut self, context: &mut dyn LeaderContext, clock: &mut dyn ShardClock, spool: &mut Spool) {
+        let Some(log) = spool.get_log() else {
+            (self.round, self.error) = (None, None);
+            let error = ArchiveError::Unavailable("its configuration has changed".to_owned());
+            return self.refuse_flushes(context, &error);
+        };
+        if self.round.as_ref().is_some_and(|round| round.log != log.id) {
+            self.round = None;
+        }
+        match &mut self.round {
+            None if context.get_time() >= self.next_round_at && !context.is_log_exhausted() => {
+                self.start_round(context, clock, spool)
+            }
+            Some(round) if matches!(round.stage, Stage::Sealing(proposal) if spool.is_applied(proposal)) => {
+                let (rows, format) = (context.get_snapshot(log.rows), spool.format);
+                let position = log.scan_position.filter(|_| round.is_scanning);
+                let scan = position.map(|position| (context.get_snapshot(format.record_keyspace), position));
+                let start_key = self.next_unpublished_key.clone().unwrap_or(vec![UNPUBLISHED_TAG]);
+                let read = move || {
+                    read_survey(&*rows, &start_key, scan.as_ref().map(|(records, start)| (&**records, *start)), format)
+                };
+                round.stage = Stage::Surveying(context.spawn_job(Job::new(JobClass::Read, read)));
+            }
+            _ => {}
+        }
+    }
+
+    fn start_round(&mut self, context: &mut dyn LeaderContext, clock: &mut dyn ShardClock, spool: &mut Spool) {
+        self.next_round_at = context.get_time() + spool.get_upload_interval();
+        // Otherwise an outage would leave a small spool for each attempt.
+        let should_seal = !self.is_failing() || spool.get_log().is_some_and(|log| log.sealed_spools.is_empty());
+        let sealed_watermark = should_seal.then(|| spool.seal_spool(context, clock));
+        let proposal = spool.propose_root(context, |_| {});
+        let log = spool.get_log().expect("a round needs a log");
+        let spool_count = log.sealed_spools.len().min(MAX_ROUND_SPOOL_COUNT);
+        let watermark = sealed_watermark.filter(|_| spool_count == log.sealed_spools.len());
+        self.round = Some(Round {
+            log: log.id,
+            watermark: watermark.unwrap_or_else(|| log.sealed_spools[spool_count - 1].watermark),
+            spool_count,
+            // The scan pauses until the streams that it has started are published.
+            is_scanning: log.is_recording && log.scan_position.is_some() && self.next_unpublished_key.is_none(),
+            survey: Survey::default(),
+            stage: Stage::Sealing(proposal),
+        });
+    }
+
+    /// Returns whether an upload has succeeded.
+    pub fn handle_job(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &mut Spool,
+        output: JobOutput,
+    ) -> bool {
+        let mut round = self.round.take().expect("the round owns the job");
+        if spool.find_log(round.log).is_none() {
+            return false;
+        }
+        if matches!(round.stage, Stage::Surveying(_)) {
+            match take_output::<Result<Survey>>(output) {
+                Err(error) => self.fail_round(context, error),
+                Ok(survey) if survey.unpublished_streams.is_empty() => {
+                    self.start_upload(context, spool, Round { survey, ..round }, Vec::new(), true)
+                }
+                Ok(survey) => {
+                    let keys = survey
+                        .unpublished_streams
+                        .iter()
+                        .map(|(_, descriptor)| EntryKey::Route(descriptor.name.clone()));
+                    round.stage = Stage::Confirming(start_lookup(context, keys.collect()));
+                    self.round = Some(Round { survey, ..round });
+                }
+            }
+            return false;
+        }
+        let (tracker, result) = take_output::<(ChangeTracker, Result<(Vec<RowWrite>, u64)>)>(output);
+        match result {
+            Ok((writes, deleted_sequence)) => {
+                (self.tracker, self.prepared_log) = (tracker, Some(round.log));
+                self.finish_round(context, clock, spool, round, writes, deleted_sequence);
+                true
+            }
+            // The tracker has recorded writes that are not proposed.
+            Err(error) => {
+                self.fail_round(context, error);
+                false
+            }
+        }
+    }
+
+    pub fn handle_routes(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &Spool,
+        response: Option<Response>,
+    ) {
+        let mut round = self.round.take().expect("the round owns the call");
+        let entries = match response {
+            Some(Response::Directory(DirectoryResponse::Entries { entries, .. })) => Some(entries),
+            _ => None,
+        };
+        let (is_answered, now) = (entries.is_some(), clock.get_applied_time(context));
+        let streams = std::mem::take(&mut round.survey.unpublished_streams).into_iter();
+        let descriptors = streams.zip(entries.into_iter().flatten()).filter_map(|((stream, descriptor), entry)| {
+            // A staged database does not have its name yet, and a copy that a quorum override has revived no longer has it.
+            let route = entry.and_then(Entry::into_route).filter(|route| route.database == descriptor.database)?;
+            let is_current = route.home.epoch <= stream.epoch || descriptor.origin != Origin::Existing;
+            let may_have_been_staged = matches!(descriptor.origin, Origin::Switched | Origin::Existing);
+            let now = now.max(CommitTime::from_unix_ms(context.get_unix_time_ms()));
+            let start = if may_have_been_staged { descriptor.start.max(now) } else { descriptor.start };
+            is_current.then(|| {
+                (stream, Descriptor { start, schema: route.schema.as_deref().map(str::to_owned), ..descriptor })
+            })
+        });
+        let descriptors = descriptors.collect();
+        self.start_upload(context, spool, round, descriptors, is_answered);
+    }
+
+    fn start_upload(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        spool: &Spool,
+        mut round: Round,
+        descriptors: Vec<(StreamId, Descriptor)>,
+        has_routes: bool,
+    ) {
+        let Some(log) = spool.get_log().filter(|log| log.id == round.log) else { return };
+        let is_prepared = self.prepared_log == Some(log.id);
+        let mut tracker = if is_prepared { std::mem::take(&mut self.tracker) } else { ChangeTracker::default() };
+        for DatabaseSize { stream, size_bytes, has_new_base } in self.database_sizes.drain(..) {
+            tracker.record_size(stream, size_bytes, has_new_base);
+        }
+        let spools = log.sealed_spools.iter().take(round.spool_count);
+        let mut upload = Upload {
+            log: log.clone(),
+            rows: context.get_snapshot(log.rows),
+            spools: spools.map(|spool| context.get_snapshot(spool.keyspace)).collect(),
+            watermark: round.watermark,
+            descriptors,
+            has_all_databases: has_routes && log.scan_position.is_none() && round.survey.next_key.is_none(),
+            should_prepare_manifest: !is_prepared,
+            nonces: Nonces::generate(context),
+            tracker,
+            writes: Vec::new(),
+        };
+        round.stage = Stage::Uploading(spool.spawn_job(context, log, move |bucket| {
+            let result = bucket.and_then(|bucket| upload.run_upload(&bucket));
+            (upload.tracker, result.map(|deleted_sequence| (upload.writes, deleted_sequence)))
+        }));
+        self.round = Some(round);
+    }
+
+    fn fail_round(&mut self, context: &mut dyn LeaderContext, error: ArchiveError) {
+        counter!("hearthdb_archive_upload_failures_total").increment(1);
+        if !self.is_failing() {
+            tracing::warn!(shard = %context.get_shard(), %error, "cannot upload to the archive");
+        }
+        self.refuse_flushes(context, &error);
+        (self.error, self.prepared_log) = (Some(error), None);
+    }
+
+    fn refuse_flushes(&mut self, context: &mut dyn LeaderContext, error: &ArchiveError) {
+        for caller in std::mem::take(&mut self.flushes).into_keys() {
+            send_response(context, caller, ArchiveResponse::Refused(error.to_refusal()));
+        }
+    }
+
+    fn finish_round(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        clock: &mut dyn ShardClock,
+        spool: &mut Spool,
+        Round { log, watermark, spool_count, is_scanning, survey, .. }: Round,
+        writes: Vec<RowWrite>,
+        deleted_sequence: u64,
+    ) {
+        let has_recovered = self.error.take().is_some();
+        if has_recovered {
+            tracing::info!(shard = %context.get_shard(), "uploads to the archive have resumed");
+        }
+        let log = spool.find_log(log).expect("the caller has found the log");
+        let uploaded_spools = Vec::from_iter(log.sealed_spools.drain(..spool_count));
+        counter!("hearthdb_archive_commit_bytes_total")
+            .increment(uploaded_spools.iter().map(|spool| spool.size_bytes).sum());
+        log.next_sequence += spool_count as u64;
+        (log.watermark, log.deleted_sequence, log.is_recording) = (watermark, deleted_sequence, true);
+        log.closed_logs.clear();
+        let horizon = CommitTime::from_unix_ms(log.archive.compute_horizon_ms(context.get_expiry_time_ms()));
+        while let Some(checkpoint) = log.checkpoints.pop_front_if(|checkpoint| checkpoint.time <= horizon) {
+            log.horizon = checkpoint;
+        }
+        let period_ms = log.archive.retention_seconds.saturating_mul(1000) / 2;
+        if watermark.to_unix_ms().abs_diff(log.period.time.to_unix_ms()) >= period_ms
+            && log.next_sequence > log.period.sequence
+        {
+            log.period = Checkpoint { time: watermark, sequence: log.next_sequence };
+        }
+        let mut new_rows = CopyChangeRows::default();
+        if is_scanning {
+            log.scan_position = survey.next_database;
+            let start = clock.get_applied_time(context);
+            survey
+                .copies
+                .into_iter()
+                .for_each(|copy| drop(start_stream(context, log, copy, Origin::Existing, start, &mut new_rows)));
+        }
+        (self.next_unpublished_key, self.has_scanned_streams) = (survey.next_key, !new_rows.0.is_empty());
+        let has_backlog = !log.sealed_spools.is_empty() || log.scan_position.is_some() || self.has_scanned_streams;
+        let rows = log.rows;
+        spool.propose_root(context, |batch| {
+            uploaded_spools.iter().for_each(|spool| batch.drop_keyspace(spool.keyspace));
+            for (key, value) in &writes {
+                match value {
+                    Some(value) => batch.put(rows, key, value),
+                    None => batch.delete(rows, key),
+                }
+            }
+            new_rows.write_rows(batch);
+        });
+        for (caller, _) in Vec::from_iter(self.flushes.extract_if(.., |_, time| *time < watermark)) {
+            let status = self.build_status(context, spool, false);
+            send_response(context, caller, ArchiveResponse::Status(status.into()));
+        }
+        if has_backlog || has_recovered || self.next_unpublished_key.is_some() || !self.flushes.is_empty() {
+            self.next_round_at = Instant::default();
+        }
+    }
+}

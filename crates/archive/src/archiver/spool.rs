@@ -1,0 +1,308 @@
+//! The shard's stored state, as of its latest proposal: the current log and its spools.
+
+use super::bases::PendingBase;
+use super::{CopyChangeRows, ListedCopy, ShardClock, ShardFormat};
+use crate::base_image::BasePosition;
+use crate::crypto::generate_key;
+use crate::error::Result;
+use crate::layout::{Descriptor, EndReason, Origin};
+use crate::object_store::{ArchiveSettings, Bucket};
+use crate::record::{is_archived_key, put_commit_header, put_part, put_row};
+use crate::state::{
+    Checkpoint, END_TAG, FIRST_BASE_PERIOD, Log, ROOT_KEY, ROOT_KEYSPACE, STREAM_TAG, SealedSpool, ShardRoot,
+    UNPUBLISHED_TAG, build_queue_key, build_stream_key, encode_stream_id, encode_value,
+};
+use bytes::Bytes;
+use hearthdb_base::{CommitTime, DatabaseId, Job, JobClass, JobId};
+use hearthdb_protocol::archive::{LogId, RegionArchive, StreamId};
+use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
+use hearthdb_storage::{KeyspaceId, WriteBatch};
+use std::time::Duration;
+
+/// A spool of this size is sealed before its round.
+const SEGMENT_BYTES: u64 = 8 << 20;
+/// A keyspace id is the term and a serial number of 36 bits. The shard's databases count from 0, and the archive from here.
+const FIRST_KEYSPACE_SERIAL: u64 = 1 << 35;
+const KEYSPACE_SERIAL_BITS: u32 = 36;
+const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
+/// For a store without `ArchiveSettings`.
+const DEFAULT_UPLOAD_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A change of the copy that serves a database.
+pub struct CopyChange {
+    /// That of the proposal.
+    pub time: CommitTime,
+    pub ended: Option<StreamId>,
+    pub has_moved_away: bool,
+    pub started: Option<ListedCopy>,
+    /// `started` is empty, and has its name from now on.
+    pub is_created: bool,
+}
+
+pub(super) struct Spool {
+    pub settings: Option<ArchiveSettings>,
+    pub format: ShardFormat,
+    pub root: ShardRoot,
+    term: u64,
+    keyspace_count: u64,
+    record_count: u64,
+    open_bytes: u64,
+    /// The open spool may have the records of an earlier term.
+    is_inherited: bool,
+    buffer: Vec<u8>,
+    last_proposal: ProposalId,
+    applied_proposal: ProposalId,
+}
+
+impl Spool {
+    pub fn start(
+        context: &mut dyn LeaderContext,
+        settings: Option<ArchiveSettings>,
+        format: ShardFormat,
+        root: ShardRoot,
+    ) -> Self {
+        let mut spool = Self {
+            settings,
+            format,
+            root,
+            term: context.get_term(),
+            keyspace_count: 0,
+            record_count: 0,
+            open_bytes: 0,
+            is_inherited: true,
+            buffer: Vec::new(),
+            last_proposal: ProposalId::default(),
+            applied_proposal: ProposalId::default(),
+        };
+        let partial_copies = std::mem::take(&mut spool.root.partial_copies);
+        if !partial_copies.is_empty() {
+            spool.propose_root(context, |batch| {
+                partial_copies.iter().for_each(|keyspace| batch.drop_keyspace(*keyspace))
+            });
+        }
+        // The lost entries may have been uploaded, so their sequence numbers must not be used again.
+        if let Some(log) = spool.get_log().filter(|log| log.override_count != context.list_quorum_overrides().len()) {
+            spool.replace_log(context, Some(log.archive.clone()), true);
+        }
+        spool
+    }
+
+    pub fn has_master_key(&self) -> bool {
+        self.settings.as_ref().is_some_and(|settings| settings.master_key.is_some())
+    }
+
+    pub fn get_upload_interval(&self) -> Duration {
+        self.settings.as_ref().map_or(DEFAULT_UPLOAD_INTERVAL, |settings| settings.upload_interval)
+    }
+
+    pub fn get_log(&self) -> Option<&Log> {
+        self.root.log.as_ref()
+    }
+
+    /// Returns `None` if `id` has been replaced.
+    pub fn find_log(&mut self, id: LogId) -> Option<&mut Log> {
+        self.root.log.as_mut().filter(|log| log.id == id)
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.get_log().is_some_and(|log| log.is_recording)
+    }
+
+    pub fn compute_size_bytes(&self) -> u64 {
+        self.open_bytes + self.get_log().map_or(0, Log::compute_sealed_bytes)
+    }
+
+    pub fn allocate_keyspace(&mut self) -> KeyspaceId {
+        self.keyspace_count += 1;
+        KeyspaceId(self.term << KEYSPACE_SERIAL_BITS | (FIRST_KEYSPACE_SERIAL + self.keyspace_count))
+    }
+
+    /// Proposes what `write` adds. The archiver advances its work once that is applied.
+    pub fn propose(&mut self, context: &mut dyn LeaderContext, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
+        let (proposal, batch) = context.extend_proposal();
+        write(batch);
+        self.last_proposal = proposal;
+        proposal
+    }
+
+    /// Like `propose`, and stores `root` atomically with it.
+    pub fn propose_root(&mut self, context: &mut dyn LeaderContext, write: impl FnOnce(&mut WriteBatch)) -> ProposalId {
+        let root = encode_value(&self.root);
+        self.propose(context, |batch| {
+            batch.put(ROOT_KEYSPACE, ROOT_KEY, &root);
+            write(batch);
+        })
+    }
+
+    /// Returns whether any proposal of `propose` was unapplied.
+    pub fn handle_applied(&mut self, proposal: ProposalId) -> bool {
+        std::mem::replace(&mut self.applied_proposal, proposal) < self.last_proposal
+    }
+
+    pub fn is_applied(&self, proposal: ProposalId) -> bool {
+        proposal <= self.applied_proposal
+    }
+
+    /// Returns whether snapshots agree with `root`.
+    pub fn is_root_applied(&self) -> bool {
+        self.is_applied(self.last_proposal)
+    }
+
+    /// Runs `run` on the archive of `log`.
+    pub fn spawn_job<T: Send + 'static>(
+        &self,
+        context: &mut dyn LeaderContext,
+        log: &Log,
+        run: impl FnOnce(Result<Bucket>) -> T + Send + 'static,
+    ) -> JobId {
+        let (settings, archive) = (self.settings.clone(), log.archive.clone());
+        context.spawn_job(Job::new(JobClass::Archive, move || run(Bucket::open(settings.as_ref(), &archive, None))))
+    }
+
+    /// Ends the current log with whatever it has not uploaded, and starts one in `archive`.
+    pub fn replace_log(&mut self, context: &mut dyn LeaderContext, archive: Option<RegionArchive>, is_recording: bool) {
+        let previous = self.root.log.take();
+        let now = CommitTime::from_unix_ms(context.get_unix_time_ms());
+        self.root.log = archive.map(|archive| Log {
+            id: LogId(context.generate_random()),
+            archive,
+            override_count: context.list_quorum_overrides().len(),
+            is_recording,
+            closed_logs: previous.iter().flat_map(|log| log.closed_logs.iter().copied().chain([log.id])).collect(),
+            rows: self.allocate_keyspace(),
+            open_spool: self.allocate_keyspace(),
+            sealed_spools: Default::default(),
+            next_sequence: 0,
+            watermark: previous.as_ref().map_or(now, |log| log.watermark),
+            scan_position: Some(DatabaseId(0)),
+            period: Checkpoint { time: now, sequence: 0 },
+            checkpoints: Default::default(),
+            horizon: Checkpoint::default(),
+            deleted_sequence: 0,
+        });
+        (self.open_bytes, self.is_inherited) = (0, false);
+        self.propose_root(context, |batch| {
+            previous.iter().flat_map(Log::list_keyspaces).for_each(|keyspace| batch.drop_keyspace(keyspace))
+        });
+    }
+
+    /// Gives up the log if its spools would otherwise fill the disk, and so stop commits.
+    pub fn limit_size(&mut self, context: &mut dyn LeaderContext, is_upload_failing: bool) {
+        let (size_bytes, max_bytes) =
+            (self.compute_size_bytes(), self.settings.as_ref().map_or(0, |settings| settings.max_spool_bytes));
+        let blocks_commits =
+            is_upload_failing && size_bytes >= SEGMENT_BYTES && context.get_write_pressure() == WritePressure::DiskFull;
+        if let Some(log) = self.get_log().filter(|_| size_bytes > max_bytes || blocks_commits) {
+            tracing::error!(shard = %context.get_shard(), size_bytes, max_bytes, "the archive has a gap, because its spool is full");
+            metrics::counter!("hearthdb_archive_gaps_total").increment(1);
+            self.replace_log(context, Some(log.archive.clone()), false);
+        }
+    }
+
+    pub fn seal_if_full(&mut self, context: &mut dyn LeaderContext, clock: &mut dyn ShardClock) {
+        if self.open_bytes >= SEGMENT_BYTES {
+            self.seal_spool(context, clock);
+        }
+    }
+
+    /// Seals the open spool unless it is empty. The sealed ones then have every commit before the returned time.
+    pub fn seal_spool(&mut self, context: &mut dyn LeaderContext, clock: &mut dyn ShardClock) -> CommitTime {
+        let (watermark, size_bytes) = (clock.allocate_watermark(context), std::mem::take(&mut self.open_bytes));
+        if std::mem::take(&mut self.is_inherited) || size_bytes > 0 {
+            let next_keyspace = self.allocate_keyspace();
+            let log = self.root.log.as_mut().expect("only a log has a spool");
+            let keyspace = std::mem::replace(&mut log.open_spool, next_keyspace);
+            log.sealed_spools.push_back(SealedSpool { keyspace, watermark, size_bytes });
+        }
+        self.propose_root(context, |_| {});
+        watermark
+    }
+
+    fn append_record(&mut self, batch: &mut WriteBatch, stream: StreamId, encode: impl FnOnce(&mut Vec<u8>)) {
+        let Some(log) = self.root.log.as_ref().filter(|log| log.is_recording) else { return };
+        self.buffer.extend_from_slice(&encode_stream_id(stream));
+        encode(&mut self.buffer);
+        self.record_count += 1;
+        self.open_bytes += self.buffer.len() as u64;
+        let key = (u128::from(self.term) << 64 | u128::from(self.record_count)).to_be_bytes();
+        batch.put(log.open_spool, &key, &self.buffer);
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+    }
+
+    pub fn append_commit<'a>(
+        &mut self,
+        batch: &mut WriteBatch,
+        stream: StreamId,
+        time: CommitTime,
+        staged_part_count: usize,
+        rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
+    ) {
+        let mut rows = rows.filter(|(key, _)| is_archived_key(key)).peekable();
+        if staged_part_count > 0 || rows.peek().is_some() {
+            self.append_record(batch, stream, |buffer| {
+                put_commit_header(buffer, time, staged_part_count);
+                rows.for_each(|(key, value)| put_row(buffer, key, value.as_deref()));
+            });
+        }
+    }
+
+    pub fn append_part(&mut self, batch: &mut WriteBatch, stream: StreamId, part_index: usize, part: &[u8]) {
+        self.append_record(batch, stream, |buffer| put_part(buffer, part_index, part));
+    }
+
+    /// Also returns the first base image of a copy that starts with data.
+    pub fn prepare_copy_change(
+        &self,
+        context: &mut dyn LeaderContext,
+        change: CopyChange,
+    ) -> (CopyChangeRows, Option<PendingBase>) {
+        let (mut rows, mut base) = (CopyChangeRows::default(), None);
+        let Some(log) = self.get_log().filter(|log| log.is_recording) else { return (rows, base) };
+        if let Some(stream) = change.ended {
+            let reason = if change.has_moved_away { EndReason::Moved } else { EndReason::Dropped };
+            rows.0.push((log.rows, build_stream_key(END_TAG, stream), encode_value(&(change.time, reason))));
+        }
+        if let Some(copy) = change.started {
+            let (stream, origin) = match copy.stream {
+                stream if change.is_created => (stream, Origin::Created),
+                stream if stream.epoch == 1 => (stream, Origin::Switched),
+                stream => (stream, Origin::Moved),
+            };
+            let descriptor = start_stream(context, log, copy, origin, change.time, &mut rows);
+            // The keyspace is complete and applied, and has no commit of this stream yet.
+            base = (origin != Origin::Created).then(|| PendingBase {
+                log: log.id,
+                stream,
+                queue_key: build_queue_key(FIRST_BASE_PERIOD, stream),
+                descriptor: Some(descriptor),
+                changed_bytes: 0,
+                position: BasePosition { time: change.time, first_sequence: get_open_sequence(log) },
+                snapshot: context.get_snapshot(KeyspaceId(stream.keyspace)),
+            });
+        }
+        (rows, base)
+    }
+}
+
+fn get_open_sequence(log: &Log) -> u64 {
+    log.next_sequence + log.sealed_spools.len() as u64
+}
+
+/// Adds the rows of a new stream to `rows`.
+pub(super) fn start_stream(
+    context: &mut dyn LeaderContext,
+    log: &Log,
+    ListedCopy { database, name, stream }: ListedCopy,
+    origin: Origin,
+    start: CommitTime,
+    rows: &mut CopyChangeRows,
+) -> Descriptor {
+    let descriptor = Descriptor { name, database, key: generate_key(context), origin, start, schema: None };
+    rows.0.push((log.rows, build_stream_key(STREAM_TAG, stream), encode_value(&descriptor)));
+    rows.0.push((log.rows, build_stream_key(UNPUBLISHED_TAG, stream), encode_value(&get_open_sequence(log))));
+    if origin != Origin::Created {
+        rows.0.push((log.rows, build_queue_key(FIRST_BASE_PERIOD, stream), encode_value(&0_u64)));
+    }
+    descriptor
+}

@@ -1,0 +1,264 @@
+//! The streams that a database name has had, and the choice of the one that has its state at a given time.
+
+use crate::crypto::Nonces;
+use crate::error::{ArchiveError, Result};
+use crate::layout::{
+    Descriptor, EndReason, LogHead, Origin, StreamObject, StreamObjects, StreamPath, build_database_path,
+    build_log_path,
+};
+use crate::object_store::{ArchiveSettings, Bucket, PutMode};
+use hearthdb_base::CommitTime;
+use hearthdb_protocol::archive::{ArchiveQuery, LogId, RegionArchive, RestorePlan, RestorePoint};
+use std::collections::BTreeMap;
+
+/// Covers the delay between the end of a move at its source and at its target, and the lag of the target's archive.
+const MOVE_MARGIN_MS: u64 = 10_000;
+
+/// Returns the latest Unix time whose commits all precede `cutoff`.
+fn convert_to_last_ms(cutoff: CommitTime) -> i64 {
+    cutoff.to_unix_ms() - 1
+}
+
+fn format_time(unix_time_ms: i64) -> String {
+    bson::DateTime::from_millis(unix_time_ms).try_to_rfc3339_string().unwrap_or_else(|_| format!("{unix_time_ms} ms"))
+}
+
+pub(crate) struct Stream {
+    pub archive: RegionArchive,
+    pub path: StreamPath,
+    pub objects: StreamObjects,
+    pub descriptor: Descriptor,
+    pub end: Option<(CommitTime, EndReason)>,
+    /// `None` until the log's first upload has ended.
+    pub head: Option<LogHead>,
+}
+
+impl Stream {
+    /// Returns the streams of `objects` that are not erased. `heads` must have been read before `objects` was listed, or
+    /// a stream could appear to continue beyond its end.
+    pub fn load_streams(
+        bucket: &Bucket,
+        archive: &RegionArchive,
+        objects: BTreeMap<StreamPath, StreamObjects>,
+        heads: &BTreeMap<LogId, LogHead>,
+    ) -> Result<Vec<Self>> {
+        let objects = Vec::from_iter(objects.into_iter().filter(|(_, objects)| objects.has_key()));
+        let key_paths = objects.iter().map(|(path, _)| path.build_path(StreamObject::Key));
+        let descriptors = bucket.read_values::<Option<Descriptor>>(key_paths.collect())?;
+        let end_paths =
+            objects.iter().filter_map(|(path, objects)| Some(path.build_path(StreamObject::End(objects.find_end()?))));
+        let mut reasons = bucket.read_values::<EndReason>(end_paths.collect())?.into_iter();
+        let streams = objects.into_iter().zip(descriptors).filter_map(|((path, objects), descriptor)| {
+            // An object that has vanished since the listing belongs to an expired stream.
+            let end = match objects.find_end() {
+                Some(time) => Some((time, reasons.next()??)),
+                None => None,
+            };
+            let (descriptor, head) = (descriptor.flatten()?, heads.get(&path.log).copied());
+            // The empty copy of a staged database can be confirmed together with the restored one that has replaced it.
+            end.is_none_or(|(time, _)| time > descriptor.start).then(|| Self {
+                archive: archive.clone(),
+                path,
+                objects,
+                descriptor,
+                end,
+                head,
+            })
+        });
+        Ok(streams.collect())
+    }
+
+    /// Returns the least and the greatest cutoff that the archive has the data for.
+    fn find_cutoff_range(&self, now_ms: i64) -> Option<(CommitTime, CommitTime)> {
+        let head = self.head?;
+        let retained_time = CommitTime::from_unix_ms(self.archive.compute_horizon_ms(now_ms));
+        let first = self.objects.iterate_bases().min()?.max(self.descriptor.start.get_successor());
+        let first = first.max(head.horizon).max(retained_time);
+        let last = self.end.map_or(head.watermark, |(time, _)| time.min(head.watermark));
+        (first <= last).then_some((first, last))
+    }
+
+    fn is_predecessor_of(&self, other: &Self) -> bool {
+        self.descriptor.database == other.descriptor.database
+            && self.path.stream.epoch + 1 == other.path.stream.epoch
+            && other.descriptor.origin == Origin::Moved
+    }
+}
+
+pub(crate) fn read_heads(bucket: &Bucket, logs: impl IntoIterator<Item = LogId>) -> Result<BTreeMap<LogId, LogHead>> {
+    let mut logs = Vec::from_iter(logs);
+    logs.sort();
+    logs.dedup();
+    let heads = bucket.read_values(logs.iter().map(|log| build_log_path(*log, "head")).collect())?;
+    Ok(logs.into_iter().zip(heads).filter_map(|(log, head)| Some((log, head?))).collect())
+}
+
+fn list_streams(bucket: &Bucket, name: &str) -> Result<BTreeMap<StreamPath, StreamObjects>> {
+    Ok(StreamObjects::group_paths(&bucket.store.list_objects(&build_database_path(&bucket.master_key, name))?))
+}
+
+/// Returns the streams of `name` in one archive.
+pub(crate) fn read_streams(bucket: &Bucket, archive: &RegionArchive, name: &str) -> Result<Vec<Stream>> {
+    bucket.verify_manifest()?;
+    let logs = Vec::from_iter(list_streams(bucket, name)?.into_keys().map(|path| path.log));
+    if logs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let heads = read_heads(bucket, logs)?;
+    Stream::load_streams(bucket, archive, list_streams(bucket, name)?, &heads)
+}
+
+/// Destroys the keys of the streams that are not open in one of `current_logs`, and returns their number.
+pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, current_logs: &[LogId]) -> Result<u64> {
+    bucket.verify_manifest()?;
+    let mut streams = list_streams(bucket, name)?;
+    streams.retain(|path, objects| objects.find_end().is_some() || !current_logs.contains(&path.log));
+    // A tombstone, unlike a deletion, also stops a former leader that has yet to create the object.
+    let tombstones =
+        streams.keys().map(|path| bucket.seal_value(nonces, path.build_path(StreamObject::Key), &None::<()>));
+    bucket.store.put_objects(tombstones.collect(), PutMode::Overwrite)?;
+    let bases = streams.iter().flat_map(|(path, objects)| {
+        objects
+            .0
+            .iter()
+            .filter(|object| matches!(object, StreamObject::Base(..)))
+            .map(|object| path.build_path(*object))
+    });
+    bucket.store.delete_objects(bases.collect())?;
+    Ok(streams.len() as u64)
+}
+
+pub(crate) struct History {
+    name: String,
+    /// In the order of their starts.
+    streams: Vec<Stream>,
+    /// Why the streams of another archive are unknown.
+    read_error: Option<ArchiveError>,
+}
+
+impl History {
+    pub fn new(name: String, mut streams: Vec<Stream>) -> Self {
+        streams.sort_by_key(|stream| stream.descriptor.start);
+        Self { name, streams, read_error: None }
+    }
+
+    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery) -> Self {
+        let (mut streams, mut read_error) = (Vec::new(), None);
+        for archive in &query.archives {
+            let bucket = Bucket::open(settings, archive, query.master_key);
+            match bucket.and_then(|bucket| read_streams(&bucket, archive, &query.name)) {
+                Ok(found) => streams.extend(found),
+                Err(error) => read_error = read_error.or(Some(error)),
+            }
+        }
+        Self { read_error, ..Self::new(query.name.clone(), streams) }
+    }
+
+    /// Returns the earliest and the latest restorable Unix time. There can be gaps between them.
+    pub fn find_window(&self, now_ms: i64) -> Result<Option<(i64, i64)>> {
+        let ranges = self.streams.iter().filter_map(|stream| stream.find_cutoff_range(now_ms));
+        let windows = ranges.map(|(first, last)| (first.to_unix_ms(), convert_to_last_ms(last)));
+        match windows
+            .filter(|(first, last)| first <= last)
+            .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+        {
+            None => self.read_error.clone().map_or(Ok(None), Err),
+            window => Ok(window),
+        }
+    }
+
+    /// Returns whether the database has left this archive's region so close to `time_ms` that the other
+    /// region's archive may not have it at that time either.
+    pub fn was_moving(&self, time_ms: i64) -> bool {
+        let is_near = |time: CommitTime| time.to_unix_ms().abs_diff(time_ms) <= MOVE_MARGIN_MS;
+        self.streams.iter().any(|stream| matches!(stream.end, Some((time, EndReason::Moved)) if is_near(time)))
+    }
+
+    pub fn build_plan(&self, point: RestorePoint, now_ms: i64) -> Result<RestorePlan> {
+        let selection = self.select_stream(point, now_ms);
+        // Only a time within a known stream is independent of the archives that could not be read.
+        if let Some(error) =
+            self.read_error.clone().filter(|_| selection.is_err() || !matches!(point, RestorePoint::Time(_)))
+        {
+            return Err(error);
+        }
+        let (stream, cutoff) = selection?;
+        let latest_stream = self.streams.last().expect("a stream was selected");
+        let same_database = self.streams.iter().filter(|other| other.descriptor.database == stream.descriptor.database);
+        Ok(RestorePlan {
+            name: self.name.clone(),
+            archive: stream.archive.clone(),
+            master_key: None,
+            log: stream.path.log,
+            stream: stream.path.stream,
+            cutoff,
+            schema: same_database.filter_map(|stream| stream.descriptor.schema.clone()).next(),
+            latest_region: latest_stream.archive.region.clone(),
+        })
+    }
+
+    fn select_stream(&self, point: RestorePoint, now_ms: i64) -> Result<(&Stream, CommitTime)> {
+        let name = &self.name;
+        let Some(latest) = self.streams.last() else {
+            let message = format!("the archive has no database '{name}': it never existed, has expired or was erased");
+            return Err(ArchiveError::NotFound(message));
+        };
+        let refuse = |message| Err(ArchiveError::NotFound(message));
+        let (stream, cutoff) = match (point, latest.end) {
+            (RestorePoint::Time(time_ms), _) => self.select_stream_at(time_ms)?,
+            (RestorePoint::Drop, Some((time, EndReason::Dropped))) => (latest, time),
+            (RestorePoint::Drop, _) => {
+                return Err(ArchiveError::NotCovered(format!(
+                    "the archive has no drop of the latest database '{name}'"
+                )));
+            }
+            (RestorePoint::Latest, Some((_, EndReason::Dropped))) => {
+                return refuse(format!("database '{name}' was dropped"));
+            }
+            (RestorePoint::Latest, Some((time, EndReason::Moved))) => {
+                return refuse(format!("database '{name}' has moved away at {}", format_time(time.to_unix_ms())));
+            }
+            (RestorePoint::Latest, None) => (latest, latest.head.map_or(CommitTime::default(), |head| head.watermark)),
+        };
+        if stream.find_cutoff_range(now_ms).is_some_and(|(first, last)| (first..=last).contains(&cutoff)) {
+            return Ok((stream, cutoff));
+        }
+        let requested_ms = if let RestorePoint::Time(time_ms) = point { time_ms } else { cutoff.to_unix_ms() };
+        Err(self.build_coverage_error(requested_ms, now_ms))
+    }
+
+    fn select_stream_at(&self, time_ms: i64) -> Result<(&Stream, CommitTime)> {
+        let cutoff = CommitTime::from_unix_ms(time_ms.saturating_add(1));
+        let started_count = self.streams.partition_point(|stream| stream.descriptor.start < cutoff);
+        let (stream, next) = (self.streams[..started_count].last(), self.streams.get(started_count));
+        let describe_absence = |detail: &str| {
+            let message = format!("database '{}' {detail} at {}", self.name, format_time(time_ms));
+            Err(ArchiveError::NotFound(message))
+        };
+        match (stream, stream.and_then(|stream| stream.end).filter(|(time, _)| *time < cutoff), next) {
+            (Some(stream), None, _) => Ok((stream, cutoff)),
+            // Nothing commits between the end at the source and the start at the target.
+            (Some(stream), Some((time, EndReason::Moved)), Some(next)) if stream.is_predecessor_of(next) => {
+                Ok((stream, time))
+            }
+            (_, _, Some(next)) if next.descriptor.origin == Origin::Existing => Ok((next, cutoff)),
+            (_, Some((_, EndReason::Moved)), _) => describe_absence("was in a region whose archive does not have it"),
+            (_, Some((_, EndReason::Dropped)), _) => describe_absence("had been dropped"),
+            (None, None, _) => describe_absence("did not exist in an archived region, or was older than the retention"),
+        }
+    }
+
+    fn build_coverage_error(&self, time_ms: i64, now_ms: i64) -> ArchiveError {
+        let cause = match self.find_window(now_ms).ok().flatten() {
+            None => "the archive has no restorable time".to_owned(),
+            Some((first_ms, _)) if time_ms < first_ms => format!("earliestRestoreTime is {}", format_time(first_ms)),
+            Some((_, last_ms)) if time_ms > last_ms => format!("latestRestoreTime is {}", format_time(last_ms)),
+            Some(_) => "that time is in a gap of the archive".to_owned(),
+        };
+        ArchiveError::NotCovered(format!(
+            "database '{}' cannot be restored to {}: {cause}",
+            self.name,
+            format_time(time_ms)
+        ))
+    }
+}

@@ -1,0 +1,97 @@
+//! Lists what the archive of a region holds, without a cluster.
+
+use crate::catalog_backup::CatalogBackup;
+use crate::error::{ArchiveError, Result};
+use crate::history::{History, Stream, read_heads};
+use crate::layout::{LogHead, PARTITION_COUNT, StreamObjects, build_log_path, build_partition_path};
+use crate::object_store::{Bucket, ObjectStoreFactory};
+use crate::retention::{list_logs, select_closed_logs};
+use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct ArchivedDatabase {
+    /// The directory of its objects if they are too damaged to tell.
+    pub name: String,
+    /// `NotFound` if it has just moved to another region, whose archive may lack it too.
+    pub plan: Result<RestorePlan>,
+}
+
+pub struct RegionReader {
+    bucket: Bucket,
+    archive: RegionArchive,
+    heads: BTreeMap<LogId, LogHead>,
+    closed_logs: BTreeSet<LogId>,
+}
+
+impl RegionReader {
+    pub const PARTITION_COUNT: u64 = PARTITION_COUNT;
+
+    pub fn open(factory: &dyn ObjectStoreFactory, url: &str, region: &str, master_key: SecretKey) -> Result<Self> {
+        // Whatever has not been deleted can be restored.
+        let archive = RegionArchive { region: region.to_owned(), url: url.to_owned(), retention_seconds: u64::MAX };
+        let bucket = Bucket::with_factory(factory, &archive, master_key)?;
+        bucket.verify_manifest()?;
+        let logs = list_logs(&bucket)?;
+        let (closed_logs, heads) = (select_closed_logs(&bucket, &logs)?, read_heads(&bucket, logs)?);
+        Ok(Self { bucket, archive, heads, closed_logs })
+    }
+
+    fn list_open_logs(&self) -> Vec<(LogId, LogHead)> {
+        self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log)).map(|(log, head)| (*log, *head)).collect()
+    }
+
+    /// Returns false if a shard has databases that the archive does not know yet.
+    pub fn has_all_databases(&self) -> bool {
+        self.list_open_logs().iter().all(|(_, head)| head.has_all_databases)
+    }
+
+    /// Returns the copies that the clusters which have used the archive have left, the newest first.
+    pub fn read_catalogs(&self) -> Result<Vec<CatalogBackup>> {
+        let mut logs = self.list_open_logs();
+        logs.sort_by_key(|(_, head)| std::cmp::Reverse(head.watermark));
+        let paths = logs.iter().map(|(log, _)| build_log_path(*log, "catalog"));
+        Ok(self.bucket.read_values(paths.collect())?.into_iter().flatten().collect())
+    }
+
+    /// Returns the databases of `partition` that existed in the region at `point`, or may have.
+    pub fn list_databases(&self, partition: u64, point: RestorePoint) -> Result<Vec<ArchivedDatabase>> {
+        let objects = StreamObjects::group_paths(&self.bucket.store.list_objects(&build_partition_path(partition))?);
+        let load_streams = |objects| Stream::load_streams(&self.bucket, &self.archive, objects, &self.heads);
+        let mut databases = Vec::new();
+        let mut streams = match load_streams(objects.clone()) {
+            // A damaged object must not hide the other databases.
+            Err(ArchiveError::Damaged { .. }) => {
+                let mut streams = Vec::new();
+                for objects in Vec::from_iter(objects).chunk_by(|left, right| left.0.directory == right.0.directory) {
+                    match load_streams(objects.iter().cloned().collect()) {
+                        Ok(loaded) => streams.extend(loaded),
+                        Err(error) => {
+                            databases.push(ArchivedDatabase { name: objects[0].0.directory.clone(), plan: Err(error) })
+                        }
+                    }
+                }
+                streams
+            }
+            result => result?,
+        };
+        let time_ms = match point {
+            RestorePoint::Time(time_ms) => time_ms,
+            _ => self.heads.values().map(|head| head.watermark.to_unix_ms()).max().unwrap_or(0),
+        };
+        while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
+            let other_count =
+                streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
+            let history = History::new(name.clone(), streams.split_off(other_count));
+            match history.build_plan(point, 0) {
+                Err(ArchiveError::NotFound(_)) if !history.was_moving(time_ms) => {}
+                Ok(plan) if matches!(point, RestorePoint::Latest) && self.closed_logs.contains(&plan.log) => {
+                    let message = "its archive ends at a gap, after which it may have changed or been dropped; \
+                                   an earlier time can be restored";
+                    databases.push(ArchivedDatabase { name, plan: Err(ArchiveError::NotCovered(message.to_owned())) });
+                }
+                plan => databases.push(ArchivedDatabase { name, plan }),
+            }
+        }
+        Ok(databases)
+    }
+}

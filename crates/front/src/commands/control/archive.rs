@@ -1,0 +1,271 @@
+//! The commands that configure, describe and erase archives. Stores do all reading and writing of object storage.
+
+mod calls;
+mod restore;
+
+pub use restore::restore_database;
+
+use super::databases::require_owner;
+use super::{ControlRequest, FrontWorker, Responder, Result, build_unexpected_reply_error};
+use crate::authorization::require_monitor;
+use crate::commands::arguments::Arguments;
+use crate::commands::shard_calls::find_region;
+use bson::raw::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr};
+use bson::{DateTime, RawDocument, rawdoc};
+use calls::{
+    SHORT_TIMEOUT, call_any_shard, call_archiver, collect_statuses, flush_archives, list_archives, select_region,
+};
+use hearthdb_base::{Instant, RegionId, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::archive::{
+    ArchiveQuery, ArchiveRequest, ArchiveResponse, ArchiveStatus, RegionArchive, validate_url,
+};
+use hearthdb_protocol::catalog::{Command, DatabaseDescription};
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+const DEFAULT_RETENTION_SECONDS: u32 = 14 * 24 * 3600;
+/// A shard that is unreachable for this long follows the new setting once it is back.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+fn parse_url(arguments: Arguments<'_>) -> Result<String> {
+    let url: &str = arguments.get_required("url")?;
+    validate_url(url)
+        .map_err(|reason| CommandError::new(ErrorCode::BadValue, format!("invalid archive.url: {reason}")))?;
+    Ok(url.trim_end_matches('/').to_owned())
+}
+
+fn parse_archive(region: &str, document: &RawDocument) -> Result<RegionArchive> {
+    let arguments = Arguments::from_document("archive", document, &["url", "retentionSeconds"])?;
+    match arguments.get_optional("retentionSeconds")?.unwrap_or(DEFAULT_RETENTION_SECONDS) {
+        0 => Err(CommandError::new(ErrorCode::BadValue, "archive.retentionSeconds must be positive")),
+        seconds => Ok(RegionArchive {
+            region: region.to_owned(),
+            url: parse_url(arguments)?,
+            retention_seconds: seconds.into(),
+        }),
+    }
+}
+
+/// Runs `configureRegion` with the field `archive`.
+pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let arguments = Arguments::from_command(&request.command.body, &["archive"])?;
+    let name = arguments.get_required::<&str>("configureRegion")?.to_owned();
+    let archive = match arguments.get_required("archive")? {
+        RawBsonRef::Boolean(false) => None,
+        RawBsonRef::Document(document) => Some(parse_archive(&name, document)?),
+        _ => return Err(crate::commands::arguments::build_type_error("archive", "a document or false")),
+    };
+    let (client, respond, region) = (request.client, request.respond, find_region(worker.router.get_topology(), &name));
+    let command = Command::ConfigureArchive { region: name, archive: archive.clone().map(Box::new) };
+    let (region, Some(archive)) = (region, archive) else {
+        worker.run_catalog_command(context, client, command, respond);
+        return Ok(());
+    };
+    let region = region?;
+    call_any_shard(
+        worker,
+        context,
+        region,
+        ArchiveRequest::Prepare(archive.clone()),
+        move |worker, context, result| {
+            if let Err(error) = result {
+                return respond(worker, context, Err(error));
+            }
+            let activate: Responder = Box::new(move |worker, context, result| match result {
+                Ok(_) => await_activation(worker, context, (region, archive), worker.now + ACTIVATION_TIMEOUT, respond),
+                error => respond(worker, context, error),
+            });
+            worker.run_catalog_command(context, client, command, activate);
+        },
+    );
+    Ok(())
+}
+
+/// Waits until every shard follows `archive`, and has the base images of its databases.
+fn await_activation(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    (region, archive): (RegionId, RegionArchive),
+    deadline: Instant,
+    respond: Responder,
+) {
+    collect_statuses(worker, context, vec![region], ArchiveRequest::GetStatus, move |worker, context, statuses| {
+        let is_active =
+            |status: &ArchiveStatus| !status.is_initializing && status.log.as_ref().is_some_and(|log| log.1 == archive);
+        if worker.now >= deadline || statuses.iter().all(|(_, status)| status.as_ref().is_ok_and(is_active)) {
+            return respond(worker, context, Ok(rawdoc! {}));
+        }
+        worker.continuations.await_time(worker.now + ACTIVATION_POLL_INTERVAL, move |worker, context| {
+            await_activation(worker, context, (region, archive), deadline, respond);
+        });
+    });
+}
+
+fn build_shard_status(shard: ShardId, status: &Result<ArchiveStatus>) -> RawDocumentBuf {
+    let mut document = rawdoc! { "id": shard.to_string() };
+    let error = match status {
+        Ok(status) if status.log.is_some() => {
+            let state = match status {
+                ArchiveStatus { has_gap: true, .. } => "gap",
+                ArchiveStatus { error: Some(_), .. } => "failing",
+                ArchiveStatus { is_initializing: true, .. } => "initializing",
+                _ => "healthy",
+            };
+            document.append(cstr!("state"), state);
+            document.append(cstr!("lagSeconds"), status.lag_ms as f64 / 1000.0);
+            document.append(cstr!("spoolBytes"), status.spool_bytes as i64);
+            return status.error.iter().fold(document, |mut document, error| {
+                document.append(cstr!("error"), error.as_str());
+                document
+            });
+        }
+        Ok(_) => "the shard's leader has not started to archive; check archive.key_file on its store",
+        Err(error) => &error.message,
+    };
+    document.append(cstr!("state"), "unknown");
+    document.append(cstr!("error"), error);
+    document
+}
+
+pub fn describe_archives(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    require_monitor(&request.user, request.command.name)?;
+    Arguments::from_command(&request.command.body, &[])?;
+    list_archives(worker, request.respond, |worker, context, archives, respond| {
+        let topology = worker.router.get_topology();
+        let regions = Vec::from_iter(
+            archives.iter().map(|archive| topology.find_region(&archive.region).map(|region| region.id)),
+        );
+        let existing_regions = regions.iter().flatten().copied().collect();
+        collect_statuses(
+            worker,
+            context,
+            existing_regions,
+            ArchiveRequest::GetStatus,
+            move |worker, context, statuses| {
+                let documents = archives.iter().zip(regions).map(|(archive, region)| {
+                let shards = statuses.iter().filter(|(shard, _)| Some(shard.region) == region);
+                rawdoc! {
+                    "region": archive.region.as_str(),
+                    "url": archive.url.as_str(),
+                    "retentionSeconds": archive.retention_seconds as i64,
+                    "shards": shards.map(|(shard, status)| build_shard_status(*shard, status)).collect::<RawArrayBuf>(),
+                }
+            });
+                respond(worker, context, Ok(rawdoc! { "archives": documents.collect::<RawArrayBuf>() }));
+            },
+        );
+    });
+    Ok(())
+}
+
+/// Adds the restore times to `fields`, the reply to `describeDatabase`. With `should_flush`, a database that the archive
+/// does not have yet is uploaded first.
+pub fn append_restore_times(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    description: Box<DatabaseDescription>,
+    mut fields: RawDocumentBuf,
+    should_flush: bool,
+    respond: Responder,
+) {
+    if description.archives.iter().all(|archive| archive.region != description.region) {
+        return respond(worker, context, Ok(fields));
+    }
+    let query =
+        ArchiveQuery { name: description.name.clone(), archives: description.archives.clone(), master_key: None };
+    let shard = description.route.home.shard;
+    call_archiver(
+        worker,
+        context,
+        shard,
+        ArchiveRequest::Describe(query),
+        SHORT_TIMEOUT,
+        move |worker, context, result| {
+            match result {
+                Ok(ArchiveResponse::Window(Some((earliest_ms, latest_ms)))) => {
+                    fields.append(cstr!("earliestRestoreTime"), DateTime::from_millis(earliest_ms));
+                    fields.append(cstr!("latestRestoreTime"), DateTime::from_millis(latest_ms));
+                }
+                Ok(_) if should_flush => {
+                    return call_archiver(
+                        worker,
+                        context,
+                        shard,
+                        ArchiveRequest::Flush,
+                        SHORT_TIMEOUT,
+                        |worker, context, _| {
+                            append_restore_times(worker, context, description, fields, false, respond);
+                        },
+                    );
+                }
+                Ok(_) => {}
+                Err(error) => fields.append(cstr!("archiveError"), error.message),
+            }
+            respond(worker, context, Ok(fields));
+        },
+    );
+}
+
+pub fn erase_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let name = Arguments::from_command(&request.command.body, &[])?.get_required::<&str>("eraseDatabase")?.to_owned();
+    require_owner(&request.user, &name, request.command.name)?;
+    let (respond, command) = (request.respond, Command::DropDatabase { name: name.clone() });
+    let erase: Responder = Box::new(move |worker, context, result| {
+        let was_dropped = match result {
+            Err(error) if error.code != ErrorCode::NamespaceNotFound => return respond(worker, context, Err(error)),
+            result => result.is_ok(),
+        };
+        let respond: Responder = Box::new(move |worker, context, result| {
+            let result = result.map_err(|error| {
+                let message = format!(
+                    "the database is dropped, but may still be in the archive; repeat the command: {}",
+                    error.message
+                );
+                CommandError::new(error.code, message)
+            });
+            respond(
+                worker,
+                context,
+                result.map(|mut fields| {
+                    fields.append(cstr!("wasDropped"), was_dropped);
+                    fields
+                }),
+            );
+        });
+        list_archives(worker, respond, |worker, context, archives, respond| {
+            erase_keys(worker, context, name, archives, respond)
+        });
+    });
+    worker.run_catalog_command(context, request.client, command, erase);
+    Ok(())
+}
+
+fn erase_keys(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    name: String,
+    archives: Vec<RegionArchive>,
+    respond: Responder,
+) {
+    if archives.is_empty() {
+        return respond(worker, context, Ok(rawdoc! { "erasedKeyCount": 0_i64 }));
+    }
+    // A shard may still have to upload a key of the database, also one that it has left long ago.
+    flush_archives(worker, context, &archives.clone(), move |worker, context, result| {
+        let current_logs = match result {
+            Ok(current_logs) => current_logs,
+            Err(error) => return respond(worker, context, Err(error)),
+        };
+        let region = select_region(worker, &archives);
+        let request = ArchiveRequest::Erase { query: ArchiveQuery { name, archives, master_key: None }, current_logs };
+        call_any_shard(worker, context, region, request, |worker, context, result| {
+            let reply = result.and_then(|response| match response {
+                ArchiveResponse::Erased { key_count } => Ok(rawdoc! { "erasedKeyCount": key_count as i64 }),
+                _ => Err(build_unexpected_reply_error()),
+            });
+            respond(worker, context, reply);
+        });
+    });
+}

@@ -1,0 +1,136 @@
+//! Calls to the archivers of data shards.
+
+use crate::commands::control::{Responder, Result, build_unexpected_reply_error};
+use crate::commands::shard_calls::{call_shard_with_timeout, list_data_shards};
+use crate::worker::FrontWorker;
+use crate::worker::continuation::split_continuation;
+use hearthdb_base::{RegionId, ShardId};
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, ArchiveStatus, LogId, RegionArchive};
+use hearthdb_protocol::catalog::{Query, Reply};
+use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::worker::Context;
+use std::time::Duration;
+
+/// For a call without which the command can answer.
+pub const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Converts `Refused` to an error.
+pub fn call_archiver(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    shard: ShardId,
+    request: ArchiveRequest,
+    timeout: Duration,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ArchiveResponse>) + 'static,
+) {
+    let convert_response = |response| match response {
+        Response::Archive(ArchiveResponse::Refused(refusal)) => {
+            Err(CommandError::new(ErrorCode::from_number(refusal.code), refusal.message))
+        }
+        Response::Archive(response) => Ok(response),
+        _ => Err(build_unexpected_reply_error()),
+    };
+    call_shard_with_timeout(
+        worker,
+        context,
+        shard,
+        Request::Archive(Box::new(request)),
+        timeout,
+        Box::new(move |worker, context, result| receive(worker, context, result.and_then(convert_response))),
+    );
+}
+
+/// Calls a random data shard of `region`.
+pub fn call_any_shard(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    region: RegionId,
+    request: ArchiveRequest,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ArchiveResponse>) + 'static,
+) {
+    list_data_shards(worker, context, region, |worker, context, shards| match shards {
+        Ok(shards) => {
+            let shard = shards[(context.generate_random() % shards.len() as u64) as usize];
+            call_archiver(worker, context, shard, request, LONG_TIMEOUT, receive);
+        }
+        Err(error) => receive(worker, context, Err(error)),
+    });
+}
+
+fn list_regions(worker: &FrontWorker, archives: &[RegionArchive]) -> Vec<RegionId> {
+    let topology = worker.router.get_topology();
+    archives.iter().filter_map(|archive| Some(topology.find_region(&archive.region)?.id)).collect()
+}
+
+/// Returns a region whose stores have the master key, preferably the front's own.
+pub fn select_region(worker: &FrontWorker, archives: &[RegionArchive]) -> RegionId {
+    let (regions, own_region) = (list_regions(worker, archives), worker.shared.settings.region);
+    regions.first().copied().filter(|_| !regions.contains(&own_region)).unwrap_or(own_region)
+}
+
+/// Sends `request`, which must be answered with `Status`, to every data shard of `regions`. A region whose shards are
+/// unknown has one error, under the id of its placement shard.
+pub fn collect_statuses(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    regions: Vec<RegionId>,
+    request: ArchiveRequest,
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<(ShardId, Result<ArchiveStatus>)>) + 'static,
+) {
+    if regions.is_empty() {
+        return finish(worker, context, Vec::new());
+    }
+    let timeout = if matches!(request, ArchiveRequest::Flush) { LONG_TIMEOUT } else { SHORT_TIMEOUT };
+    let receivers = split_continuation(regions.len(), |worker, context, parts: Vec<Vec<_>>| {
+        finish(worker, context, parts.concat())
+    });
+    for (region, finish_region) in regions.into_iter().zip(receivers) {
+        let request = request.clone();
+        list_data_shards(worker, context, region, move |worker, context, shards| {
+            let shards = match shards {
+                Ok(shards) => shards,
+                Err(error) => {
+                    return finish_region(worker, context, vec![(ShardId::for_placement(region), Err(error))]);
+                }
+            };
+            for (receive, shard) in split_continuation(shards.len(), finish_region).into_iter().zip(shards) {
+                call_archiver(worker, context, shard, request.clone(), timeout, move |worker, context, result| {
+                    let status = result.and_then(|response| match response {
+                        ArchiveResponse::Status(status) => Ok(*status),
+                        _ => Err(build_unexpected_reply_error()),
+                    });
+                    receive(worker, context, (shard, status));
+                });
+            }
+        });
+    }
+}
+
+/// Waits until `archives` have everything that has happened so far, and returns the logs that are open.
+pub fn flush_archives(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    archives: &[RegionArchive],
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Vec<LogId>>) + 'static,
+) {
+    let regions = list_regions(worker, archives);
+    collect_statuses(worker, context, regions, ArchiveRequest::Flush, |worker, context, statuses| {
+        let logs = statuses.into_iter().filter_map(|(_, status)| status.map(|status| Some(status.log?.0)).transpose());
+        finish(worker, context, logs.collect());
+    });
+}
+
+/// Passes the catalog's settings to `resume`, or its error to `respond`.
+pub fn list_archives(
+    worker: &mut FrontWorker,
+    respond: Responder,
+    resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<RegionArchive>, Responder) + 'static,
+) {
+    let ticket = worker.directory.start_query(worker.now, Query::ListArchives);
+    worker.continuations.await_ticket(ticket, |worker, context, result| match result {
+        Ok(Reply::Archives(archives)) => resume(worker, context, archives, respond),
+        result => respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
+    });
+}

@@ -1,0 +1,280 @@
+//! `restoreDatabase` and `undropDatabase`: finds the archived state, has a staged database filled with it, and switches
+//! that to its name. Nothing is visible before the switch, and the catalog deletes a copy that is left behind.
+
+use super::calls::{
+    LONG_TIMEOUT, SHORT_TIMEOUT, call_any_shard, call_archiver, flush_archives, list_archives, select_region,
+};
+use super::parse_url;
+use crate::authorization::validate_database_name;
+use crate::commands::arguments::{Arguments, build_type_error};
+use crate::commands::control::databases::{build_description, check_not_reserved, require_owner};
+use crate::commands::control::{
+    ControlRequest, Responder, Result, build_abandoned_error, build_unexpected_reply_error, validate_name,
+};
+use crate::commands::shard_calls::find_region;
+use crate::connection::reply::ClientRequest;
+use crate::worker::FrontWorker;
+use bson::raw::{RawBsonRef, cstr};
+use bson::{DateTime, RawDocument};
+use hearthdb_base::RegionId;
+use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::archive::{
+    ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestorePoint, SecretKey,
+};
+use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Reply, Role, StagingRequest};
+use hearthdb_protocol::worker::Context;
+
+const RESTORE_FIELDS: [&str; 5] = ["atTime", "as", "replace", "region", "source"];
+
+struct Restore {
+    client: ClientRequest,
+    query: ArchiveQuery,
+    point: RestorePoint,
+    new_name: String,
+    should_replace: bool,
+    /// That of the command, or else of the live database.
+    region: Option<String>,
+    respond: Responder,
+}
+
+/// Parses the archive of another cluster, and its master key.
+fn parse_source(document: &RawDocument) -> Result<(RegionArchive, SecretKey)> {
+    let arguments = Arguments::from_document("source", document, &["url", "region", "key"])?;
+    let key =
+        arguments.get_required::<&[u8]>("key")?.try_into().map_err(|_| build_type_error("source.key", "32 bytes"))?;
+    let region = validate_name("region", arguments.get_required("region")?)?;
+    Ok((RegionArchive { region, url: parse_url(arguments)?, retention_seconds: u64::MAX }, SecretKey(key)))
+}
+
+pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
+    let is_undrop = request.command.name == "undropDatabase";
+    let arguments =
+        Arguments::from_command(&request.command.body, if is_undrop { &["region"] } else { &RESTORE_FIELDS })?;
+    let name: &str = arguments.get_required(request.command.name)?;
+    let new_name = arguments.get_optional("as")?.unwrap_or(name);
+    for name in [name, new_name] {
+        match request.user.has_any_role(&[Role::Restore]) {
+            true => validate_database_name(name).and_then(|()| check_not_reserved(name))?,
+            false => require_owner(&request.user, name, request.command.name)?,
+        }
+    }
+    let source = arguments.get_optional("source")?.map(parse_source).transpose()?;
+    if source.is_some() {
+        request.require_root()?;
+    }
+    let point = match arguments.get_optional("atTime")? {
+        Some(RawBsonRef::DateTime(time)) => RestorePoint::Time(time.timestamp_millis()),
+        Some(_) => return Err(build_type_error("atTime", "a date")),
+        None if is_undrop => RestorePoint::Drop,
+        None if source.is_some() => RestorePoint::Latest,
+        None => return arguments.get_required::<RawBsonRef<'_>>("atTime").map(drop),
+    };
+    let should_replace = arguments.get_optional("replace")?.unwrap_or(false);
+    if should_replace && new_name != name {
+        return Err(CommandError::new(ErrorCode::BadValue, "restoreDatabase takes either as or replace, not both"));
+    }
+    let region: Option<&str> = arguments.get_optional("region")?;
+    let region_id = region.map(|region| find_region(worker.router.get_topology(), region)).transpose()?;
+    let mut restore = Box::new(Restore {
+        client: request.client,
+        query: ArchiveQuery { name: name.to_owned(), archives: Vec::new(), master_key: None },
+        point,
+        new_name: new_name.to_owned(),
+        should_replace,
+        region: region.map(str::to_owned),
+        respond: request.respond,
+    });
+    match source {
+        Some((archive, key)) => {
+            (restore.query.archives, restore.query.master_key) = (vec![archive], Some(key));
+            let region = region_id.unwrap_or(worker.shared.settings.region);
+            restore.locate_state(worker, context, region, false);
+        }
+        None => restore.find_live_database(worker),
+    }
+    Ok(())
+}
+
+impl Restore {
+    fn fail_command(self, worker: &mut FrontWorker, context: &mut dyn Context, error: CommandError) {
+        (self.respond)(worker, context, Err(error));
+    }
+
+    fn find_live_database(mut self: Box<Self>, worker: &mut FrontWorker) {
+        let ticket =
+            worker.directory.start_query(worker.now, Query::DescribeDatabase { name: self.query.name.clone() });
+        worker.continuations.await_ticket(ticket, move |worker, context, result| match result {
+            Ok(Reply::Database(live)) if self.new_name == self.query.name && !self.should_replace => {
+                let advice = match self.point {
+                    RestorePoint::Drop => "restoreDatabase can restore an earlier database of that name beside it",
+                    _ => "pass as or replace",
+                };
+                let message = format!("database '{}' exists in region '{}'; {advice}", live.name, live.region);
+                self.fail_command(worker, context, CommandError::new(ErrorCode::NamespaceExists, message));
+            }
+            Ok(Reply::Database(live)) => {
+                self.region.get_or_insert(live.region);
+                self.start_search(worker, context, live.archives);
+            }
+            Err(error) if error.code == ErrorCode::NamespaceNotFound => {
+                let respond = std::mem::replace(&mut self.respond, Box::new(|_, _, _| {}));
+                list_archives(worker, respond, |worker, context, archives, respond| {
+                    Box::new(Self { respond, ..*self }).start_search(worker, context, archives);
+                });
+            }
+            result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
+        });
+    }
+
+    fn start_search(
+        mut self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        archives: Vec<RegionArchive>,
+    ) {
+        if archives.is_empty() {
+            let message = "no region has an archive; configureRegion starts one";
+            return self.fail_command(worker, context, CommandError::new(ErrorCode::IllegalOperation, message));
+        }
+        let region = select_region(worker, &archives);
+        self.query.archives = archives;
+        match self.point {
+            // Otherwise the search could find an earlier drop of that name.
+            RestorePoint::Drop => self.flush_and_locate(worker, context, region),
+            _ => self.locate_state(worker, context, region, true),
+        }
+    }
+
+    fn flush_and_locate(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, region: RegionId) {
+        flush_archives(worker, context, &self.query.archives.clone(), move |worker, context, result| match result {
+            Err(error) if matches!(self.point, RestorePoint::Drop) => self.fail_command(worker, context, error),
+            _ => self.locate_state(worker, context, region, false),
+        });
+    }
+
+    /// With `may_flush`, a time that the archive lacks may only be too recent.
+    fn locate_state(
+        self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        region: RegionId,
+        may_flush: bool,
+    ) {
+        let request = ArchiveRequest::Locate(self.query.clone(), self.point);
+        call_any_shard(worker, context, region, request, move |worker, context, result| match result {
+            Ok(ArchiveResponse::Plan(plan)) => self.stage_database(worker, context, *plan),
+            Err(error)
+                if may_flush && matches!(error.code, ErrorCode::SnapshotUnavailable | ErrorCode::NamespaceNotFound) =>
+            {
+                self.flush_and_locate(worker, context, region);
+            }
+            result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
+        });
+    }
+
+    fn stage_database(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, plan: RestorePlan) {
+        let command = Command::StageDatabase(Box::new(StagingRequest {
+            name: self.new_name.clone(),
+            region: self.region.clone(),
+            default_region: Some(plan.latest_region.clone()),
+            schema: plan.schema.clone(),
+            should_replace: self.should_replace,
+        }));
+        worker.submit_catalog_command(
+            context,
+            self.client,
+            command,
+            Box::new(|worker, context, result| match result {
+                Ok(Reply::Database(staged)) => self.fill_database(worker, context, staged, plan),
+                result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
+            }),
+        );
+    }
+
+    fn fill_database(
+        self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        staged: Box<DatabaseDescription>,
+        plan: RestorePlan,
+    ) {
+        let request = ArchiveRequest::Restore(staged.route.database, plan.clone());
+        call_archiver(worker, context, staged.route.home.shard, request, LONG_TIMEOUT, |worker, context, result| {
+            match result {
+                Ok(ArchiveResponse::Done) => self.switch_database(worker, context, staged.name, plan),
+                Ok(ArchiveResponse::Pending) if worker.is_command_abandoned(context, &self.client) => {
+                    self.abort_restore(worker, context, staged.name, build_abandoned_error());
+                }
+                Ok(ArchiveResponse::Pending) => {
+                    // If the lease expires, the shard or the switch reports it.
+                    send_catalog_command(worker, Command::RenewStagedDatabase { staged_name: staged.name.clone() });
+                    self.fill_database(worker, context, staged, plan);
+                }
+                result => self.abort_restore(
+                    worker,
+                    context,
+                    staged.name,
+                    result.err().unwrap_or_else(build_unexpected_reply_error),
+                ),
+            }
+        });
+    }
+
+    fn switch_database(
+        self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        staged_name: String,
+        plan: RestorePlan,
+    ) {
+        let command = Command::CommitStagedDatabase { staged_name: staged_name.clone() };
+        worker.submit_catalog_command(
+            context,
+            self.client,
+            command,
+            Box::new(move |worker, context, result| {
+                let Ok(Reply::Database(restored)) = result else {
+                    return self.abort_restore(
+                        worker,
+                        context,
+                        staged_name,
+                        result.err().unwrap_or_else(build_unexpected_reply_error),
+                    );
+                };
+                let mut fields = build_description(&restored);
+                let time_ms =
+                    if let RestorePoint::Time(time_ms) = self.point { time_ms } else { plan.cutoff.to_unix_ms() };
+                fields.append(cstr!("restoredTime"), DateTime::from_millis(time_ms));
+                // The shard then knows that the copy has its name, so every time after the reply can be restored.
+                call_archiver(
+                    worker,
+                    context,
+                    restored.route.home.shard,
+                    ArchiveRequest::Flush,
+                    SHORT_TIMEOUT,
+                    |worker, context, _| {
+                        (self.respond)(worker, context, Ok(fields));
+                    },
+                );
+            }),
+        );
+    }
+
+    fn abort_restore(
+        self,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        staged_name: String,
+        error: CommandError,
+    ) {
+        // It does not affect a copy that has been switched.
+        send_catalog_command(worker, Command::AbortStagedDatabase { staged_name });
+        self.fail_command(worker, context, error);
+    }
+}
+
+/// Ignores the outcome.
+fn send_catalog_command(worker: &mut FrontWorker, command: Command) {
+    let ticket = worker.directory.start_command(worker.now, command);
+    worker.continuations.await_ticket::<Reply>(ticket, |_, _, _| {});
+}

@@ -1,0 +1,145 @@
+//! The configuration of continuous backup, and the requests that fronts send to a data shard's archiver.
+
+use crate::catalog::Refusal;
+use hearthdb_base::{CommitTime, DatabaseId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+const MAX_URL_BYTES: usize = 1024;
+
+/// Returns the reason if `url` is not supported. It does not quote `url`, which may hold a password.
+pub fn validate_url(url: &str) -> Result<(), String> {
+    let location = url.strip_prefix("s3://").or_else(|| url.strip_prefix("file:///"));
+    match location {
+        Some(location) if location.is_empty() || location.starts_with('/') => {}
+        Some(_) if url.len() > MAX_URL_BYTES => return Err(format!("the URL has more than {MAX_URL_BYTES} bytes")),
+        Some(location) if url.starts_with("s3") && location.contains(['@', '?', '#', ':']) => {
+            return Err(
+                "an s3:// URL has only a bucket and a prefix; the stores take the endpoint and the credentials \
+                        from their AWS_* environment variables"
+                    .to_owned(),
+            );
+        }
+        Some(_) if !url.contains(char::is_control) => return Ok(()),
+        _ => {}
+    }
+    Err("the URL must be s3://BUCKET, s3://BUCKET/PREFIX or file:///DIRECTORY".to_owned())
+}
+
+/// A region's objects are below `url`, in a directory with the region's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionArchive {
+    pub region: String,
+    pub url: String,
+    pub retention_seconds: u64,
+}
+
+impl RegionArchive {
+    /// Returns the earliest time that the retention covers at `now_ms`.
+    pub fn compute_horizon_ms(&self, now_ms: i64) -> i64 {
+        now_ms.saturating_sub_unsigned(self.retention_seconds.saturating_mul(1000))
+    }
+}
+
+/// An AES-256 key.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecretKey(pub [u8; 32]);
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKey(..)")
+    }
+}
+
+/// Identifies one shard's uninterrupted sequence of segments. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId(pub u64);
+
+/// Identifies one copy of a database within its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    pub keyspace: u64,
+    pub epoch: u64,
+}
+
+/// The archives in which to look for the database `name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveQuery {
+    pub name: String,
+    pub archives: Vec<RegionArchive>,
+    /// Replaces the store's own master key, for the archive of another cluster.
+    pub master_key: Option<SecretKey>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RestorePoint {
+    /// After the last commit at or before this Unix time in milliseconds.
+    Time(i64),
+    /// At the latest drop.
+    Drop,
+    /// After the last archived commit.
+    Latest,
+}
+
+/// The state of one stream after its commits before `cutoff`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestorePlan {
+    pub name: String,
+    pub archive: RegionArchive,
+    pub master_key: Option<SecretKey>,
+    pub log: LogId,
+    pub stream: StreamId,
+    pub cutoff: CommitTime,
+    pub schema: Option<String>,
+    /// The region of the name's newest stream.
+    pub latest_region: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// Answered with `Status`. Also makes the shard read its configuration again.
+    GetStatus,
+    /// Answered with `Status` once the archive has every commit and drop that precedes the request.
+    Flush,
+    /// Checks that the store can write to the archive and has its master key. Answered with `Done`.
+    Prepare(RegionArchive),
+    /// Answered with `Window`.
+    Describe(ArchiveQuery),
+    /// Answered with `Plan`.
+    Locate(ArchiveQuery, RestorePoint),
+    /// Destroys the keys of all streams, except those that are open in one of `current_logs`. Answered with `Erased`.
+    Erase { query: ArchiveQuery, current_logs: Vec<LogId> },
+    /// Fills a staged database of the shard, at most once. Answered with `Pending` or `Done`.
+    Restore(DatabaseId, RestorePlan),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveResponse {
+    Done,
+    /// Send the request again.
+    Pending,
+    Status(Box<ArchiveStatus>),
+    /// The earliest and the latest restorable Unix time in milliseconds.
+    Window(Option<(i64, i64)>),
+    Plan(Box<RestorePlan>),
+    Erased {
+        key_count: u64,
+    },
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// `None` while the shard is not archived.
+    pub log: Option<(LogId, RegionArchive)>,
+    /// The archive has the shard's commits up to this Unix time.
+    pub archived_time_ms: i64,
+    pub lag_ms: u64,
+    pub spool_bytes: u64,
+    /// The spool has overflowed, and commits are not recorded until the archive is reachable.
+    pub has_gap: bool,
+    /// Some databases have no base image yet.
+    pub is_initializing: bool,
+    /// Why the latest upload failed.
+    pub error: Option<String>,
+}

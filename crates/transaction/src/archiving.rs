@@ -1,0 +1,178 @@
+//! Connects a shard's commits, records and clock to its `Archiver`.
+
+use crate::commit_clock::CommitClock;
+use crate::resources::Resources;
+use crate::shard::{Shard, ShardState};
+use crate::state::database::Database;
+use crate::state::record::{ActivatedCopy, DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
+use crate::state::write_set::WriteSet;
+use crate::task::{Blocked, Progress, read_or_prefetch};
+use bytes::Bytes;
+use hearthdb_archive::{
+    Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ROOT_KEYSPACE, ShardClock, ShardFormat, ShardRoot,
+};
+use hearthdb_base::{CommitTime, DatabaseId};
+use hearthdb_protocol::archive::StreamId;
+use hearthdb_protocol::service::LeaderContext;
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
+use std::time::Duration;
+
+const LOAD_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The outcome records that a staged database inherits from a dropped one.
+const OUTCOME_RANGE: ScanRange<'_> = ScanRange { start: &[0, 1], end: &[0, 2], is_reverse: false, limit: usize::MAX };
+
+impl ShardClock for CommitClock {
+    fn allocate_watermark(&mut self, context: &mut dyn LeaderContext) -> CommitTime {
+        let unix_time_ms = context.get_unix_time_ms();
+        let (time, (proposal, batch)) = (self.allocate_commit_time(unix_time_ms), context.extend_proposal());
+        self.record_proposal(proposal, batch, unix_time_ms);
+        time
+    }
+
+    fn get_applied_time(&mut self, context: &mut dyn LeaderContext) -> CommitTime {
+        self.get_read_time(context.get_unix_time_ms())
+    }
+}
+
+fn get_stream(copy: ActivatedCopy) -> StreamId {
+    StreamId { keyspace: copy.keyspace.0, epoch: copy.epoch }
+}
+
+fn list_copy(database: DatabaseId, record: &DatabaseRecord) -> Option<ListedCopy> {
+    Some(ListedCopy { database, stream: get_stream(record.get_serving_copy()?), name: record.name.clone() })
+}
+
+fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: usize) -> Result<CopyPage, ReadError> {
+    let page = scan_records(records, first_database, max_count, ReadMode::Blocking)?;
+    Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
+}
+
+/// The archive omits the change history, so a restored database records none until a stream or its schema asks.
+fn adapt_row(key: &[u8], value: &mut Bytes) {
+    if key == hearthdb_query::METADATA_KEY
+        && let Some(definitions) = hearthdb_query::remove_history_state(value)
+    {
+        *value = definitions.into();
+    }
+}
+
+impl ShardState {
+    /// Must succeed before the term's first commit.
+    pub fn load_archiver(&mut self, context: &mut dyn LeaderContext, resources: &Resources) -> Result<(), Blocked> {
+        if self.archiver.is_none() {
+            self.commit_clock.load_ceiling(context)?;
+            let snapshot = context.get_snapshot(ROOT_KEYSPACE);
+            let root = read_or_prefetch(&snapshot, |snapshot, mode| ShardRoot::read_root(&**snapshot, mode))?;
+            let format = ShardFormat { record_keyspace: RECORD_KEYSPACE, list_copies, adapt_row };
+            self.archiver = Some(Box::new(Archiver::start(context, resources.archive.get().cloned(), format, root)));
+        }
+        Ok(())
+    }
+
+    /// Like `load_archiver`, outside a task. Repeat it from the timer until the archiver exists.
+    pub fn start_archiver(&mut self, context: &mut dyn LeaderContext, resources: &Resources) {
+        if let Err(cause) = self.load_archiver(context, resources) {
+            if let Blocked::Prefetch { job, .. } = cause {
+                context.spawn_job(job);
+            }
+            context.set_timer(context.get_time() + LOAD_RETRY_INTERVAL);
+        }
+    }
+
+    /// Does nothing until the archiver exists.
+    pub fn call_archiver(&mut self, call: impl FnOnce(&mut Archiver, &mut dyn ShardClock)) {
+        if let Some(archiver) = &mut self.archiver {
+            call(archiver, &mut self.commit_clock);
+        }
+    }
+
+    fn get_recording_archiver(&mut self) -> Option<&mut Archiver> {
+        self.archiver.as_deref_mut().filter(|archiver| archiver.is_recording())
+    }
+
+    /// Adds the commit that has the latest time of the clock to the spool. `batch` has that commit.
+    pub fn archive_commit(
+        &mut self,
+        batch: &mut WriteBatch,
+        copy: ActivatedCopy,
+        writes: &WriteSet,
+        staged_part_count: usize,
+    ) {
+        let time = self.commit_clock.get_latest_time();
+        let Some(archiver) = self.get_recording_archiver() else { return };
+        match writes.get_encoded().filter(|encoded| encoded.parts.len() == staged_part_count) {
+            Some(encoded) => {
+                let rows = encoded.later_writes.iter().map(|(key, value)| (key, value));
+                archiver.record_commit(batch, get_stream(copy), time, staged_part_count, rows);
+            }
+            None => archiver.record_commit(batch, get_stream(copy), time, 0, writes.iter()),
+        }
+    }
+}
+
+impl Shard<'_> {
+    /// Must precede the proposal of that part of a large commit.
+    pub fn archive_part(&mut self, copy: ActivatedCopy, part_index: usize, part: &[u8]) {
+        if let Some(archiver) = self.state.get_recording_archiver() {
+            archiver.record_part(self.context.extend_proposal().1, get_stream(copy), part_index, part);
+        }
+    }
+
+    /// Returns the rows for the proposal of `record`, which has the latest time of the clock.
+    pub fn archive_record_change(
+        &mut self,
+        previous: &DatabaseRecord,
+        record: &DatabaseRecord,
+        is_staged: bool,
+    ) -> CopyChangeRows {
+        let time = self.state.commit_clock.get_latest_time();
+        let archiver = self.state.get_recording_archiver();
+        let Some(archiver) = archiver.filter(|_| previous.get_serving_copy() != record.get_serving_copy()) else {
+            return CopyChangeRows::default();
+        };
+        let change = CopyChange {
+            time,
+            ended: previous.get_serving_copy().map(get_stream),
+            has_moved_away: record.residence != Residence::Dropped,
+            started: list_copy(self.database, record),
+            is_created: *previous == DatabaseRecord::default() && !is_staged,
+        };
+        archiver.prepare_copy_change(self.context, change)
+    }
+}
+
+impl Database {
+    /// Makes the restored `keyspace` serve in place of the empty one of this staged database.
+    pub fn install_restored_copy(
+        &mut self,
+        shard: &mut Shard<'_>,
+        keyspace: KeyspaceId,
+        progress: &Progress,
+    ) -> Result<(), Blocked> {
+        let database = shard.database;
+        if let Some(copy) = self.record.get_serving_copy().filter(|copy| copy.epoch == 1) {
+            let read_outcomes = |snapshot: &std::sync::Arc<dyn Snapshot>, mode| {
+                let mut rows = Vec::new();
+                snapshot.scan(OUTCOME_RANGE, mode, &mut rows).map(|()| rows)
+            };
+            let outcomes = match progress.get_prefetched_value::<Vec<(Bytes, Bytes)>>() {
+                Some(rows) => rows.clone(),
+                None => read_or_prefetch(&shard.context.get_snapshot(copy.keyspace), read_outcomes)?,
+            };
+            let mut record = self.record.clone();
+            record.activate_copy(keyspace, copy.epoch, copy.start_index);
+            let rows = shard
+                .state
+                .archiver
+                .as_mut()
+                .expect("the archiver has restored the copy")
+                .prepare_installation(database);
+            self.propose_record_with_rows(shard, record, |batch| {
+                outcomes.iter().for_each(|(key, value)| batch.put(keyspace, key, value));
+                rows.write_rows(batch);
+            });
+        }
+        shard.state.call_archiver(|archiver, _| archiver.finish_restore(shard.context, database));
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! `restore --archive`: creates the databases of a region's archive in a cluster. The stores read the data themselves.
+//!
+//! Each database appears atomically, so a repetition skips those that exist and thereby resumes.
+
+use super::users::{build_user_record, create_missing_users};
+use crate::config::load_master_key;
+use crate::object_storage::ObjectStorage;
+use crate::output::print_reply;
+use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
+use anyhow::{Context, ensure};
+use bson::spec::BinarySubtype;
+use bson::{Binary, DateTime, Document, doc};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hearthdb_archive::{ArchiveError, ArchivedDatabase, CatalogBackup, RegionReader};
+use hearthdb_client::{Error, retry_request};
+use hearthdb_document::ErrorCode;
+use hearthdb_front::build_user_description;
+use hearthdb_protocol::archive::RestorePoint;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// The partitions of the archive that are listed at a time.
+const LISTING_CONCURRENCY: usize = 4;
+const USER_BATCH_SIZE: usize = 1000;
+
+#[derive(clap::Args)]
+pub struct ArchiveSourceArgs {
+    /// Restore the region that --region names from this continuous backup, instead of from a file
+    #[arg(
+        long,
+        value_name = "URL",
+        requires_all = ["key_file", "region"],
+        conflicts_with_all = ["input", "new_name", "backup_regions", "drop", "without_schemas", "schema", "accept_ttl"],
+    )]
+    pub archive: Option<String>,
+    /// The master key of the archive
+    #[arg(long, value_name = "FILE", requires = "archive")]
+    key_file: Option<PathBuf>,
+    /// The time to restore, such as 2027-01-31T12:00:00Z [default: the last archived commit of each database]
+    #[arg(long, value_name = "TIME", requires = "archive", value_parser = parse_time)]
+    at: Option<DateTime>,
+    /// The home of the databases of the archive [default: --region]
+    #[arg(long, value_name = "REGION", requires = "archive")]
+    to_region: Option<String>,
+}
+
+pub fn parse_time(text: &str) -> Result<DateTime, String> {
+    DateTime::parse_rfc3339_str(text)
+        .map_err(|_| "expected a time with its zone, such as 2027-01-31T12:00:00Z".to_owned())
+}
+
+pub struct RegionRestoreOptions<'a> {
+    pub source: &'a ArchiveSourceArgs,
+    pub region: &'a str,
+    /// `None` selects all.
+    pub names: Option<BTreeSet<String>>,
+    pub with_users: bool,
+    pub concurrency: usize,
+}
+
+#[derive(Default, serde::Serialize)]
+struct Summary {
+    databases: i64,
+    /// The databases that existed, and are unchanged.
+    skipped: i64,
+    schemas: i64,
+    users: i64,
+    failed: i64,
+}
+
+impl Summary {
+    fn report_failure(&mut self, subject: &str, reason: impl std::fmt::Display) {
+        eprintln!("cannot restore {subject}: {reason:#}");
+        self.failed += 1;
+    }
+}
+
+async fn run_blocking<T: Send + 'static, E>(run: impl FnOnce() -> Result<T, E> + Send + 'static) -> anyhow::Result<T>
+where
+    E: std::error::Error + Send + Sync + 'static,
+{
+    Ok(tokio::task::spawn_blocking(run).await??)
+}
+
+pub async fn restore_region(connection: &Connection, options: RegionRestoreOptions<'_>) -> anyhow::Result<()> {
+    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region } = options.source else {
+        unreachable!("--archive requires --key-file");
+    };
+    let (master_key, target_region) = (load_master_key(key_file)?, to_region.as_deref().unwrap_or(options.region));
+    let region_names = connection.list_region_names().await?;
+    ensure!(
+        region_names.iter().any(|name| name == target_region),
+        "there is no region {target_region:?}; the regions are {}, and --to-region selects one",
+        region_names.join(", ")
+    );
+    let location = (url.clone(), options.region.to_owned());
+    let reader =
+        run_blocking(move || RegionReader::open(&ObjectStorage::default(), &location.0, &location.1, master_key));
+    let reader = Arc::new(reader.await?);
+    let catalogs = run_blocking({
+        let reader = reader.clone();
+        move || reader.read_catalogs()
+    });
+    let (catalogs, summary) = (catalogs.await?, RefCell::new(Summary::default()));
+    summary.borrow_mut().schemas = create_missing_schemas(connection, &catalogs).await?;
+
+    let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
+    let arguments =
+        doc! {"atTime": at, "region": target_region, "source": {"url": url, "region": options.region, "key": key}};
+    let point = at.map_or(RestorePoint::Latest, |time| RestorePoint::Time(time.timestamp_millis()));
+    let listings = stream::iter(0..RegionReader::PARTITION_COUNT).map(|partition| {
+        let reader = reader.clone();
+        run_blocking(move || reader.list_databases(partition, point))
+    });
+    let databases = listings
+        .buffered(LISTING_CONCURRENCY)
+        .map_ok(|databases| stream::iter(databases).map(anyhow::Ok))
+        .try_flatten();
+    let (missing_names, progress) =
+        (RefCell::new(options.names.clone().unwrap_or_default()), indicatif::ProgressBar::no_length());
+    let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, plan }| {
+        if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
+            return Ok(());
+        }
+        let result = match plan {
+            Ok(_) => restore_missing_database(connection, &name, &arguments).await,
+            Err(ArchiveError::NotFound(_)) if options.names.is_none() => {
+                eprintln!("warning: database {name:?} had just moved away; if no other region restores it, use an earlier --at");
+                return Ok(());
+            }
+            Err(error) => Ok(Err(error.to_string())),
+        };
+        match result.with_context(|| format!("stopped at database {name:?}; repeat the command to resume"))? {
+            Ok(true) => summary.borrow_mut().databases += 1,
+            Ok(false) => summary.borrow_mut().skipped += 1,
+            Err(reason) => summary.borrow_mut().report_failure(&format!("database {name:?}"), reason),
+        }
+        progress.inc(1);
+        Ok(())
+    });
+    restores.await?;
+    progress.finish_and_clear();
+
+    let mut summary = summary.into_inner();
+    for name in missing_names.into_inner() {
+        summary.report_failure(&format!("database {name:?}"), "the archive does not have it at that time");
+    }
+    if options.names.is_none() && !reader.has_all_databases() {
+        summary.report_failure("all databases", "the archive was still receiving the first copies of some");
+    }
+    if let Some(catalog) = catalogs.first().filter(|_| options.with_users) {
+        for users in catalog.users.chunks(USER_BATCH_SIZE) {
+            let documents = users.iter().map(|user| build_user_record(&build_user_description(user, true).try_into()?));
+            let map_region = |region: &str| if region == options.region { target_region } else { region }.to_owned();
+            let imported = create_missing_users(
+                connection,
+                documents.collect::<anyhow::Result<_>>()?,
+                map_region,
+                summary.failed > 0,
+            )
+            .await?;
+            summary.users += imported.created_count;
+            imported
+                .failures
+                .into_iter()
+                .for_each(|(name, reason)| summary.report_failure(&format!("user {name:?}"), reason));
+        }
+    }
+    print_reply(bson::serialize_to_document(&summary)?, connection.prints_json)?;
+    ensure!(summary.failed == 0, "the restore is incomplete");
+    Ok(())
+}
+
+/// Returns their number. An existing schema is never changed, because that would change other databases.
+async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBackup]) -> anyhow::Result<i64> {
+    let mut created_count = 0;
+    for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas) {
+        let collections = Document::from_reader(&schema.collections[..])?;
+        match connection.find_schema(name).await? {
+            Some(existing) if existing.get_document("collections")? == &collections => {}
+            Some(_) => {
+                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow")
+            }
+            None => {
+                let command =
+                    doc! {"applySchema": name, "collections": collections, "expectedVersion": 0, "isRestored": true};
+                connection
+                    .run_idempotent_command(command)
+                    .await
+                    .with_context(|| format!("cannot create schema {name:?}"))?;
+                created_count += 1;
+            }
+        }
+    }
+    Ok(created_count)
+}
+
+/// Returns whether the database was missing, or why it still is. The outer error would affect all databases.
+async fn restore_missing_database(
+    connection: &Connection,
+    name: &str,
+    arguments: &Document,
+) -> Result<Result<bool, String>, Error> {
+    if connection.find_database(name).await?.is_some() {
+        return Ok(Ok(false));
+    }
+    let mut command = doc! {"restoreDatabase": name};
+    command.extend(remove_null_fields(arguments.clone()));
+    let is_transient =
+        |error: &Error| is_retryable_error(error) || has_error_code(error, &[ErrorCode::HostUnreachable]);
+    match retry_request(is_transient, async || connection.run_admin_command(command.clone()).await).await {
+        Ok(_) => Ok(Ok(true)),
+        // An attempt whose reply was lost, or another run of this command, has restored it.
+        Err(error) if has_error_code(&error, &[ErrorCode::NamespaceExists]) => Ok(Ok(false)),
+        Err(error) if is_transient(&error) || has_error_code(&error, &[ErrorCode::Unauthorized]) => Err(error),
+        Err(error) => Ok(Err(error.to_string())),
+    }
+}
