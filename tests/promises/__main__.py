@@ -64,6 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
     run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
     run.add_argument("--small-buffers", action="store_true", help="force frequent checkpoints, snapshots and evictions")
+    run.add_argument("--no-archive", action="store_true", help="run without continuous backup")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="configure every node")
     record.add_argument(
         "--uri", type=parse_region_uri, action="append", required=True, metavar="REGION=URI", help="once per region"
@@ -92,6 +93,7 @@ def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None
         options = ["--base-port", base_port, "--stores", arguments.replicas, "--front-threads", 2]
         settings = [*(SMALL_BUFFER_SETTINGS if arguments.small_buffers else ()), *arguments.set]
         options += ["--store-threads", arguments.store_threads, *(f"--set={setting}" for setting in settings)]
+        options += [] if arguments.no_archive else ["--archive"]
         regions = (REMOVED_REGION, *REGIONS) if arguments.remove_region else REGIONS
         cluster = Cluster(directory / "cluster", regions, options, {})
         cleanup.callback(cluster.stop_nodes)

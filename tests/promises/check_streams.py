@@ -1,9 +1,12 @@
-"""Checks that a change stream returns each increment of a counter once and in order."""
+"""Checks that a change stream returns each increment of a counter once and in order, and that restores agree."""
 
 from promises.history import OK, History, Step, group_by
 from promises.verdicts import Promise, Verdicts
 
 HISTORY_LOST = 286
+NO_ARCHIVE = 20
+# The lower bits of a timestamp's increment are a counter within the millisecond.
+MILLISECOND_SHIFT = 22
 
 
 def check_streams(history: History, verdicts: Verdicts) -> None:
@@ -17,8 +20,22 @@ def check_streams(history: History, verdicts: Verdicts) -> None:
             verdicts.add_case(
                 Promise.STREAMS, has_no_gap, start.request.end_s, "a commit after a read is missing:", start
             )
+        check_restore_times(actions["watch"], actions["restore_time"], verdicts)
         for step in (step for step in steps if step.request.code == HISTORY_LOST):
             verdicts.add_violation(Promise.STREAMS, step.request.end_s, "the history has ended early:", step)
+
+
+def check_restore_times(watches: list[Step], restores: list[Step], verdicts: Verdicts) -> None:
+    """A copy has the count of the last event at or before its time."""
+    events = (event for watch in watches for event in watch.values["events"])
+    times_ms = {count: seconds * 1000 + (increment >> MILLISECOND_SHIFT) for count, seconds, increment in events}
+    for restore in restores:
+        if "is damaged" in restore.request.message:
+            verdicts.add_violation(Promise.RESTORE_TIME, restore.request.end_s, "the archive is damaged:", restore)
+        elif "restored_count" in restore.values:
+            expected = max((count for count, time in times_ms.items() if time <= restore.values["time_ms"]), default=0)
+            is_exact = restore.values["restored_count"] == expected
+            verdicts.add_case(Promise.RESTORE_TIME, is_exact, restore.request.end_s, "expected", expected, restore)
 
 
 def check_watcher(watches: list[Step], acknowledged_count: int, verdicts: Verdicts) -> None:

@@ -8,7 +8,7 @@ from promises.check_isolation import IsolationChecker
 from promises.check_load import check_load
 from promises.check_loss import check_loss
 from promises.check_outcomes import check_final_state, check_replies, find_committed_ids
-from promises.check_streams import check_streams
+from promises.check_streams import NO_ARCHIVE, check_streams
 from promises.history import History, group_by
 from promises.verdicts import LOSS_PROMISES, SCHEDULE_PROMISES, Promise, Verdicts
 
@@ -23,6 +23,8 @@ def check_history(history: History) -> Verdicts:
         verdicts.skipped = LOSS_PROMISES
     if not history.bench_commands:
         verdicts.skipped |= {Promise.LOAD}
+    if any(step.action == "restore_time" and step.request.code == NO_ARCHIVE for step in history.steps):
+        verdicts.skipped |= {Promise.RESTORE_TIME}
     final_states = {state.database: state for state in history.final_states}
     moves = history.group_steps("moves")
     for database, operations in group_by(history.operations, lambda operation: operation.database).items():

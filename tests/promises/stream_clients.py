@@ -1,8 +1,11 @@
 """Clients that increment one counter from all regions, and follow its change stream through any front."""
 
+import time
+
+from bson import DatetimeMS
 from pymongo import ReturnDocument
 
-from harness import Database, Document
+from harness import Database, Document, generate_name
 from promises.control_clients import StepClient
 from promises.history import Step
 from promises.recorder import connect_client
@@ -65,8 +68,8 @@ class StreamClient(StepClient):
                 batch_count = 0
                 while batch_count != max_batch_count:
                     if event := stream.try_next():
-                        time = event["clusterTime"]
-                        step.values["events"].append([get_count(event), time.time, time.inc])
+                        commit_time = event["clusterTime"]
+                        step.values["events"].append([get_count(event), commit_time.time, commit_time.inc])
                     elif max_batch_count is None:
                         break
                     else:
@@ -75,6 +78,20 @@ class StreamClient(StepClient):
                     if max_batch_count and self._recording.stop_event.is_set():
                         break
         return step
+
+    def restore_random_times(self) -> None:
+        """Restores the counter to a time since this client's start, and records the value of the copy."""
+        # The counter's insert precedes this, even on a clock that leads.
+        start_ms = time.time_ns() // 10**6 + 200
+        for _ in self._count_rounds(4):
+            region, database = self._choose_database()
+            time_ms = self._random.randint(start_ms, max(start_ms, time.time_ns() // 10**6))
+            copy = database.client[generate_name(f"{database.name}_copy")]
+            with self._record_block(database.name, "restore_time", region, time_ms=time_ms) as step:
+                command = {"restoreDatabase": database.name, "atTime": DatetimeMS(time_ms), "as": copy.name}
+                database.client.admin.command(command)
+                step.values["restored_count"] = (copy.counters.find_one() or {}).get("count")
+                copy.command("dropDatabase")
 
     def start_at_read_times(self) -> None:
         """Opens a stream at the `operationTime` of an earlier read, and records its first event."""

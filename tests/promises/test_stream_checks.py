@@ -11,6 +11,10 @@ def build_watch(start_s: float, counts: list[int], code: int = OK, **values: int
     return build_step("streams", "watch", start_s, code, watcher=0, events=events, **values)
 
 
+def build_restore(time_ms: int, count: int) -> Step:
+    return build_step("streams", "restore_time", 4, time_ms=time_ms, restored_count=count)
+
+
 @pytest.mark.parametrize(
     ("steps", "expected"),
     [
@@ -24,6 +28,10 @@ def build_watch(start_s: float, counts: list[int], code: int = OK, **values: int
         ([build_watch(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
         ([build_step("streams", "start", 2, read_count=1, event_count=2)], set()),
         ([build_step("streams", "start", 2, read_count=0, event_count=2)], {"STREAMS"}),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(2999, 1)], set()),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(3000, 2)], set()),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(2999, 2)], {"RESTORE_TIME"}),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(3000, 1)], {"RESTORE_TIME"}),
     ],
 )
 def test_check_streams(steps: list[Step], expected: set[str]) -> None:

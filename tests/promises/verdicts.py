@@ -39,6 +39,7 @@ class Promise(enum.Enum):
     RESTORE = "A restore replaces a database whole or not at all"
     LATE_COMMANDS = "A timed-out drop spares a later database or user"
     STREAMS = "A change stream returns each commit once, in order"
+    RESTORE_TIME = "A restore to a time has exactly the commits up to it"
     LOAD = "The load generator finds no wrong answer or lost commit"
     LOSS_BOUND = "A lost quorum loses only what is documented"
     LOSS_HOME = "After it, each database has one home"

@@ -123,6 +123,7 @@ def list_control_tasks(recording: Recording) -> list[Task]:
     tasks.extend(partial(create_stream_client(index).follow_stream, index) for index in range(WATCHER_COUNT))
     tasks.extend(create_stream_client(WATCHER_COUNT + index).increment_counter for index in range(2))
     tasks.append(create_stream_client(WATCHER_COUNT + 2).start_at_read_times)
+    tasks.append(create_stream_client(WATCHER_COUNT + 3).restore_random_times)
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     return tasks
