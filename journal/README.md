@@ -123,6 +123,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
 - [No `mongorestore` under a schema, and no silent choices in a restore](backup/explicit-restores.md): refusing instead of reconciling.
 - [Checking the indexes of older databases](backup/index-check.md): why it reports and does not repair.
+- [Continuous backup](backup/continuous-backup.md): a replicated spool instead of the Raft log, and how a restore finds one database.
 - [Bugs](backup/bugs.md)
 
 ## Operations
