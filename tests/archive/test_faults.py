@@ -98,6 +98,28 @@ def test_bridge_a_short_outage_and_refuse_the_gap_of_a_long_one(tmp_path: Path) 
             restore_copy(database, gap_time)
 
 
+def test_refuse_the_times_while_the_archive_was_stopped(tmp_path: Path) -> None:
+    with run_cluster([REGION], FAST_UPLOADS) as cluster:
+        kept, dropped = cluster.create_database(), cluster.create_database()
+        start_archive(cluster, tmp_path)
+        first_time = mark_time()
+        wait_for_archive(kept, first_time)
+        wait_for_archive(dropped, first_time)
+        run_hearthdb("configure-region", REGION, "--no-archive", "--dir", cluster.directory)
+        with expect_error(20, "no region has an archive"):
+            restore_copy(kept, first_time)
+        kept.entries.insert_one({"_id": 1})
+        dropped.command("dropDatabase")
+        stopped_time = mark_time()
+        run_hearthdb("configure-region", REGION, "--archive", f"file://{tmp_path}", "--dir", cluster.directory)
+        with expect_error(246, "in a gap"):
+            restore_copy(kept, stopped_time)
+        assert restore_copy(kept, mark_time()).entries.distinct("_id") == [1]
+        options = ["--key-file", cluster.directory / "archive.key", "--region", REGION, "--dir", cluster.directory]
+        result = run_hearthdb("restore", "--archive", f"file://{tmp_path}", *options, check=False)
+        assert f'database "{dropped.name}": its archive ends at a gap' in result.stderr
+
+
 def test_delete_expired_objects_and_keep_idle_databases(tmp_path: Path) -> None:
     with run_cluster([REGION], ["--set", "archive.upload_interval_ms=50"]) as cluster:
         start_archive(cluster, tmp_path, retentionSeconds=3)

@@ -221,6 +221,7 @@ impl Archiver {
             self.rounds.publish_gauges(context, &self.spool);
             self.advance_work(context, clock);
         } else if self.is_active() {
+            self.restores.advance_restores(context, &mut self.spool);
             context.set_timer(self.next_tick_at);
         }
     }

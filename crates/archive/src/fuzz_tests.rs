@@ -72,6 +72,11 @@ fn fuzz_archive_paths() {
 
 #[test]
 fn fuzz_archive_shard_roots() {
-    let root = ShardRoot { configuration_position: (1, 2), log: None, partial_copies: vec![KeyspaceId(3)] };
+    let root = ShardRoot {
+        configuration_position: (1, 2),
+        log: None,
+        closed_logs: vec![LogId(4)],
+        partial_copies: vec![KeyspaceId(3)],
+    };
     run_target([encode_value(&root)], |input| decode_value::<ShardRoot>(input).is_ok());
 }

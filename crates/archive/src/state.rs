@@ -41,6 +41,8 @@ pub struct ShardRoot {
     /// The history and the control sequence number at which the shard has last changed its configuration.
     pub(crate) configuration_position: (u64, u64),
     pub(crate) log: Option<Log>,
+    /// The logs that have ended since the last upload, while the shard has no log.
+    pub(crate) closed_logs: Vec<LogId>,
     /// The keyspaces of unfinished restores, which the next leader drops.
     pub(crate) partial_copies: Vec<KeyspaceId>,
 }

@@ -25,6 +25,7 @@ use std::time::Duration;
 const MAX_RUNNING_COUNT: usize = 8;
 /// The caller then renews the lease of the staged database, and asks again.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
+const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 struct Chunk {
     parts: Vec<Bytes>,
@@ -176,7 +177,12 @@ impl Restores {
                     restore.caller.inspect(|(caller, _)| send_response(context, *caller, response));
                     return false;
                 }
-                (stage, _) => restore.stage = stage,
+                (stage, pressure) => {
+                    if matches!(stage, Stage::Loaded(_)) && pressure != WritePressure::None {
+                        context.set_timer(now + PRESSURE_POLL_INTERVAL);
+                    }
+                    restore.stage = stage;
+                }
             }
             if let Some((caller, _)) = restore.caller.take_if(|(_, deadline)| now >= *deadline) {
                 send_response(context, caller, ArchiveResponse::Pending);

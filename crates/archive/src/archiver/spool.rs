@@ -163,12 +163,13 @@ impl Spool {
     pub fn replace_log(&mut self, context: &mut dyn LeaderContext, archive: Option<RegionArchive>, is_recording: bool) {
         let previous = self.root.log.take();
         let now = CommitTime::from_unix_ms(context.get_unix_time_ms());
+        self.root.closed_logs.extend(previous.iter().flat_map(|log| log.closed_logs.iter().copied().chain([log.id])));
         self.root.log = archive.map(|archive| Log {
             id: LogId(context.generate_random()),
             archive,
             override_count: context.list_quorum_overrides().len(),
             is_recording,
-            closed_logs: previous.iter().flat_map(|log| log.closed_logs.iter().copied().chain([log.id])).collect(),
+            closed_logs: std::mem::take(&mut self.root.closed_logs),
             rows: self.allocate_keyspace(),
             open_spool: self.allocate_keyspace(),
             sealed_spools: Default::default(),

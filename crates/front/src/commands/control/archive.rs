@@ -59,7 +59,18 @@ pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, re
     };
     let (client, respond, region) = (request.client, request.respond, find_region(worker.router.get_topology(), &name));
     let command = Command::ConfigureArchive { region: name, archive: archive.clone().map(Box::new) };
-    let (region, Some(archive)) = (region, archive) else {
+    let activate_in = |region: RegionId, archive: Option<RegionArchive>, respond: Responder| -> Responder {
+        Box::new(move |worker, context, result| match result {
+            Ok(_) => await_activation(worker, context, (region, archive), worker.now + ACTIVATION_TIMEOUT, respond),
+            error => respond(worker, context, error),
+        })
+    };
+    let Some(archive) = archive else {
+        // A removed region has no shard to wait for.
+        let respond = match region {
+            Ok(region) => activate_in(region, None, respond),
+            Err(_) => respond,
+        };
         worker.run_catalog_command(context, client, command, respond);
         return Ok(());
     };
@@ -73,11 +84,7 @@ pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, re
             if let Err(error) = result {
                 return respond(worker, context, Err(error));
             }
-            let activate: Responder = Box::new(move |worker, context, result| match result {
-                Ok(_) => await_activation(worker, context, (region, archive), worker.now + ACTIVATION_TIMEOUT, respond),
-                error => respond(worker, context, error),
-            });
-            worker.run_catalog_command(context, client, command, activate);
+            worker.run_catalog_command(context, client, command, activate_in(region, Some(archive), respond));
         },
     );
     Ok(())
@@ -87,13 +94,14 @@ pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, re
 fn await_activation(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
-    (region, archive): (RegionId, RegionArchive),
+    (region, archive): (RegionId, Option<RegionArchive>),
     deadline: Instant,
     respond: Responder,
 ) {
     collect_statuses(worker, context, vec![region], ArchiveRequest::GetStatus, move |worker, context, statuses| {
-        let is_active =
-            |status: &ArchiveStatus| !status.is_initializing && status.log.as_ref().is_some_and(|log| log.1 == archive);
+        let is_active = |status: &ArchiveStatus| {
+            !status.is_initializing && status.log.as_ref().map(|log| &log.1) == archive.as_ref()
+        };
         if worker.now >= deadline || statuses.iter().all(|(_, status)| status.as_ref().is_ok_and(is_active)) {
             return respond(worker, context, Ok(rawdoc! {}));
         }
