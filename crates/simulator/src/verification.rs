@@ -53,7 +53,8 @@ pub async fn verify_database(driver: &mut Driver, name: &str) {
     let find = doc! {"find": COLLECTION, "projection": {"padding": 0}, "batchSize": i32::MAX};
     let (reply, mut final_lists) = (driver.run_until(name, &find, |_| true).await, Lists::new());
     parse_lists(reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap(), &mut final_lists);
-    if simulation.get_world().layout.archive.is_some() {
+    // A load spike has hundreds of equal databases.
+    if simulation.get_world().layout.archive.is_some() && name.starts_with("journal") {
         verify_restores(driver, name, &final_lists).await;
     }
     verify_streams(driver, name, &final_lists).await;
