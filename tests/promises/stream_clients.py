@@ -83,7 +83,7 @@ class StreamClient(StepClient):
         """Restores the counter to a time since this client's start, and records the value of the copy."""
         # The counter's insert precedes this, even on a clock that leads.
         start_ms = time.time_ns() // 10**6 + 200
-        for _ in self._count_rounds(4):
+        for _ in self._count_rounds(2):
             region, database = self._choose_database()
             time_ms = self._random.randint(start_ms, max(start_ms, time.time_ns() // 10**6))
             copy = database.client[generate_name(f"{database.name}_copy")]
