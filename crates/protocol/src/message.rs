@@ -84,6 +84,8 @@ pub enum Request {
     /// For any shard. Answered with `Nodes`.
     DescribeNodes,
     /// For a data shard.
+    Feed(crate::feed::FeedRequest),
+    /// For a data shard.
     Archive(Box<crate::archive::ArchiveRequest>),
 }
 
@@ -104,6 +106,7 @@ pub enum Response {
     /// sent to another leader if this one is lost. Repeated for each resend.
     LongRunning,
     Nodes(crate::node_report::NodeListing),
+    Feed(crate::feed::FeedResponse),
     Archive(crate::archive::ArchiveResponse),
 }
 
