@@ -14,7 +14,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Staged commits](transactions/staged-commits.md): large commits enter the log in parts.
 - [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
 - [The cost of a request at the leader](transactions/request-cost.md): summaries of idle databases, prefetching, and what was not worth building.
-- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop was built, measured and reverted.
+- [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop, in place of one per front thread and shard.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions
@@ -39,6 +39,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The front](front/front.md): session tables that threads share, and the first admission controllers.
 - [Concurrent statements have no order](front/no-arrival-order.md): why the order of arrival was deleted.
 - [Isolation at the front and between nodes](front/front-isolation.md): large messages that stalled other databases.
+- [Leaving a front that is cut off](front/cut-off-front.md): which error makes a driver change fronts.
 - [A front as a replica set of one member](front/replica-set-mode.md): for software that otherwise disables transactions.
 - [Overload](front/overload.md): admission control, measured and replaced.
 - [Slow clients](front/slow-clients.md): what an open snapshot retains.
@@ -77,6 +78,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
 - [Spreading a failure over many stores](replication/failure-spread.md): one survivor took all leaders of a killed store.
+- [What a store's failure costs its clients](replication/failover-latency.md): the timeout of a silent leader, and failures at 70% of the peak.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)

@@ -11,6 +11,7 @@ import math
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -29,6 +30,8 @@ BURST_DURATION_S = 20
 RECOVERY_DURATION_S = 10
 READY_TIMEOUT_S = 120
 MOVES_PER_MINUTE = 5000
+FRONT_ISOLATION_DURATION_S = 15
+PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "tests/support/programs"
 
 Report = dict[str, Any]
 
@@ -71,15 +74,18 @@ class Benchmark:
         if generator.returncode != 0:
             raise SystemExit(f"`hearthdb bench run {options}` exited with status {generator.returncode}")
         report: Report = json.loads(output)
+        if self.arguments.timeline and "steady" in report["series"]:
+            print("  p99_ms by second:", *(f"{p99_ms:.0f}" for p99_ms in list_latencies_by_second(report, "p99_ms")))
         return report
 
     def run_steady_load(self, options: str) -> Report:
         return self.run_load(f"--rate {self.get_rate()} --seconds {self.arguments.seconds} {options}")
 
-    def run_event(self, duration_s: int, options: str) -> Report:
+    def run_event(self, duration_s: int, options: str, observe_load: Callable[[], None] = lambda: None) -> Report:
         options += f" --event-at-seconds {EVENT_START_S} --event-seconds {duration_s}"
         return self.run_load(
-            f"--rate {self.get_rate()} --seconds {EVENT_START_S + duration_s + RECOVERY_DURATION_S} {options}"
+            f"--rate {self.get_rate()} --seconds {EVENT_START_S + duration_s + RECOVERY_DURATION_S} {options}",
+            observe_load,
         )
 
 
@@ -203,18 +209,56 @@ def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
     ]
 
 
+def measure_front_isolation(program: list[str], benchmark: Benchmark) -> list[Figure]:
+    """`program` starts a stock driver, because the generator does not select fronts as one does."""
+    binary, directory, database_name = benchmark.arguments.binary, benchmark.directory, f"isolation_{time.time_ns()}"
+    uri = json.loads(Path(directory, "cluster.json").read_text())["regions"]["us-east"]["uri"]
+    front_name = next(node["name"] for node in list_nodes(directory) if node["role"] == "front")
+    run_command = partial(subprocess.run, stdout=subprocess.DEVNULL, check=True)
+    run_command([binary, "create-database", database_name, "--region", "us-east", "--uri", uri])
+    with subprocess.Popen([*program, uri, database_name], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as driver:
+        if driver.stdout is None or not driver.stdout.readline():
+            raise SystemExit(f"`{' '.join(program)}` exited with status {driver.wait()}")
+        run_command([binary, "cluster", "isolate", front_name, "--dir", directory])
+        time.sleep(FRONT_ISOLATION_DURATION_S)
+        outcome_counts: dict[str, int] = json.loads(driver.communicate()[0])
+    run_command([binary, "cluster", "heal", "--dir", directory])
+    wait_until(lambda: all(map(is_node_ready, list_nodes(directory))), "all nodes are ready")
+    failed_fraction = 1 - outcome_counts.get("ok", 0) / sum(outcome_counts.values())
+    return [Figure("failed_percent", 100 * failed_fraction, maximum=1)]
+
+
+def count_admission_waiters(node: dict[str, Any]) -> float:
+    with open_url(node["metrics_url"]) as response:
+        lines = response.read().decode().splitlines()
+    return sum(
+        float(line.split()[-1]) for line in lines if line.startswith(f"hearthdb_{node['role']}_admission_waiters")
+    )
+
+
 def measure_overload(benchmark: Benchmark) -> list[Figure]:
     saturation = benchmark.run_load(f"--seconds {benchmark.arguments.seconds}")["series"]["steady"][
         "commits_per_second"
     ]
     options = f"--burst-rate {round(2 * saturation)} --queue-timeout-ms 100"
-    report = benchmark.run_event(BURST_DURATION_S, options)
+    waiter_counts: list[float] = []
+
+    def sample_waiter_counts() -> None:
+        """Skips the first half of the burst, in which the nodes still queue it as a short one."""
+        time.sleep(WARMUP_S + EVENT_START_S + BURST_DURATION_S // 2)
+        for _ in range(BURST_DURATION_S // 2):
+            waiter_counts.append(sum(map(count_admission_waiters, list_nodes(benchmark.directory))))
+            time.sleep(1)
+
+    report = benchmark.run_event(BURST_DURATION_S, options, sample_waiter_counts)
     _, burst, _ = report["series"]["steady"]["phases"]
     p99_by_second = list_latencies_by_second(report, "p99_ms")[EVENT_START_S + BURST_DURATION_S :]
     return [
         Figure("saturation", saturation),
         Figure("goodput_percent", 100 * burst["commits_per_second"] / saturation, minimum=90),
         Figure("recovery_s", compute_recovery_s(p99_by_second), maximum=2),
+        Figure("max_admission_waiters", max(waiter_counts)),
+        Figure("attempts_per_commit", report["series"]["steady"]["attempts_per_commit"]),
     ]
 
 
@@ -257,6 +301,10 @@ SCENARIOS: dict[str, Callable[[Benchmark], list[Figure]]] = {
     "steady": measure_steady_load,
     **{fault: partial(measure_store_fault, fault) for fault in ("kill", "pause", "isolate")},
     "rolling_restart": measure_rolling_restart,
+    "isolate_front_node": partial(measure_front_isolation, ["node", f"{PROGRAM_DIRECTORY}/paced_requests.js"]),
+    "isolate_front_pymongo": partial(
+        measure_front_isolation, [sys.executable, f"{PROGRAM_DIRECTORY}/paced_requests.py"]
+    ),
     "overload": measure_overload,
     **{variant: partial(measure_journal, variant) for variant in ("append", "read_append", "rmw")},
     "append_alone": measure_journal_alone,
@@ -277,6 +325,7 @@ def main() -> None:
     parser.add_argument("--load-arguments", default="--databases 100000 --database-kb 64")
     parser.add_argument("--move-load-arguments", default="--databases 1000", help="half of these databases move")
     parser.add_argument("--cluster-arguments", default="", help="for example '--set limits.enable_repair=false'")
+    parser.add_argument("--timeline", action="store_true", help="also print the p99 of every second")
     arguments = parser.parse_args()
     layouts = [
         ("us-east", arguments.load_arguments, [name for name in arguments.scenarios if name != "moves"]),

@@ -32,6 +32,20 @@ Keys and base images are objects of their own, under a MAC of the name. So a lis
 one object per stream, and an idle database keeps its image for ever. Packing many images into one object would have saved requests, but
 would have made idle databases upload again before that object expires.
 
+## Measurements
+
+Three stores and their fronts on three or four shared cores of a busy machine, tmpfs, the `quick` profile.
+
+| Case | Result |
+| --- | --- |
+| The main job on 4,000 databases, saturated, two alternating pairs | 362 and 344 us of CPU time per transaction without an archive, 411 and 371 us with one in a directory. The rate fell by 6.5% and 1.2%. |
+| One database of 4 MB through PyMongo, three runs | 0.06 to 0.27 s from a directory, and 0.14 to 0.37 s from SeaweedFS on loopback |
+| One of 160 MB | 4.5 s from either |
+| A region of 50 databases of 4 MB | 2.3 s, and 3.7 s of CPU time in the three stores together: 55 MB/s per core, where the goal was 100. From SeaweedFS, 3.0 and 5.1 s. |
+
+Page faults were 22% of the samples of a large restore. Each row is also decompressed, merged and compressed again. Base images in the
+storage engine's own format would avoid that, but could not omit the outcome records. The lag at the peak rate was not measured.
+
 ## What failed
 
 - We assumed that a shard knows a staged database by its name, but it only got the final name. So a restored copy counted as newly created
@@ -40,3 +54,5 @@ would have made idle databases upload again before that object expires.
 - `configureRegion` first returned when the scan had ended, before the first base images. A restore to the next second was refused.
 - We planned to keep the change history in a restored database. A stream from a time between the restored one and the restore would then
   have skipped the rollback without an error.
+- The simulator found an erased value in a spool, on stores that had lost their quorum before the upload. Dropping a spool needs a log
+  entry, so the erasure deadlines now start with the upload. Encrypting the spool would hide the value, but its key is on the same machine.
