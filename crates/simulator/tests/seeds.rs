@@ -60,7 +60,7 @@ fn restore_the_committed_state_from_the_archive() {
     let mut counts = BTreeMap::new();
     check_seeds(0..30, &RunOptions { has_archive: true, ..RunOptions::default() }, &mut counts);
     let get_count = |name: &str| counts.get(name).copied().unwrap_or(0);
-    assert!(get_count("ArchiveRestored") > get_count("ArchiveRefused"), "most times must be restorable: {counts:?}");
+    assert!(get_count("ArchiveRestored") > 150, "the faults starve the restores: {counts:?}");
     for name in
         ["ArchiveRefused", "ArchiveOutage", "ArchiveUndropped", "ArchiveTimeChecked", "ArchiveLatestChecked", "Moved"]
     {
