@@ -2,10 +2,11 @@
 
 import time
 
+from bson import DatetimeMS
 from pymongo import ReturnDocument
 from pymongo.errors import OperationFailure
 
-from harness import Database, Document
+from harness import Database, Document, generate_name
 from promises.control_clients import StepClient
 from promises.history import Step
 from promises.recorder import connect_client
@@ -112,6 +113,20 @@ class StreamClient(StepClient):
                 step.values["has_removed_region"] = "one of its regions was removed" in str(error)
                 raise
         return step
+
+    def restore_random_times(self) -> None:
+        """Restores the counter to a time since this client's start, and records the value of the copy."""
+        # The counter's insert precedes this, even on a clock that leads.
+        start_ms = time.time_ns() // 10**6 + 200
+        for _ in self._count_rounds(2):
+            region, database = self._choose_database()
+            time_ms = self._random.randint(start_ms, max(start_ms, time.time_ns() // 10**6))
+            copy = database.client[generate_name(f"{database.name}_copy")]
+            with self._record_block(database.name, "restore_time", region, time_ms=time_ms) as step:
+                command = {"restoreDatabase": database.name, "atTime": DatetimeMS(time_ms), "as": copy.name}
+                database.client.admin.command(command)
+                step.values["restored_count"] = (copy.counters.find_one() or {}).get("count")
+                copy.command("dropDatabase")
 
     def start_at_read_times(self) -> None:
         """Opens a stream at the `operationTime` of an earlier read, and records its first event."""
