@@ -39,9 +39,10 @@ fn generate_commands(scenario: &str, seed: u64) -> Vec<Document> {
 
 /// Returns one line per seed: the digest of the commands, and the concatenated digests of the replies.
 fn compare_with_server(scenario: &str, address: &str) -> String {
-    let seed_count = std::env::var("SEED_COUNT").map_or(RECORDED_SEED_COUNT, |count| count.parse().unwrap());
+    let [first_seed, seed_count] =
+        ["FIRST_SEED", "SEED_COUNT"].map(|name| std::env::var(name).map_or(0, |text| text.parse::<u64>().unwrap()));
     let (mut recording, mut command_count, mut difference_count) = (String::new(), 0, 0);
-    for seed in 0..seed_count.max(RECORDED_SEED_COUNT) {
+    for seed in (0..RECORDED_SEED_COUNT).chain(first_seed.max(RECORDED_SEED_COUNT)..first_seed + seed_count) {
         let commands = generate_commands(scenario, seed);
         let expected_replies = run_commands(&mut mongod::Connection::open(address, scenario), &commands);
         let actual_replies = run_commands(&mut Database::default(), &commands);
