@@ -167,13 +167,21 @@ impl<'a> ArrayBuilder<'a> {
         Ok(Self { array: ArrayWriter::from_array(array), memory, environment })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, value: Value<'_>) -> Result<()> {
         let payload_bytes = value.get_payload_bytes();
         self.memory.resize(self.array.get_size_bytes() + MAX_ELEMENT_OVERHEAD_BYTES + payload_bytes)?;
         self.environment.charge_work(15 + payload_bytes / 8)?;
         self.array.push(value);
         Ok(())
+    }
+
+    /// Also accounts for the memory of `value` itself.
+    #[inline(always)]
+    pub fn push_computed(&mut self, value: &CowValue<'_>) -> Result<()> {
+        let mut memory = self.environment.create_reservation();
+        memory.grow(value.get_heap_bytes())?;
+        self.push(value.as_value())
     }
 
     pub fn into_value(self) -> OwnedValue {
