@@ -97,10 +97,10 @@ pub fn encode_frame(salt: u64, number: FrameNumber, records: &[Record]) -> Align
     let mut fields = &mut *checked_header;
     fields.put_u64_le(salt);
     fields.put_u32_le(FORMAT_VERSION);
-    fields.put_u32_le(crc32c::crc32c(payload));
+    fields.put_u32_le(crc_fast::crc32_iscsi(payload));
     fields.put_u64_le(number);
     fields.put_u64_le(payload_bytes as u64);
-    header_checksum.put_u32_le(crc32c::crc32c(checked_header));
+    header_checksum.put_u32_le(crc_fast::crc32_iscsi(checked_header));
     buffer
 }
 
@@ -117,7 +117,7 @@ impl FrameHeader {
     pub fn decode_header(salt: u64, frame: &[u8]) -> Option<Self> {
         let (checked_header, mut header_checksum) = frame.get(..HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
         let mut fields = checked_header;
-        if fields.get_u64_le() != salt || header_checksum.get_u32_le() != crc32c::crc32c(checked_header) {
+        if fields.get_u64_le() != salt || header_checksum.get_u32_le() != crc_fast::crc32_iscsi(checked_header) {
             return None;
         }
         Some(Self {
@@ -131,7 +131,7 @@ impl FrameHeader {
     /// Returns the records and the padded length of `frame`, or `None` if its payload is incomplete or damaged.
     pub fn decode_records(&self, frame: &[u8]) -> Option<(Vec<Record>, usize)> {
         let payload = frame[HEADER_BYTES..].get(..self.payload_bytes)?;
-        if crc32c::crc32c(payload) != self.payload_checksum {
+        if crc_fast::crc32_iscsi(payload) != self.payload_checksum {
             return None;
         }
         let records = postcard::from_bytes(payload).ok()?;
