@@ -250,6 +250,12 @@ impl<'a> Projection<'a> {
         self.positional_path.is_some()
     }
 
+    /// Returns `true` only if the output does not depend on the value of the top-level field `name`.
+    pub fn ignores_field(&self, name: &[u8]) -> bool {
+        !(self.is_positional() || self.root.has_computed_fields)
+            && self.root.find_action(name).map_or(self.is_inclusion(), |action| matches!(action, Action::Exclude))
+    }
+
     /// Returns whether the top-level field `name` is the same in the output as in the input.
     pub(crate) fn keeps_field(&self, name: &[u8], scope: &Scope<'_>) -> Result<bool> {
         scope.environment.charge_work(10 + 3 * self.root.children.len())?;

@@ -19,6 +19,11 @@ pub struct Interrupt;
 pub trait KeyValueAccess {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt>;
 
+    /// Like `get`, but may return the result of `build_excerpt` instead of the value, if that `is_sufficient`.
+    fn get_excerpt(&mut self, key: &[u8], _is_sufficient: &dyn Fn(&[u8]) -> bool) -> Result<Option<Bytes>, Interrupt> {
+        self.get(key)
+    }
+
     /// Like `get`, but a concurrent commit that writes `key` causes no conflict.
     fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         self.get(key)

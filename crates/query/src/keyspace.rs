@@ -21,9 +21,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthdb_document::key_encoding::{KeyBuffer, advance_past_prefix};
-use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, ResourceMeter, Result};
+use hearthdb_document::{CommandError, ErrorCode, MAX_NONBLOCKING_INPUT_BYTES, Projection, ResourceMeter, Result};
 use read_ahead::ReadAhead;
 
+use crate::excerpt::is_excerpt_sufficient;
 use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
 
@@ -146,10 +147,22 @@ impl<'a> Keyspace<'a> {
 
     #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.get_for_projection(key, None)
+    }
+
+    /// Like `get`, but a document may lack the values of the fields that `projection` ignores.
+    #[inline(always)]
+    pub fn get_for_projection(&self, key: &[u8], projection: Option<&Projection<'_>>) -> Result<Option<Bytes>> {
+        let read_point = |access: &mut dyn KeyValueAccess| match projection {
+            None => access.get(truncate_key(key)),
+            Some(projection) => access.get_excerpt(truncate_key(key), &|row| is_excerpt_sufficient(row, projection)),
+        };
         self.call_access(|access| {
             let result = match &mut *self.read_ahead.borrow_mut() {
-                Some(read_ahead) if is_data_key(key) && key.len() <= MAX_KEY_BYTES => read_ahead.read_row(access, key),
-                _ => access.get(truncate_key(key)),
+                Some(read_ahead) if is_data_key(key) && key.len() <= MAX_KEY_BYTES => {
+                    read_ahead.read_row(access, key, read_point)
+                }
+                _ => read_point(access),
             };
             if matches!(&result, Ok(Some(value)) if value.len() > MAX_NONBLOCKING_INPUT_BYTES) {
                 access.begin_blocking_call()?;

@@ -3,7 +3,7 @@
 mod repetitions;
 
 use bytes::Bytes;
-use hearthdb_document::{Document, DocumentSink, MemoryReservation, Result, Selection, StreamPosition};
+use hearthdb_document::{Document, DocumentSink, MemoryReservation, Projection, Result, Selection, StreamPosition};
 use repetitions::{MAX_OMITTED_ROW_COUNT, Repetitions};
 
 use crate::index_entry::{Coverage, get_document_key};
@@ -42,7 +42,9 @@ pub(crate) struct Scan {
 }
 
 /// What the ranges of one call of `Scan::run` share.
-struct RunState<'s> {
+struct RunState<'s, 'p> {
+    /// The sink reads the documents only through this.
+    projection: Option<&'p Projection<'p>>,
     memory: MemoryReservation<'s>,
     /// The index of the previous range, to which `coverage` belongs.
     index_id: Option<u16>,
@@ -144,8 +146,20 @@ impl Scan {
         expected_count: usize,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
+        self.run_for_projection(source, selection, None, expected_count, sink)
+    }
+
+    /// Like `run`, but the documents may lack the values of the fields that `projection` ignores.
+    pub fn run_for_projection(
+        &mut self,
+        source: &Source<'_, '_>,
+        selection: &Selection<'_>,
+        projection: Option<&Projection<'_>>,
+        expected_count: usize,
+        sink: &mut DocumentSink<'_>,
+    ) -> Result<()> {
         let memory = source.scope.environment.create_reservation();
-        let state = &mut RunState { memory, index_id: None, coverage: None };
+        let state = &mut RunState { projection, memory, index_id: None, coverage: None };
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
             state.memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
@@ -181,7 +195,7 @@ impl Scan {
         &mut self,
         source: &Source<'s, '_>,
         selection: &Selection<'_>,
-        state: &mut RunState<'s>,
+        state: &mut RunState<'s, '_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<()> {
         let needed_count = selection.skip.saturating_add(selection.limit);
@@ -206,7 +220,7 @@ impl Scan {
         source: &Source<'s, '_>,
         selection: &Selection<'_>,
         expected_count: usize,
-        state: &mut RunState<'s>,
+        state: &mut RunState<'s, '_>,
         sink: &mut DocumentSink<'_>,
     ) -> Result<bool> {
         if let (Some(count), true) = (self.plan.partial_near_count, self.plan.ranges.is_empty()) {
@@ -241,6 +255,8 @@ impl Scan {
         let version = if may_be_outdated { RowVersion::CursorSnapshot } else { RowVersion::Current };
         self.plan.is_exact &= !may_be_outdated;
         let coverage = state.coverage.filter(|_| !may_be_outdated);
+        let reads_fields = !self.plan.is_exact || self.plan.order != Order::Sorted || self.plan.text.is_some();
+        let projection = state.projection.filter(|_| !reads_fields && self.distinct_field_count == 0);
         let mut accepts_more = true;
         let has_more_rows =
             statement.keyspace.visit_rows_at(version, range, self.plan.is_reverse, expected_count, |key, value| {
@@ -277,7 +293,8 @@ impl Scan {
                 } else {
                     self.examined_document_count += 1;
                     // The sink can have deleted the document since its entry was read.
-                    let Some(fetched) = statement.keyspace.get(get_document_key(&value))? else { return Ok(true) };
+                    let fetched = statement.keyspace.get_for_projection(get_document_key(&value), projection)?;
+                    let Some(fetched) = fetched else { return Ok(true) };
                     fetched
                 };
                 if let Some(distances) = &self.plan.distances {

@@ -53,6 +53,17 @@ impl ScanRange<'_> {
     }
 }
 
+/// Derives a much shorter *excerpt* from a row's key and value, or returns `None`. It may receive any row of a keyspace.
+pub type ExcerptBuilder = fn(key: &[u8], value: &[u8]) -> Option<Vec<u8>>;
+
+/// Lets a read return an excerpt instead of a large value. All reads of a keyspace must have the same `build`.
+#[derive(Clone, Copy)]
+pub struct ExcerptRequest<'a> {
+    pub build: ExcerptBuilder,
+    /// Returns whether an excerpt has everything that the reader needs.
+    pub is_sufficient: &'a dyn Fn(&[u8]) -> bool,
+}
+
 /// A compressed, checksummed part of a keyspace.
 pub struct ExportChunk {
     pub data: Bytes,
@@ -67,6 +78,11 @@ pub trait Snapshot: Send + Sync {
     /// Like `get`, for a key that is one of a few small rows with the same first `prefix_length` bytes, which are read at
     /// random. They are loaded together and stay in memory together. A keyspace should have one such group.
     fn get_in_group(&self, key: &[u8], _prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        self.get(key, mode)
+    }
+
+    /// Like `get`, but may return a sufficient excerpt of the value, which then stays in memory instead of the value.
+    fn get_excerpt(&self, key: &[u8], _: ExcerptRequest<'_>, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         self.get(key, mode)
     }
 

@@ -198,22 +198,33 @@ impl<'a> ReadRequest<'a> {
         batch: &mut Batch<'_, '_>,
     ) -> Result<Option<Box<Scan>>> {
         let (selection, projection) = self.parse_find(&source.scope)?;
-        let mut projection = projection.map(|projection| (projection, Writer::with_capacity(512)));
+        let mut projector = projection.as_ref().map(|projection| (projection, Writer::with_capacity(512)));
         let mut scan = source.resume_scan(scan, &selection)?;
         let is_resumable = scan.is_resumable();
         if !batch.is_full() {
-            scan.run(source, &selection, batch.get_remaining_count(), &mut |document| {
-                let accepts_more = match &mut projection {
-                    None => batch.push(Document::new(&document), |_| detach_document(document.clone()))?,
-                    Some((projection, writer)) => {
-                        let project = |writer: &mut _| {
-                            projection.write_fields(writer, Document::new(&document), &selection.filter, &source.scope)
-                        };
-                        batch.push(writer.rebuild_document(project)?, Bytes::copy_from_slice)?
-                    }
-                };
-                Ok(accepts_more && !(is_resumable && batch.is_full()))
-            })?;
+            scan.run_for_projection(
+                source,
+                &selection,
+                projection.as_ref(),
+                batch.get_remaining_count(),
+                &mut |document| {
+                    let accepts_more = match &mut projector {
+                        None => batch.push(Document::new(&document), |_| detach_document(document.clone()))?,
+                        Some((projection, writer)) => {
+                            let project = |writer: &mut _| {
+                                projection.write_fields(
+                                    writer,
+                                    Document::new(&document),
+                                    &selection.filter,
+                                    &source.scope,
+                                )
+                            };
+                            batch.push(writer.rebuild_document(project)?, Bytes::copy_from_slice)?
+                        }
+                    };
+                    Ok(accepts_more && !(is_resumable && batch.is_full()))
+                },
+            )?;
         }
         Ok((!scan.is_exhausted()).then(|| Box::new(scan)))
     }

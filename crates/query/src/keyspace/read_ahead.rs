@@ -38,12 +38,17 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
-    /// `key` must be that of a document or an index entry.
-    pub fn read_row(&mut self, access: &mut dyn KeyValueAccess, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+    /// `key` must be that of a document or an index entry. `read_point` reads only that row.
+    pub fn read_row(
+        &mut self,
+        access: &mut dyn KeyValueAccess,
+        key: &[u8],
+        read_point: impl FnOnce(&mut dyn KeyValueAccess) -> Result<Option<Bytes>, Interrupt>,
+    ) -> Result<Option<Bytes>, Interrupt> {
         let value = match self.find_row(key) {
             Some(value) => value,
             None if self.record_miss(key) => self.scan_rows(access, key)?,
-            None => access.get(key)?,
+            None => read_point(access)?,
         };
         self.value_bytes = self.value_bytes.max(value.as_ref().map_or(0, Bytes::len));
         Ok(value)

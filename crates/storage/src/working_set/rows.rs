@@ -7,17 +7,18 @@
 //!
 //! # Invariants
 //! - What an entry says about its key, and about the gap after it, is true from its `version` to the newest one.
-//! - Every key that was written after `complete_version` has an entry with the newest state.
+//! - Every key that was written after `complete_version` has an entry with the newest state, or an excerpt of it.
 //! - The gap after the last entry is never marked as empty.
 
 mod history;
 mod large_values;
 
-use crate::ScanRange;
+use crate::{ExcerptBuilder, ExcerptRequest, ScanRange};
 use bytes::{Bytes, BytesMut};
 use hearthdb_base::cpu_cache::{prefetch_memory, prefetch_start};
 use history::History;
 use large_values::{LargeValues, ValueId};
+use smallvec::SmallVec;
 use std::ops::Range;
 
 pub(super) type Version = u32;
@@ -46,6 +47,8 @@ const MAX_IDLE_BYTES: usize = 1024;
 enum RowState {
     Present,
     Absent,
+    /// The row is present, and the entry has only an excerpt of its value, which is small.
+    Excerpt,
     /// The entry only bounds a gap, or the value is too large.
     Unknown,
 }
@@ -83,8 +86,12 @@ impl Entry {
         self.offset as usize..self.get_value_offset() + usize::from(self.value_length)
     }
 
+    fn is_excerpt_at(&self, version: Version) -> bool {
+        self.version <= version && self.state == RowState::Excerpt
+    }
+
     fn knows_row(&self, version: Version) -> bool {
-        self.version <= version && self.state != RowState::Unknown
+        self.version <= version && matches!(self.state, RowState::Present | RowState::Absent)
     }
 }
 
@@ -104,6 +111,11 @@ impl<'a> KnownRow<'a> {
             Some(_) => Self::UNKNOWN,
             None => Self { state: RowState::Absent, value: &[] },
         }
+    }
+
+    /// Returns `None` if `excerpt` is too large to save anything.
+    fn from_excerpt(excerpt: &'a [u8]) -> Option<Self> {
+        Some(Self { state: RowState::Excerpt, value: excerpt }).filter(|row| !row.is_large())
     }
 
     fn is_large(&self) -> bool {
@@ -166,6 +178,8 @@ pub(super) struct ResidentRows {
     history: Option<Box<History>>,
     /// The entries in this range of prefixes are never idle.
     pinned_prefixes: Range<u128>,
+    /// Set once a read has asked for excerpts.
+    build_excerpt: Option<ExcerptBuilder>,
 }
 
 impl ResidentRows {
@@ -233,8 +247,33 @@ impl ResidentRows {
 
     /// Returns `None` if the row is unknown at `version`, and `Some(None)` if it is absent.
     pub fn get(&mut self, key: &[u8], version: Version) -> Option<Option<Bytes>> {
+        self.read_found_entry(self.find_entry(key), key, version)
+    }
+
+    /// Like `get`, but returns a sufficient excerpt if that is all that the set has.
+    pub fn get_excerpt(&mut self, key: &[u8], request: ExcerptRequest<'_>, version: Version) -> Option<Option<Bytes>> {
+        self.build_excerpt = Some(request.build);
+        let result = self.find_entry(key);
+        let Some(index) = result.ok().filter(|index| {
+            let entry = &self.entries[*index];
+            entry.is_excerpt_at(version) && (request.is_sufficient)(self.get_value(entry))
+        }) else {
+            return self.read_found_entry(result, key, version);
+        };
+        (self.read_count, self.entries[index].idle_count) = (self.read_count.saturating_add(1), 0);
+        Some(Some(self.share_value(&self.entries[index])))
+    }
+
+    /// `result` is that of `find_entry`.
+    #[inline]
+    fn read_found_entry(
+        &mut self,
+        result: Result<usize, usize>,
+        key: &[u8],
+        version: Version,
+    ) -> Option<Option<Bytes>> {
         self.read_count = self.read_count.saturating_add(1);
-        match self.find_entry(key) {
+        match result {
             Ok(index) if self.entries[index].version > version => {
                 self.entries[index].idle_count = 0;
                 self.history.as_ref()?.find_row(key, version)
@@ -343,7 +382,20 @@ impl ResidentRows {
     /// Records the result of a point read at `version`.
     pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         if version >= self.complete_version && self.check_row_room(key, KnownRow::new(value)) {
-            self.merge_row(key, value, version);
+            self.merge_row(key, KnownRow::new(value), version);
+        }
+    }
+
+    /// Like `add_row`, but keeps only a sufficient excerpt of a large value if there is one.
+    pub fn add_excerpt(&mut self, key: &[u8], value: Option<&[u8]>, request: ExcerptRequest<'_>, version: Version) {
+        let large_value = value.filter(|value| value.len() > MAX_SMALL_VALUE_BYTES);
+        let excerpt = large_value.and_then(|value| (request.build)(key, value));
+        match excerpt.as_deref().filter(|excerpt| (request.is_sufficient)(excerpt)).and_then(KnownRow::from_excerpt) {
+            Some(row) if version >= self.complete_version && self.check_row_room(key, row) => {
+                self.merge_row(key, row, version);
+            }
+            Some(_) => {}
+            None => self.add_row(key, value, version),
         }
     }
 
@@ -365,7 +417,7 @@ impl ResidentRows {
         let lowest_row = if range.is_reverse { rows.last() } else { rows.first() };
         let start_index = match last_key.filter(|_| range.is_reverse).or(lowest_row.map(|(key, _)| &key[..])) {
             Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key),
-            _ => self.merge_row(range.start, None, version),
+            _ => self.merge_row(range.start, KnownRow::new(None), version),
         };
         let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end));
         for entry in &mut self.entries[start_index..end_index] {
@@ -390,14 +442,17 @@ impl ResidentRows {
     }
 
     /// Returns the index of the entry for `key`. If that knows its row, it is not older than the read at `version`.
-    fn merge_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) -> usize {
+    fn merge_row(&mut self, key: &[u8], row: KnownRow<'_>, version: Version) -> usize {
         let result = self.find_entry(key);
         match result {
             Ok(index) if self.entries[index].state == RowState::Unknown => {
-                self.replace_row(index, key, KnownRow::new(value), version);
+                self.replace_row(index, key, row, version);
+            }
+            Ok(index) if self.entries[index].is_excerpt_at(version) && row.state == RowState::Present => {
+                self.replace_row(index, key, row, self.entries[index].version);
             }
             Ok(_) => {}
-            Err(index) => self.insert_entry(index, key, KnownRow::new(value), version),
+            Err(index) => self.insert_entry(index, key, row, version),
         }
         result.unwrap_or_else(|index| index)
     }
@@ -411,7 +466,7 @@ impl ResidentRows {
         let (mut rows, mut new_entries) = (rows.peekable(), Vec::new());
         while let Some((key, value)) = rows.peek() {
             let Err(index) = self.find_entry(key) else {
-                self.merge_row(key, Some(value), version);
+                self.merge_row(key, KnownRow::new(Some(value)), version);
                 rows.next();
                 continue;
             };
@@ -539,8 +594,25 @@ impl ResidentRows {
         self.data = data;
     }
 
-    /// Frees the large values and the room to grow. Small rows save the most misses per byte.
+    /// Replaces each large value that has an excerpt by that. The entry keeps its version and its age.
+    fn excerpt_large_values(&mut self, build: ExcerptBuilder) {
+        for index in 0..self.entries.len() {
+            let entry = self.entries[index];
+            let Some(id) = entry.large_value else { continue };
+            let key = &self.data[entry.get_key_range()];
+            let excerpt = build(key, self.large_values.get_value(id));
+            if let Some(row) = excerpt.as_deref().and_then(KnownRow::from_excerpt) {
+                self.replace_row(index, &SmallVec::<[u8; 32]>::from_slice(key), row, entry.version);
+                self.entries[index].idle_count = entry.idle_count;
+            }
+        }
+    }
+
+    /// Frees the large values, except for excerpts, and the room to grow. Small rows save the most misses per byte.
     pub fn trim_rows(&mut self) {
+        if let Some(build) = self.build_excerpt {
+            self.excerpt_large_values(build);
+        }
         (self.history, self.large_values) = Default::default();
         for entry in self.entries.iter_mut().filter(|entry| entry.large_value.is_some()) {
             // The entry stays, because the gaps beside it answer the next insert.

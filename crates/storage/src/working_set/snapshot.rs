@@ -3,7 +3,7 @@
 use super::WorkingSet;
 use super::rows::Version;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
+use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -94,6 +94,16 @@ impl Snapshot for ResidentSnapshot {
             Some(value) => Ok(value),
             None => self.load_group(&key[..prefix_length], mode).and_then(|()| self.get(key, mode)),
         }
+    }
+
+    fn get_excerpt(&self, key: &[u8], request: ExcerptRequest<'_>, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        if let Some(value) = self.working_set.read_rows(|rows| rows.get_excerpt(key, request, self.version)) {
+            return Ok(value);
+        }
+        let value = self.layered.get(key, mode)?;
+        self.working_set.fill_rows(1, |rows| rows.add_excerpt(key, value.as_deref(), request, self.version));
+        self.load_neighbours(key, key, value.as_ref().map_or(0, Bytes::len));
+        Ok(value)
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {

@@ -18,7 +18,7 @@ use hearthdb_query::{
     Interrupt, KeyValueAccess, KnownDefinitions, METADATA_KEY, QueryCache, QueryLimits, StatementContext,
     StatementOutput,
 };
-use hearthdb_storage::{ReadError, ReadMode, ScanRange};
+use hearthdb_storage::{ExcerptRequest, ReadError, ReadMode, ScanRange};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
 
@@ -274,6 +274,19 @@ impl<'a> Access<'a> {
     }
 
     #[inline]
+    fn record_point_read(
+        &mut self,
+        key: &[u8],
+        result: Result<Option<Bytes>, ReadError>,
+    ) -> Result<Option<Bytes>, Interrupt> {
+        let value = result.map_err(|error| self.record_read_error(&error))?;
+        self.read_write_set.reads.add_key(key);
+        value.iter().for_each(|value| self.record_value_size(key, value));
+        self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
+        Ok(value)
+    }
+
+    #[inline]
     fn record_value_size(&mut self, key: &[u8], value: &Bytes) {
         if value.len() >= MIN_TRACKED_VALUE_BYTES && !self.is_read_only {
             // A write follows its read within one batch of a scan, so this loses the sizes of at most 1 in 16 rows.
@@ -322,11 +335,13 @@ impl<'a> Access<'a> {
 impl KeyValueAccess for Access<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
-        let value = result.map_err(|error| self.record_read_error(&error))?;
-        self.read_write_set.reads.add_key(key);
-        value.iter().for_each(|value| self.record_value_size(key, value));
-        self.charge_work_ns(LOOKUP_NS + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64 / 4)?;
-        Ok(value)
+        self.record_point_read(key, result)
+    }
+
+    fn get_excerpt(&mut self, key: &[u8], is_sufficient: &dyn Fn(&[u8]) -> bool) -> Result<Option<Bytes>, Interrupt> {
+        let request = ExcerptRequest { build: hearthdb_query::build_excerpt, is_sufficient };
+        let result = self.view.get_excerpt_after(&self.read_write_set.writes, key, request, self.get_read_mode());
+        self.record_point_read(key, result)
     }
 
     fn get_without_validation(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {

@@ -5,7 +5,7 @@ use super::write_set::{CursorSerial, WriteSet, to_bounds};
 use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
 use hearthdb_protocol::service::ProposalId;
-use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{ExcerptRequest, ReadError, ReadMode, ScanRange, Snapshot};
 use std::sync::Arc;
 
 /// The estimated cost of one call to storage, and of comparing a deletion with the row that it hides.
@@ -59,6 +59,20 @@ impl View {
     /// Reads `key` as if `writes` had been applied to this state.
     pub fn get_after(&self, writes: &WriteSet, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         writes.get(key).map_or_else(|| self.get(key, mode), |value| Ok(value.clone()))
+    }
+
+    /// Like `get_after`. See `Snapshot::get_excerpt`.
+    pub fn get_excerpt_after(
+        &self,
+        writes: &WriteSet,
+        key: &[u8],
+        request: ExcerptRequest<'_>,
+        mode: ReadMode,
+    ) -> Result<Option<Bytes>, ReadError> {
+        match self.list_layers(writes, None).into_iter().find_map(|(writes, _)| writes?.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.snapshot.get_excerpt(key, request, mode),
+        }
     }
 
     /// Scans `range` as if `writes` had been applied to this state. Charges `meter` for the rows that it skips.
