@@ -35,6 +35,9 @@ use std::sync::atomic::Ordering;
 
 /// The memory is divided again when the unwritten changes have changed by this fraction of it.
 const DIVISION_STEP_COUNT: usize = 1024;
+/// A busy worker evicts one step per call. One that is rarely polled catches up with a step for each such interval.
+const EVICTION_STEP_INTERVAL_US: u64 = 500;
+const MAX_EVICTION_STEP_COUNT: u64 = 64;
 
 pub(crate) struct Host {
     resources: Arc<Resources>,
@@ -48,6 +51,8 @@ pub(crate) struct Host {
     unwritten_bytes: usize,
     /// `unwritten_bytes` at the last `divide_memory`.
     divided_unwritten_bytes: usize,
+    /// What `divide_memory` has assigned to the block cache, until that has reached it.
+    pending_cache_bytes: Option<usize>,
     resident_keyspace_count: usize,
     working_sets: WorkingSets,
     /// The last checkpoint of some replica failed for lack of disk space.
@@ -126,19 +131,20 @@ impl Host {
         let free_bytes = max_bytes.min(sizes.shared_bytes - self.unwritten_bytes.min(sizes.max_unwritten_bytes));
         self.working_sets.set_capacity(free_bytes - sizes.min_cache_bytes);
         let cache_bytes = free_bytes.saturating_sub(self.working_sets.get_memory_bytes());
-        block_cache.set_capacity(cache_bytes.clamp(sizes.min_cache_bytes, sizes.max_cache_bytes));
+        self.pending_cache_bytes = Some(cache_bytes.clamp(sizes.min_cache_bytes, sizes.max_cache_bytes));
     }
 
     /// Statements can allocate hundreds of megabytes between two ticks, and small steps never stall the worker.
     #[inline]
-    fn follow_memory_usage(&mut self) {
+    fn follow_memory_usage(&mut self, step_count: usize) {
         let step_bytes = self.resources.sizes.shared_bytes / DIVISION_STEP_COUNT;
         if self.resources.heap_limit.has_new_measurement()
             || self.unwritten_bytes.abs_diff(self.divided_unwritten_bytes) > step_bytes
         {
             self.divide_memory();
         }
-        self.working_sets.evict_excess_sets();
+        self.pending_cache_bytes.take_if(|bytes| self.resources.block_cache.approach_capacity(*bytes, step_count));
+        self.working_sets.evict_excess_sets(step_count);
     }
 
     /// Forgets the table lists of the shard that has the most, as its next checkpoint would.
@@ -149,7 +155,7 @@ impl Host {
     }
 
     fn count_applied_bytes(&mut self, added_bytes: usize) {
-        self.follow_memory_usage();
+        self.follow_memory_usage(1);
         self.active_bytes += added_bytes;
         self.unwritten_bytes += added_bytes;
         self.should_schedule |= self.needs_memory();
@@ -222,7 +228,7 @@ impl Engine for Host {
     }
 
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
-        self.follow_memory_usage();
+        self.follow_memory_usage(1);
         if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
             self.evict_resident_keyspaces();
         }
@@ -341,11 +347,12 @@ impl Engine for Host {
     }
 
     fn poll_job(&mut self, now: Instant) -> Option<Job> {
+        let interval_count = now.as_micros().saturating_sub(self.clock.now.as_micros()) / EVICTION_STEP_INTERVAL_US;
         self.clock.advance_time(now);
         if now >= self.next_tick {
             self.handle_tick(now);
         }
-        self.follow_memory_usage();
+        self.follow_memory_usage(interval_count.clamp(1, MAX_EVICTION_STEP_COUNT) as usize);
         let job = if self.should_schedule { self.start_next_job() } else { None };
         self.should_schedule = job.is_some();
         job

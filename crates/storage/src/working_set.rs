@@ -36,9 +36,7 @@ const MAX_USE_COUNT: u8 = 3;
 /// It is then trimmed, and survives this many more, because its small rows save far more time per byte than the others.
 const MAX_IDLE_ROUND_COUNT: u8 = 8;
 /// A snapshot adds one set at most, so evicting this many at each keeps up, and takes a few microseconds each.
-const MAX_EVICTIONS_PER_CALL: usize = 4;
-/// For a worker that has no requests.
-const MAX_EVICTIONS_PER_TICK: usize = 256;
+const MAX_EVICTIONS_PER_STEP: usize = 4;
 /// In steps of the queue that free nothing, which only touch a slot.
 const EVICTION_COST: usize = 16;
 /// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
@@ -282,19 +280,13 @@ impl WorkingSets {
     }
 
     pub fn handle_tick(&mut self) {
-        self.advance_queue(MAX_EVICTIONS_PER_TICK);
         self.aging_credit = (self.aging_credit + self.queue.len()).min(2 * self.queue.len().max(TICKS_PER_ROUND));
     }
 
-    /// Does a few microseconds of the eviction and the aging that are due.
+    /// Does up to `step_count` steps, of a few microseconds each, of the eviction and the aging that are due.
     #[inline]
-    pub fn evict_excess_sets(&mut self) {
-        self.advance_queue(MAX_EVICTIONS_PER_CALL);
-    }
-
-    #[inline]
-    fn advance_queue(&mut self, max_eviction_count: usize) {
-        let mut remaining_cost = max_eviction_count * EVICTION_COST;
+    pub fn evict_excess_sets(&mut self, step_count: usize) {
+        let mut remaining_cost = step_count * MAX_EVICTIONS_PER_STEP * EVICTION_COST;
         while remaining_cost > 0
             && (self.aging_credit >= TICKS_PER_ROUND || self.get_memory_bytes() > self.capacity_bytes)
             && !self.queue.is_empty()

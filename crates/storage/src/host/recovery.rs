@@ -39,6 +39,7 @@ impl Host {
             active_bytes: 0,
             unwritten_bytes: 0,
             divided_unwritten_bytes: 0,
+            pending_cache_bytes: None,
             resident_keyspace_count: 0,
             working_sets: WorkingSets::new(resources.sizes.shared_bytes / 2, resources.sizes.max_working_set_bytes),
             has_exhausted_disk: false,

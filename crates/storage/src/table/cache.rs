@@ -17,8 +17,8 @@ use std::sync::{Arc, OnceLock};
 /// Decoding more would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
 
-/// Freeing this many bytes of blocks takes about half a millisecond.
-const MAX_SHRINK_STEP_BYTES: u64 = 8 << 20;
+/// Freeing this many bytes of blocks takes 10 to 30 us.
+const SHRINK_STEP_BYTES: u64 = 128 << 10;
 
 /// Counts what one read has decoded from one run, because a cached block costs nothing and any other costs its size.
 #[derive(Default)]
@@ -94,10 +94,12 @@ impl BlockCache {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// Moves the capacity towards `capacity_bytes`. It shrinks in steps, because the caller frees the evicted blocks.
-    pub fn set_capacity(&self, capacity_bytes: usize) {
-        let min_bytes = self.blocks.weight().saturating_sub(MAX_SHRINK_STEP_BYTES);
+    /// Moves the capacity towards `capacity_bytes`, and returns whether it has reached it. It shrinks by at most
+    /// `step_count` steps, because the caller frees the evicted blocks.
+    pub fn approach_capacity(&self, capacity_bytes: usize, step_count: usize) -> bool {
+        let min_bytes = self.blocks.weight().saturating_sub(step_count as u64 * SHRINK_STEP_BYTES);
         self.blocks.set_capacity(min_bytes.max(capacity_bytes as u64));
+        min_bytes <= capacity_bytes as u64
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

@@ -1,0 +1,49 @@
+# Who submits a disk read
+
+## The problem
+
+`cold` saturated at 11,000/s with a third of the cores idle. A store has one worker by default, so its time per transaction is
+the limit. Timers around the engine's functions showed that a worker spent more on starting disk reads than on decoding
+them: `preadv2` with `RWF_NOWAIT` submits the read that it refuses to wait for, and the prefetch of the other runs submits more.
+
+The earlier figures of 6.6 to 8 misses and 0.6 to 0.8 set loads per transaction included the generator's final reconciliation,
+which visits every database. Without it, at a tenth of the size, there are 3.2 to 4.3 misses and 0.21 to 0.29 loads.
+
+## Options
+
+10,000 databases, three server cores of a shared machine, closed loop. Each figure is a window of 4 s in one running cluster, with
+the option switched between windows and the timers included. Microseconds of CPU time per transaction:
+
+| Option | Stores' workers | Read threads | All servers |
+| --- | --- | --- | --- |
+| The worker submits and prefetches, and a job waits (another run) | 246 | 70 | 543 |
+| The worker submits, prefetches and polls | 285, 268, 288 | 0 to 1 | 525, 508, 539 |
+| The worker submits and polls, without a prefetch | 345 | 5 | 625 |
+| `cachestat` first, but the worker prefetches | 249 | 88 | 570 |
+| **`cachestat` first, and a job prefetches** | 199, 195, 202 | 107 to 109 | 521, 531, 534 |
+
+The total is the same as with polls, and the worker has 29% less. The rate at full size was not measured. Polls remain for reads that
+are in flight, and for kernels without `cachestat`, where the third row shows that the worker must still prefetch.
+
+`POSIX_FADV_RANDOM` on segments changed nothing (201 us on the workers with and without it), although the device's read-ahead was 8 MiB.
+Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
+
+## Which reads miss
+
+`wide` at a tenth of the size, 15 to 27 s after a start, on overloaded cores, so the times are high:
+
+| Read | Misses per transaction | us |
+| --- | --- | --- |
+| Entries by key, mostly for the ten newest, whose text is projected away | 0.79 | 14 |
+| Check-ins by key | 0.17 | 7 |
+| Scans of the two indexes and of the habits | 0.21 | 14 |
+| The profile, a habit, the definitions | 0.20 | 10 |
+| The database's record | 0.16 | 2 |
+
+Loading neighbours is 13 us of these. A covered projection would remove about half of the misses.
+
+## Eviction in steps
+
+A tick could evict 256 working sets, and a division of the memory 8 MiB of blocks, at once. At the measured 1.2 us per step of the queue
+and 38 to 44 us per division on average, neither was a visible stall at a tenth of the size. A busy worker now frees at most four
+sets and 128 KiB of blocks per call. That bounds the stall by construction; no gain has been measured.
