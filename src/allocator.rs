@@ -5,7 +5,10 @@
 
 #![allow(unsafe_code)]
 
+mod prefault;
+
 use hearthdb_storage::HeapMeter;
+use prefault::Prefaulter;
 use std::ffi::{CStr, c_char, c_uint};
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -18,8 +21,10 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &c_char = {
     // The job threads, of which there can be hundreds, share four arenas. The background thread may sleep for one
-    // decay period before it notices free pages, so they are purged within two.
-    let options = c"background_thread:true,max_background_threads:1,dirty_decay_ms:5000,narenas:4,thp:always";
+    // decay period before it notices free pages, so they are purged within two. By default a free extent serves no
+    // request below 1/64 of its size, so the memory that a checkpoint frees would be purged while small allocations fault.
+    let options = c"background_thread:true,max_background_threads:1,dirty_decay_ms:5000,narenas:4,thp:always,\
+                    lg_extent_max_active_fit:16";
     // SAFETY: The pointer refers to the first byte of a static string.
     unsafe { &*options.as_ptr() }
 };
@@ -31,7 +36,8 @@ const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_CHECKS_PER_MEASUREMENT: u32 = 20;
 
 /// Gives the calling thread its own arena, so that it does not wait for a lock that a preempted job thread holds.
-pub fn assign_private_arena() {
+/// Returns the arena's index.
+pub fn assign_private_arena() -> c_uint {
     let (mut arena_index, mut size): (c_uint, _) = (0, size_of::<c_uint>());
     let index_pointer = (&raw mut arena_index).cast();
     // SAFETY: Both controls have the type `unsigned`, for which `index_pointer` and `size` are valid.
@@ -40,6 +46,12 @@ pub fn assign_private_arena() {
             && mallctl(c"thread.arena".as_ptr(), null_mut(), null_mut(), index_pointer, size) == 0
     };
     assert!(is_assigned, "cannot assign a new arena to the thread");
+    arena_index
+}
+
+/// Like `assign_private_arena`. The thread of `limit_resident_memory` also takes most of that arena's page faults.
+pub fn assign_prefaulted_arena() {
+    prefault::register_arena(assign_private_arena());
 }
 
 fn purge_free_pages() {
@@ -67,7 +79,9 @@ fn read_allocated_bytes() -> usize {
 /// The thread also updates `meter`, so that the storage engine's caches shrink.
 pub fn limit_resident_memory(budget_bytes: usize, meter: HeapMeter) {
     let (mut measured_resident_bytes, mut skipped_check_count) = (0, 0);
+    let mut prefaulter = Prefaulter::new(budget_bytes);
     start_memory_thread(budget_bytes, move || {
+        prefaulter.refill_reserves();
         let resident_bytes = hearthdb_runtime::read_resident_bytes()?;
         skipped_check_count += 1;
         if resident_bytes.abs_diff(measured_resident_bytes) > budget_bytes / 64

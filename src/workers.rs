@@ -77,7 +77,7 @@ pub fn create_store_factory(
     // The first worker takes the declaration, so a start that fails earlier, as on a port in use, leaves it.
     let declaration = OnceLock::new();
     Ok(Arc::new(move |context| {
-        assign_private_arena();
+        crate::allocator::assign_prefaulted_arena();
         let loss_declaration = (declaration
             .get_or_init(|| LossDeclaration::take_stored(file_system.clone(), context.get_unix_time_ms()))
             .as_ref())

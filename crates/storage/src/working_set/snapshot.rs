@@ -51,7 +51,8 @@ impl ResidentSnapshot {
         if !self.working_set.spend_spare_credit(NEIGHBOUR_SEARCH_COST) {
             return;
         }
-        let (upper_bound, mut rows) = (find_prefix_end(first_byte).unwrap_or_default(), Vec::new());
+        let (upper_bound, mut rows) =
+            (find_prefix_end(first_byte).unwrap_or_default(), Vec::with_capacity(MAX_NEIGHBOUR_COUNT));
         for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
             let mut range = ScanRange { start, end, is_reverse, limit: MAX_NEIGHBOUR_COUNT };
             rows.clear();

@@ -10,6 +10,9 @@ const MAX_RANGE_COUNT: usize = 4096;
 /// Likewise for the bytes of all keys.
 const MAX_KEY_BYTES: usize = 1 << 20;
 const MERGE_FACTOR: usize = 4;
+/// Enough for a short transaction, whose buffers would otherwise grow about six times.
+const INITIAL_RANGE_COUNT: usize = 16;
+const INITIAL_KEY_BYTES: usize = 256;
 
 /// Half-open key ranges in the order of their reads. All keys share one buffer.
 #[derive(Clone, Debug, Default)]
@@ -93,6 +96,10 @@ impl ReadSet {
 
     /// With `is_successor`, appends the smallest key above `key`.
     fn append_key(&mut self, key: &[u8], is_successor: bool) -> Range<usize> {
+        if self.keys.capacity() == 0 {
+            self.keys.reserve(INITIAL_KEY_BYTES);
+            self.ranges.reserve(INITIAL_RANGE_COUNT);
+        }
         let offset = self.keys.len();
         if offset == 0 {
             self.keys.reserve(256);
