@@ -36,6 +36,8 @@ pub struct MemoryKeyspace {
     pub work_us: u64,
     pub max_work_us: Option<u64>,
     pub refuses_blocking_calls: bool,
+    /// The reads that an excerpt has answered.
+    pub excerpt_count: usize,
 }
 
 impl KeyValueAccess for MemoryKeyspace {
@@ -45,6 +47,14 @@ impl KeyValueAccess for MemoryKeyspace {
             ranges.push(Bytes::copy_from_slice(key)..[key, &[0]].concat().into());
         }
         Ok(self.rows.get(key).cloned())
+    }
+
+    fn get_excerpt(&mut self, key: &[u8], is_sufficient: &dyn Fn(&[u8]) -> bool) -> Result<Option<Bytes>, Interrupt> {
+        Ok(self.get(key)?.map(|value| {
+            let excerpt = hearthdb_query::build_excerpt(key, &value).filter(|excerpt| is_sufficient(excerpt));
+            self.excerpt_count += usize::from(excerpt.is_some());
+            excerpt.map_or(value, Bytes::from)
+        }))
     }
 
     fn scan(

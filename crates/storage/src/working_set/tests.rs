@@ -1,7 +1,7 @@
 //! Compares `ResidentRows` with a model that keeps every version.
 
 use super::rows::{ResidentRows, Version};
-use crate::ScanRange;
+use crate::{ExcerptRequest, ScanRange};
 use bytes::Bytes;
 use imbl::OrdMap;
 use rand::prelude::*;
@@ -28,9 +28,17 @@ fn scan_model(rows: &Rows, range: ScanRange<'_>) -> Vec<(Bytes, Bytes)> {
         .collect()
 }
 
+/// Half of the values of the model have an excerpt, which identifies the write.
+fn build_excerpt(_: &[u8], value: &[u8]) -> Option<Vec<u8>> {
+    value[0].is_multiple_of(2).then(|| [b"excerpt", &value[..4]].concat())
+}
+
+const ANY_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| true };
+const NO_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| false };
+
 #[test]
 fn answer_every_version_like_the_model_or_miss() {
-    let mut hit_counts = [0; 2];
+    let (mut hit_counts, mut excerpt_count) = ([0; 2], 0);
     for seed in 0..300 {
         let random = &mut SmallRng::seed_from_u64(seed);
         let key_count = *[6, 24, 120].choose(random).unwrap();
@@ -52,6 +60,20 @@ fn answer_every_version_like_the_model_or_miss() {
                     }
                     resident.write_row(&key, value.as_deref(), versions.len() as Version, random.random_bool(0.9));
                     versions.push(versions[versions.len() - 1].alter(|_| value, key));
+                }
+                2 | 3 if seed % 3 == 0 => {
+                    let (accepts_excerpt, expected) = (random.random_bool(0.8), model.get(&key));
+                    let request = if accepts_excerpt { ANY_EXCERPT } else { NO_EXCERPT };
+                    match resident.get_excerpt(&key, request, version) {
+                        Some(value) if value.as_ref() == expected => {}
+                        Some(value) => {
+                            excerpt_count += 1;
+                            let excerpt = expected.and_then(|value| build_excerpt(&key, value));
+                            assert!(accepts_excerpt && value.is_some(), "seed={seed} step={step}");
+                            assert_eq!(value.as_deref(), excerpt.as_deref(), "seed={seed} step={step}");
+                        }
+                        None => resident.add_excerpt(&key, expected.map(|value| &value[..]), request, version),
+                    }
                 }
                 2..5 => match resident.get(&key, version) {
                     Some(value) => {
@@ -81,6 +103,24 @@ fn answer_every_version_like_the_model_or_miss() {
         }
     }
     assert!(hit_counts.iter().all(|count| *count > 10_000), "hit_counts={hit_counts:?}");
+    assert!(excerpt_count > 100, "excerpt_count={excerpt_count}");
+}
+
+#[test]
+fn keep_excerpts_of_read_and_of_trimmed_values_until_a_read_needs_more() {
+    let (mut resident, value) = (ResidentRows::new(1 << 20), Bytes::from(vec![8; 30_000]));
+    let excerpt = build_excerpt(&[], &value).map(Bytes::from);
+    assert_eq!(resident.get_excerpt(&[1], ANY_EXCERPT, 0), None);
+    resident.add_excerpt(&[1], Some(&value), ANY_EXCERPT, 0);
+    resident.write_row(&[2], Some(&value), 1, true);
+    resident.trim_rows();
+    assert!(resident.get_memory_bytes() < 5000, "memory_bytes={}", resident.get_memory_bytes());
+    for key in [[1], [2]] {
+        assert_eq!(resident.get_excerpt(&key, ANY_EXCERPT, 1), Some(excerpt.clone()));
+        assert_eq!((resident.get(&key, 1), resident.get_excerpt(&key, NO_EXCERPT, 1)), (None, None));
+        resident.add_row(&key, Some(&value), 1);
+        assert_eq!(resident.get(&key, 1), Some(Some(value.clone())));
+    }
 }
 
 #[test]
