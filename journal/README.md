@@ -86,6 +86,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
 - [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
 - [Who submits a disk read](storage/disk-reads.md): a read thread, because the worker saturates first; and which reads miss.
+- [Excerpts of large documents](storage/excerpts.md): a working set keeps only the small fields that a list returns.
+- [Page faults of a store's worker](storage/page-faults.md): the longest stalls, which another thread now takes.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
 - [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.

@@ -25,6 +25,9 @@ the option switched between windows and the timers included. Microseconds of CPU
 The total is the same as with polls, and the worker has 29% less. The rate at full size was not measured. Polls remain for reads that
 are in flight, and for kernels without `cachestat`, where the third row shows that the worker must still prefetch.
 
+A seccomp filter may kill a process for a call that it does not know, so a node with any filter, as in most containers, polls too.
+Guessing from recent misses instead would need no call, but would also send the statements whose blocks are cached to a job. It was not built.
+
 `POSIX_FADV_RANDOM` on segments changed nothing (201 us on the workers with and without it), although the device's read-ahead was 8 MiB.
 Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
 
@@ -40,10 +43,10 @@ Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
 | The profile, a habit, the definitions | 0.20 | 10 |
 | The database's record | 0.16 | 2 |
 
-Loading neighbours is 13 us of these. A covered projection would remove about half of the misses.
+Loading neighbours is 13 us of these. [Excerpts](excerpts.md) have since removed about half of the misses.
 
 ## Eviction in steps
 
 A tick could evict 256 working sets, and a division of the memory 8 MiB of blocks, at once. At the measured 1.2 us per step of the queue
-and 38 to 44 us per division on average, neither was a visible stall at a tenth of the size. A busy worker now frees at most four
+and 38 to 44 us per division on average, neither was a visible stall at a tenth of the size. At full size a division took [up to 7 ms](page-faults.md). A busy worker now frees at most four
 sets and 128 KiB of blocks per call. That bounds the stall by construction; no gain has been measured.
