@@ -17,16 +17,21 @@ the option switched between windows and the timers included. Microseconds of CPU
 | Option | Stores' workers | Read threads | All servers |
 | --- | --- | --- | --- |
 | The worker submits and prefetches, and a job waits (another run) | 246 | 70 | 543 |
-| The worker submits, prefetches and polls | 285, 268, 288 | 0 to 1 | 525, 508, 539 |
+| **The worker submits, prefetches and polls** | 285, 268, 288 | 0 to 1 | 525, 508, 539 |
 | The worker submits and polls, without a prefetch | 345 | 5 | 625 |
 | `cachestat` first, but the worker prefetches | 249 | 88 | 570 |
-| **`cachestat` first, and a job prefetches** | 199, 195, 202 | 107 to 109 | 521, 531, 534 |
+| `cachestat` first, and a job prefetches | 199, 195, 202 | 107 to 109 | 521, 531, 534 |
 
-The total is the same as with polls, and the worker has 29% less. The rate at full size was not measured. Polls remain for reads that
-are in flight, and for kernels without `cachestat`, where the third row shows that the worker must still prefetch.
+In the last row the total is the same as with polls, and the worker has 29% less. At full size on 9 cores that did not raise the rate:
 
-A seccomp filter may kill a process for a call that it does not know, so a node with any filter, as in most containers, polls too.
-Guessing from recent misses instead would need no call, but would also send the statements whose blocks are cached to a job. It was not built.
+| Option, one step of 6 s each | Transactions/s | Stores' workers | Read threads | All servers |
+| --- | --- | --- | --- | --- |
+| Polls, without and with [excerpts](excerpts.md) | 10,363; 10,400 | 289; 265 | 5; 7 | 678; 671 |
+| `cachestat` and jobs, saturated and at 10,000/s, on a contended host | 9,739; 10,092 | 228; 228 | 219; 201 | 728; 732 |
+
+The read threads filled the spare cores, and the workers waited for a CPU over a fifth of the time. So polls stay, and commit 8059d5f9 has the
+other design, for a machine with more idle cores. It avoids `cachestat` under a seccomp filter, which may kill a process for an unknown call.
+`cold` needs fewer reads instead: a quarter of its transactions load a working set, and there are five block reads per transaction.
 
 `POSIX_FADV_RANDOM` on segments changed nothing (201 us on the workers with and without it), although the device's read-ahead was 8 MiB.
 Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
@@ -43,7 +48,7 @@ Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
 | The profile, a habit, the definitions | 0.20 | 10 |
 | The database's record | 0.16 | 2 |
 
-Loading neighbours is 13 us of these. [Excerpts](excerpts.md) have since removed about half of the misses.
+Loading neighbours is 13 us of these. [Excerpts](excerpts.md) address the first row.
 
 ## Eviction in steps
 

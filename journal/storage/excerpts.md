@@ -29,8 +29,11 @@ Scans of the primary index, residual filters, sorts in memory and pipelines stil
 | --- | --- | --- | --- |
 | Before | 1.06; 1.25 | 1.23; 1.40 | 25; 90 |
 | After | 0.70; 0.54 | 1.09; 0.58 | 40; 60, on newly loaded data |
+| After, while the sets still fill | 0.95; 1.18 | 1.27; 1.37 | 20, at two thirds of the rate |
 
-The CPU time on those cores varies by more than the expected gain of about 5%.
+At full size **no gain is shown** within 50 s of a restart, when first reads probably dominate. At 25,000/s there were 0.54 misses without
+excerpts, and 0.42, 0.55 and 0.63 with them, on data that grew from run to run. On `cold` the workers took 265 us instead of 289, and the rate
+stayed at 10,400/s. Excerpts stay for the first table's longer runs. A run of several minutes at full size has yet to confirm them.
 
 ## What remains in the worker's profile
 

@@ -34,3 +34,16 @@ By default jemalloc does not split a free extent for a request below 1/64 of its
 
 ## Measurements
 
+Full size, 25,000/s, one step of 8 s after 38 s of saturation, in the order of the runs. All have the block cache's small steps, and no
+division of the memory appeared among their long iterations.
+
+| Prefaulting | Workers' faults per second | Long iterations in the arena | Their sum, ms | Saturation | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Yes | 253 | 1 | 6 | 34,735 | 33 |
+| No, and no [excerpts](excerpts.md) | 7,847 | 30 | 225 | 29,525 | 50 |
+| No | 9,506 | 10 | 68 | 27,889 | 32 |
+| Yes | 281 | 2 | 19 | 31,440 | 99 |
+
+The faults fall thirtyfold, and the memory thread takes 2 to 5 us per transaction. Saturation is 6 to 25% higher, which is within the
+variation between earlier runs of one binary. **The p99 did not improve:** it follows the time spent in checkpoints, which was 90% of the last
+step, with a sync of 35 ms. The workers' remaining faults still cause iterations of up to 20 ms.

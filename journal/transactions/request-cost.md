@@ -46,7 +46,7 @@ names every field of `ServingCopy`, so a new field does not compile until someon
 events is unchanged and the simulator runs the same code. It gained nothing on the overcommitted cores. We kept it for its 8 to 13% on a
 core of its own.
 
-**Disk polls.** They now serve only [reads in flight, and kernels without `cachestat`](../storage/disk-reads.md). A read with `RWF_NOWAIT` that misses has already started the disk read. Polls would only add 2.5 ms on a slow disk, or on a
+**Disk polls.** A read with `RWF_NOWAIT` that misses has already started the disk read. Polls would only add 2.5 ms on a slow disk, or on a
 file system without that flag, so a worker stops after 16 failures in a row and then tries with one task in 61. A first statement that polls
 has opened its transaction, so it must skip the checks for new work: it would otherwise wait for a leader transfer that waits for it.
 

@@ -1,8 +1,7 @@
 //! Blocking file access below a node's data directory, implemented by the runtime and by the simulator.
 //!
-//! Paths are relative and separated by `/`. Except at start-up and for `read_cached_at` and `has_uncached_page`, call
-//! these functions only from jobs. File contents are durable after `sync_data`; names are durable after `sync_directory`
-//! on the parent.
+//! Paths are relative and separated by `/`. Except at start-up and for `read_cached_at`, call these functions only
+//! from jobs. File contents are durable after `sync_data`; names are durable after `sync_directory` on the parent.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -44,10 +43,6 @@ pub trait File: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Fills `buffer` from the page cache without blocking. Returns `false` if that needs a disk read.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool>;
-    /// Returns whether `read_cached_at` would start a disk read, or `false` if that is unknown. Does not block.
-    fn has_uncached_page(&self, _offset: u64, _length: u64) -> bool {
-        false
-    }
     /// Hints that the range will be read soon. It starts the disk read, but does not wait for it.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
     /// Fails with `ErrorKind::StorageFull` on a full disk.

@@ -1,6 +1,5 @@
 //! The `FileSystem` of a real data directory, which one process at a time may open.
 
-mod page_cache;
 mod reserve;
 
 use anyhow::{Context, bail};
@@ -147,10 +146,6 @@ impl File for DiskFile {
             Err(Errno::AGAIN | Errno::INTR | Errno::OPNOTSUPP) => Ok(false),
             Err(error) => Err(error.into()),
         }
-    }
-
-    fn has_uncached_page(&self, offset: u64, length: u64) -> bool {
-        !self.cached_read_flags.is_empty() && page_cache::has_uncached_page(&self.file, offset, length)
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {

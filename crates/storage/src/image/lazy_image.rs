@@ -2,7 +2,7 @@
 
 use super::ImageShard;
 use super::keyspace::Image;
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::resources::Resources;
 use crate::table::merge::MergeInput;
 use crate::table::reader::RowVisitor;
@@ -10,7 +10,7 @@ use crate::table::{TableSource, find_table};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
 use std::ops::{ControlFlow, RangeInclusive};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 /// A table up to this size costs less in one read than its index and two blocks do in three.
@@ -22,20 +22,12 @@ pub(crate) struct LazyImage {
     keyspace: KeyspaceId,
     /// Released after `image` is set, so that a snapshot retains only the segments of its own keyspace.
     shard: Mutex<Option<Arc<ImageShard>>>,
-    /// A `NonBlocking` read has needed the disk, so the `Blocking` reads that follow probably do too.
-    is_uncached: AtomicBool,
 }
 
 impl LazyImage {
     pub fn new(shard: Arc<ImageShard>, keyspace: KeyspaceId) -> Self {
         let resources = shard.directory.resources.clone();
-        Self {
-            image: OnceLock::new(),
-            resources,
-            keyspace,
-            shard: Mutex::new(Some(shard)),
-            is_uncached: AtomicBool::new(false),
-        }
+        Self { image: OnceLock::new(), resources, keyspace, shard: Mutex::new(Some(shard)) }
     }
 
     pub fn get_keyspace(&self) -> KeyspaceId {
@@ -77,40 +69,18 @@ impl LazyImage {
         Ok(self.image.get().expect("the shard is released only after the image is set"))
     }
 
-    /// Calls `read`, which reads `keys`. Prefetching is left to the job that repeats a read after `WouldBlock`, because
-    /// each submission takes about 30 us. After `Pending` no job follows.
-    #[inline]
-    fn read_image<T>(
-        &self,
-        keys: RangeInclusive<&[u8]>,
-        is_reverse: bool,
-        mode: ReadMode,
-        read: impl FnOnce(&Image) -> Result<T>,
-    ) -> Result<T> {
-        let result = self.load_image(mode).and_then(|image| {
-            if mode == ReadMode::Blocking && self.is_uncached.load(Ordering::Relaxed) {
-                prefetch_tables(image, keys.clone(), is_reverse, mode);
-            }
-            let result = read(image);
-            if matches!(result, Err(StorageError::Pending)) {
-                prefetch_tables(image, keys, is_reverse, mode);
-            }
-            result
-        });
-        if matches!(result, Err(StorageError::WouldBlock | StorageError::Pending)) {
-            self.is_uncached.store(true, Ordering::Relaxed);
-        }
-        result
-    }
-
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
-        self.read_image(key..=key, false, mode, |image| self.resources.get_reader(mode).get(image.get_runs(), key))
+        let image = self.load_image(mode)?;
+        self.resources
+            .get_reader(mode)
+            .get(image.get_runs(), key)
+            .inspect_err(|_| prefetch_tables(image, key..=key, false))
     }
 
     pub fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
-        self.read_image(range.start..=range.end, range.is_reverse, mode, |image| {
-            self.resources.get_reader(mode).scan(image.get_runs(), range, visit)
-        })
+        let image = self.load_image(mode)?;
+        let result = self.resources.get_reader(mode).scan(image.get_runs(), range, visit);
+        result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
     }
 
     pub fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64> {
@@ -124,13 +94,12 @@ impl LazyImage {
 }
 
 /// A read that needs the disk for one run probably needs it for the others too, so this starts those reads at once.
-fn prefetch_tables(image: &Image, keys: RangeInclusive<&[u8]>, is_reverse: bool, mode: ReadMode) {
+fn prefetch_tables(image: &Image, keys: RangeInclusive<&[u8]>, is_reverse: bool) {
     let tables = image.get_runs().filter_map(|run| {
         let run = &run[find_table(run, keys.start())..];
         let run = &run[..run.partition_point(|table| table.summary.first_key[..] <= **keys.end())];
         if is_reverse { run.last() } else { run.first() }
     });
-    let unread_tables =
-        tables.filter(|table| !table.root_block.is_set() && (mode == ReadMode::Blocking || table.source.is_open()));
+    let unread_tables = tables.filter(|table| !table.root_block.is_set() && table.source.is_open());
     unread_tables.for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
 }

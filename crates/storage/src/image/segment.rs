@@ -195,8 +195,6 @@ impl Segment {
             return Ok(self.open_file()?.read_exact_at(buffer, offset)?);
         }
         match self.directory.resources.open_files.get(&self.cache_id) {
-            // Submitting a disk read would take the worker about 30 us, so a job does it.
-            Some(file) if file.has_uncached_page(offset, buffer.len() as u64) => Err(StorageError::WouldBlock),
             Some(file) if file.read_cached_at(buffer, offset)? => Ok(()),
             Some(_) => Err(StorageError::Pending),
             None => Err(StorageError::WouldBlock),
