@@ -124,6 +124,7 @@ def list_control_tasks(recording: Recording) -> list[Task]:
     tasks.extend(create_stream_client(WATCHER_COUNT + index).increment_counter for index in range(2))
     tasks.append(create_stream_client(WATCHER_COUNT + 2).start_at_read_times)
     tasks.append(create_stream_client(WATCHER_COUNT + 3).follow_feed)
+    tasks.append(create_stream_client(WATCHER_COUNT + 4).restore_random_times)
     for index, method in enumerate(("drop", "password", "role")):
         tasks.append(partial(create_client("credentials", index).revoke_users, method))
     return tasks

@@ -10,6 +10,7 @@ use crate::state::database::Database;
 use crate::summary::Summaries;
 use crate::sweep::Sweep;
 use crate::task::{Task, TaskKind};
+use hearthdb_archive::{Archiver, ShardClock};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant, JobId, JobOutput, ShardId};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, Resource};
@@ -178,6 +179,19 @@ impl DataService {
     fn resume_watchers(&mut self, context: &mut dyn LeaderContext) {
         for (caller, request) in self.state.watchers.take_ready_reads(context, self.state.applied_proposal) {
             let (id, task) = (request.database, Task::new(TaskKind::Data(caller, request)));
+            self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
+        }
+    }
+
+    fn call_archiver(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        call: impl FnOnce(&mut Archiver, &mut dyn LeaderContext, &mut dyn ShardClock),
+    ) {
+        self.state.call_archiver(|archiver, clock| call(archiver, context, clock));
+        while let Some((id, keyspace)) = self.state.archiver.as_mut().and_then(|archiver| archiver.take_restored_copy())
+        {
+            let task = Task::new(TaskKind::InstallRestoredCopy(keyspace));
             self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
         }
     }
@@ -351,6 +365,13 @@ impl ShardService for DataService {
             Request::Feed(request) => {
                 return self.feed.handle_request(context, (&mut self.state, &self.resources.0.limits), caller, request);
             }
+            Request::Archive(request) => {
+                // Until the archiver exists, the request is ignored, and its caller resends it.
+                self.state.start_archiver(context, &self.resources.0);
+                return self.call_archiver(context, |archiver, context, clock| {
+                    archiver.handle_request(context, clock, caller, *request)
+                });
+            }
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
             }
@@ -384,6 +405,7 @@ impl ShardService for DataService {
         self.store_queued_parts(context);
         self.state.commit_clock.handle_applied(proposal);
         self.feed.handle_applied(context, &mut self.state, &self.resources.0.limits);
+        self.call_archiver(context, |archiver, context, clock| archiver.handle_applied(context, clock, proposal));
         self.resume_watchers(context);
     }
 
@@ -397,6 +419,10 @@ impl ShardService for DataService {
             self.feed.handle_response(context, &mut self.state, result.ok());
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
+        } else {
+            self.call_archiver(context, |archiver, context, clock| {
+                archiver.handle_response(context, clock, call, result.ok())
+            });
         }
     }
 
@@ -412,6 +438,8 @@ impl ShardService for DataService {
         } else if self.sweep.owns_job(job) {
             let ids = self.sweep.finish_job(context, output);
             self.visit_databases(context, ids);
+        } else {
+            self.call_archiver(context, |archiver, context, clock| archiver.handle_job(context, clock, job, output));
         }
     }
 
@@ -438,6 +466,10 @@ impl ShardService for DataService {
         }
         self.schema_reporter.handle_timer(context);
         self.feed.handle_timer(context, &mut self.state, &self.resources.0.limits);
+        if self.resources.0.archive.get().is_some() {
+            self.state.start_archiver(context, &self.resources.0);
+        }
+        self.call_archiver(context, Archiver::handle_timer);
         self.run_kill_pass(context);
         self.resume_watchers(context);
     }
@@ -468,6 +500,7 @@ impl ShardService for DataService {
             AppliedAction::Respond(caller, ..) => Some(caller),
             AppliedAction::Notify(_) => None,
         }));
+        callers.extend(state.archiver.into_iter().flat_map(|archiver| archiver.stop()));
         callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(kill_requests.iter().map(|request| request.caller));
