@@ -42,6 +42,10 @@ impl Language {
         (index.is_some() || name.eq_ignore_ascii_case("none")).then_some(Self(index))
     }
 
+    pub fn iter_with_stop_words() -> impl Iterator<Item = Self> {
+        (0..LANGUAGES.len()).map(|index| Self(Some(index)))
+    }
+
     fn get_algorithm(self) -> Option<Algorithm> {
         self.0.map(|index| LANGUAGES[index].3)
     }

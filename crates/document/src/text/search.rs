@@ -90,6 +90,8 @@ pub struct TextSearch {
     pub excluded_terms: BTreeSet<Box<str>>,
     /// The terms with their case or diacritics, each with whether it is negated. Empty unless the query is sensitive.
     exact_terms: BTreeSet<(Box<str>, bool)>,
+    /// The languages in which one of `excluded_terms` is a stop word, so that the index lacks it for their documents.
+    unindexed_languages: Vec<Language>,
     /// Folded, each with whether it is negated.
     phrases: Vec<(Finder<'static>, bool)>,
     sensitivity: Sensitivity,
@@ -101,7 +103,8 @@ impl TextSearch {
         environment.retain_memory(128 * query.search.len())?;
         environment.charge_work(200 + 20 * query.search.len())?;
         let (language, sensitivity) = (query.language.unwrap_or(index.default_language), query.sensitivity);
-        let (mut terms, mut excluded_terms, mut exact_terms) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut terms, mut excluded_terms) = (BTreeSet::<Box<str>>::new(), BTreeSet::new());
+        let mut exact_terms = BTreeSet::new();
         let (mut index_tokenizer, mut tokenizer) = (Tokenizer::default(), Tokenizer::new(sensitivity));
         let ([words, phrases], is_sensitive) = (query.split_search(), sensitivity != Sensitivity::default());
         for (word, is_negated) in words {
@@ -123,12 +126,16 @@ impl TextSearch {
             Ok((Finder::new(tokenizer.fold_text(phrase, language, environment)?).into_owned(), is_negated))
         };
         let phrases = phrases.into_iter().map(fold_phrase).collect::<Result<_>>()?;
-        Ok(Self { terms, excluded_terms, exact_terms, phrases, sensitivity, language })
+        environment.charge_work(500 * excluded_terms.len())?;
+        let has_excluded_stop_word =
+            |language: &Language| excluded_terms.iter().any(|term| language.is_stop_word(term));
+        let unindexed_languages = Language::iter_with_stop_words().filter(has_excluded_stop_word).collect();
+        Ok(Self { terms, excluded_terms, exact_terms, unindexed_languages, phrases, sensitivity, language })
     }
 
     /// Returns whether the index decides the result, so that `matches_document` is always true.
     pub fn is_exact(&self) -> bool {
-        self.exact_terms.is_empty() && self.phrases.is_empty()
+        self.exact_terms.is_empty() && self.unindexed_languages.is_empty() && self.phrases.is_empty()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -147,7 +154,7 @@ impl TextSearch {
         if self.is_exact() {
             return Ok(true);
         }
-        let mut tokenizer = Tokenizer::new(self.sensitivity);
+        let mut tokenizer = Tokenizer::new(self.sensitivity).keep_stop_words();
         let mut has_phrases = SmallVec::<[bool; 8]>::from_elem(false, self.phrases.len());
         let (mut has_term, mut has_excluded_term) = (self.exact_terms.is_empty(), false);
         index.visit_strings(document, environment, &mut |text, language, _| {
@@ -158,12 +165,13 @@ impl TextSearch {
                     *has_phrase = *has_phrase || phrase.find(folded).is_some();
                 }
             }
-            if self.exact_terms.is_empty() {
+            if self.exact_terms.is_empty() && !self.unindexed_languages.contains(&language) {
                 return Ok(());
             }
             tokenizer.visit_terms(text, language, environment, &mut |term| {
                 has_term |= self.exact_terms.contains(&(term.into(), false));
-                has_excluded_term |= self.exact_terms.contains(&(term.into(), true));
+                has_excluded_term |=
+                    self.exact_terms.contains(&(term.into(), true)) || self.excluded_terms.contains(term);
                 Ok(())
             })
         })?;

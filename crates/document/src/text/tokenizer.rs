@@ -77,6 +77,7 @@ fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
 #[derive(Default)]
 pub(super) struct Tokenizer {
     sensitivity: Sensitivity,
+    keeps_stop_words: bool,
     lowercase: String,
     folded: String,
     ascii_lowercase: Vec<u8>,
@@ -85,6 +86,11 @@ pub(super) struct Tokenizer {
 impl Tokenizer {
     pub fn new(sensitivity: Sensitivity) -> Self {
         Self { sensitivity, ..Self::default() }
+    }
+
+    /// For the comparison of a document with a query, whose language can have other stop words.
+    pub fn keep_stop_words(self) -> Self {
+        Self { keeps_stop_words: true, ..self }
     }
 
     /// Returns `text` without the distinctions that the comparison ignores.
@@ -115,7 +121,7 @@ impl Tokenizer {
         Ok(text.as_bytes())
     }
 
-    /// Visits the term of each word that is no stop word.
+    /// Visits the term of each word that is no stop word, or with `keeps_stop_words` of each word.
     pub fn visit_terms(
         &mut self,
         text: &str,
@@ -131,7 +137,7 @@ impl Tokenizer {
             charge_folding(word, environment)?;
             self.lowercase.clear();
             append_lowercase(&mut self.lowercase, word, language);
-            if language.is_stop_word(&self.lowercase) {
+            if !self.keeps_stop_words && language.is_stop_word(&self.lowercase) {
                 continue;
             }
             environment.charge_work(500)?;
