@@ -5,7 +5,7 @@ use super::operator::{BINARY, Call, Operator, Signature, UNARY, propagate_null};
 use crate::ValueSet;
 use crate::filter::{try_all, try_any};
 use crate::sorter::ElementOrder;
-use crate::{ArrayWriter, CowValue, Document, OwnedValue, Result, Value};
+use crate::{ArrayWriter, CowValue, Document, Element, OwnedValue, Result, Value};
 
 const SELECTION: Signature = Signature::Named(&["input", "n"], 2);
 
@@ -104,18 +104,29 @@ fn find_element(call: &Call<'_>) -> Result<OwnedValue> {
     Ok((-1).into())
 }
 
-fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
-    propagate_null!(call, [0, 1]);
+/// Returns the elements that `$slice` selects, or `None` if its result is null.
+#[inline(always)]
+pub(super) fn iter_slice<'a>(call: &Call<'a>) -> Result<Option<impl Iterator<Item = Element<'a>> + use<'a>>> {
+    if call.get(0).is_nullish() || call.get(1).is_nullish() {
+        return Ok(None);
+    }
     let (array, position) = (call.get_array(0, 28724)?, call.get_int32(1, 28725, 28726)?);
     let (mut start, mut count) = (position.min(0), position.abs());
-    if call.get_optional(2).is_some() {
-        propagate_null!(call, [2]);
+    if let Some(operand) = call.get_optional(2) {
+        if operand.is_nullish() {
+            return Ok(None);
+        }
         (start, count) = (position, call.get_int32(2, 28727, 28728)?);
         call.check_operand(count > 0, 2, 28729, "positive")?;
     }
     let start = if start < 0 { (start + call.count_elements(array)? as i64).max(0) } else { start };
+    Ok(Some(call.iter_elements_from(array, start as usize)?.take(count as usize)))
+}
+
+fn slice_elements(call: &Call<'_>) -> Result<OwnedValue> {
+    let Some(selected) = iter_slice(call)? else { return Ok(CowValue::NULL) };
     let mut elements = ArrayWriter::default();
-    for element in call.iter_elements_from(array, start as usize)?.take(count as usize) {
+    for element in selected {
         call.scope.environment.check_memory(elements.get_size_bytes() + element.bytes.len() + 8)?;
         call.scope.environment.charge_work(10 + element.bytes.len() / 8)?;
         elements.push_element(element);

@@ -4,12 +4,13 @@ use std::cmp::Ordering;
 
 use dec::{Decimal128, Rounding};
 
+use super::arrays::iter_slice;
 use super::decimal_functions::apply_decimal_function;
 use super::operator::{BINARY, Call, Operator, Signature, UNARY, VARIADIC, propagate_null};
 use crate::accumulator::{AccumulatorState, Function};
 use crate::arithmetic::{Arithmetic, Summation};
 use crate::percentile::check_method;
-use crate::{CowValue, OwnedValue, Result, Value, decimal};
+use crate::{CowValue, Element, OwnedValue, Result, Value, decimal};
 
 const TYPE_MISMATCH: i32 = 14;
 const NOT_A_NUMBER: i32 = 28765;
@@ -75,17 +76,42 @@ pub(super) fn accumulate_operands(call: &Call<'_>) -> Result<OwnedValue> {
     }
 }
 
+/// `$sum` and `$avg` of a `$slice`, without building that array, as a moving sum or average would for each element. They have the
+/// operands of `$slice`, and so its name in their errors.
+static SLICE_ACCUMULATORS: [Operator; 2] = [
+    Operator::new("$slice", Signature::ArrayAccess(2, 3), |call| Ok(sum_slice(call)?.get_total().into())),
+    Operator::new("$slice", Signature::ArrayAccess(2, 3), |call| Ok(sum_slice(call)?.get_mean().into())),
+];
+
+/// Returns an operator that equals `outer` applied to the result of `inner`, and takes the operands of `inner`.
+pub(super) fn fuse_operators(outer: &Operator, inner: &Operator) -> Option<&'static Operator> {
+    let is_fused = SLICE_ACCUMULATORS.iter().any(|fused| std::ptr::eq(fused, inner));
+    match (outer.name, inner.name, is_fused) {
+        ("$sum", "$slice", false) => Some(&SLICE_ACCUMULATORS[0]),
+        ("$avg", "$slice", false) => Some(&SLICE_ACCUMULATORS[1]),
+        _ => None,
+    }
+}
+
+fn sum_slice(call: &Call<'_>) -> Result<Summation> {
+    iter_slice(call)?.map_or(Ok(Summation::default()), |elements| sum_values(call, elements.map(Element::get_value)))
+}
+
 /// Like `accumulate_operands`, but faster for the short arrays that the body of a loop often sums.
 fn sum_operands(call: &Call<'_>) -> Result<Summation> {
-    let (environment, mut sum) = (call.scope.environment, Summation::default());
-    let mut add_value = |value| {
-        sum.add_value(value);
-        environment.charge_work(if matches!(value, Value::Decimal(_)) { 1000 } else { 10 })
-    };
     match (call.values.len(), call.get(0)) {
-        (1, Value::Array(array)) => array.iter_values().try_for_each(&mut add_value),
-        _ => call.iter_values().try_for_each(&mut add_value),
-    }?;
+        (1, Value::Array(array)) => sum_values(call, array.iter_values()),
+        _ => sum_values(call, call.iter_values()),
+    }
+}
+
+#[inline(always)]
+fn sum_values<'v>(call: &Call<'_>, values: impl Iterator<Item = Value<'v>>) -> Result<Summation> {
+    let (environment, mut sum) = (call.scope.environment, Summation::default());
+    for value in values {
+        sum.add_value(value);
+        environment.charge_work(if matches!(value, Value::Decimal(_)) { 1000 } else { 10 })?;
+    }
     environment.charge_work(if sum.has_decimal() { 3000 } else { 0 }).map(|()| sum)
 }
 

@@ -1,6 +1,7 @@
 //! Parses aggregation expressions and variable definitions.
 
 use super::Node;
+use super::numbers::fuse_operators;
 use super::operator::{Operator, Signature};
 use crate::path::{split_path, validate_field_path};
 use crate::{Comparison, CowValue, Document, Result, Scope, Value, Variable, to_text};
@@ -259,7 +260,7 @@ impl<'a> Node<'a> {
             operands.collect::<Result<Vec<_>>>()
         };
         let has_names = operand.as_document().is_some_and(|document| !document.starts_with_operator());
-        let operands = match operator.signature {
+        let mut operands = match operator.signature {
             Signature::Positional(minimum, maximum) | Signature::ArrayAccess(minimum, maximum) => {
                 Self::parse_positional(name, operand, (minimum, maximum), scope)?
             }
@@ -270,6 +271,11 @@ impl<'a> Node<'a> {
             Signature::DatePart if has_names => parse_named(&["date", "timezone"], 1)?,
             Signature::DatePart => Self::parse_positional(name, operand, (1, 1), scope)?,
         };
+        if let [Self::Call(inner, inner_operands)] = &mut operands[..]
+            && let Some(fused) = fuse_operators(operator, inner)
+        {
+            return Ok(Self::Call(fused, std::mem::take(inner_operands)));
+        }
         Ok(Self::Call(operator, operands))
     }
 }
