@@ -26,6 +26,7 @@ mod size_estimate;
 
 use crate::codec::{append_record, decode_record, decode_record_prefix, describe_truncation};
 use crate::error::{Result, StorageError};
+use crate::scan_merge::ScanMerge;
 use crate::shard_directory::{ObsoletePath, ShardDirectory};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
@@ -139,8 +140,10 @@ impl ImageShard {
             Ok(visit(keyspace, &descriptor)?.is_break().then_some(keyspace))
         };
         let (reader, mut result) = (self.directory.resources.get_reader(ReadMode::Blocking), Ok(None));
-        let _ = reader.scan(self.keyspace_table.get_runs(), range, &mut |key, descriptor| {
-            result = visit_row(key, descriptor);
+        let mut merge = ScanMerge::new(reader, range);
+        merge.add_runs(self.keyspace_table.get_runs())?;
+        let _ = merge.visit_rows(|cursor| {
+            result = cursor.share_row().map_or(Ok(None), |(key, descriptor)| visit_row(key, descriptor));
             if matches!(result, Ok(None)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result

@@ -46,9 +46,7 @@ impl Layer {
         Ok(match self {
             Self::Appended(view) => open_rows(view.get_rows(reader.mode)?),
             Self::Rows(rows) => open_rows(rows),
-            Self::Staged(run) => {
-                RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Staged)
-            }
+            Self::Staged(run) => RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Run),
         })
     }
 }
@@ -63,10 +61,10 @@ pub(crate) fn open_merge_inputs<'a>(layers: &'a [Layer], start: &[u8]) -> Result
     layers.iter().map(open_input).collect()
 }
 
-/// A row of one layer that lies in the range of a scan.
+/// A row of one layer or run that lies in the range of a scan.
 pub(crate) enum LayerCursor<'a> {
     Rows(&'a Row, RowCursor<'a>),
-    Staged(RunCursor<'a>),
+    Run(RunCursor<'a>),
 }
 
 impl LayerCursor<'_> {
@@ -74,7 +72,16 @@ impl LayerCursor<'_> {
     pub fn get_key(&self) -> &[u8] {
         match self {
             Self::Rows(row, _) => row.get_key(),
-            Self::Staged(cursor) => cursor.get_key(),
+            Self::Run(cursor) => cursor.get_key(),
+        }
+    }
+
+    /// Returns `None` for a tombstone.
+    #[inline]
+    pub fn get_value(&self) -> Option<&[u8]> {
+        match self {
+            Self::Rows(row, _) => row.get_value(),
+            Self::Run(cursor) => cursor.get_value(),
         }
     }
 
@@ -83,7 +90,7 @@ impl LayerCursor<'_> {
     pub fn share_row(&self) -> Option<(Bytes, Bytes)> {
         match self {
             Self::Rows(row, _) => row.share_value().map(|value| (row.share_key(), value)),
-            Self::Staged(cursor) => cursor.share_row(),
+            Self::Run(cursor) => cursor.share_row(),
         }
     }
 
@@ -92,7 +99,7 @@ impl LayerCursor<'_> {
     pub fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
         match self {
             Self::Rows(row, cursor) => Ok(cursor.next().map(|next_row| *row = next_row).is_some()),
-            Self::Staged(cursor) => cursor.advance(reader, range),
+            Self::Run(cursor) => cursor.advance(reader, range),
         }
     }
 }

@@ -64,6 +64,9 @@ pub struct ExcerptRequest<'a> {
     pub is_sufficient: &'a dyn Fn(&[u8]) -> bool,
 }
 
+/// Receives a key and its value.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) + 'a;
+
 /// A compressed, checksummed part of a keyspace.
 pub struct ExportChunk {
     pub data: Bytes,
@@ -88,6 +91,13 @@ pub trait Snapshot: Send + Sync {
 
     /// Appends to `rows`. Fewer than `range.limit` rows means that the range is exhausted.
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError>;
+
+    /// Like `scan`, but lends the rows, which is faster for many small ones, and adds none to a working set. It can fail after
+    /// it has visited some.
+    fn visit_rows(&self, range: ScanRange<'_>, mode: ReadMode, visit: &mut RowVisitor<'_>) -> Result<(), ReadError> {
+        let mut rows = Vec::new();
+        self.scan(range, mode, &mut rows).map(|()| rows.iter().for_each(|(key, value)| visit(key, value)))
+    }
 
     /// Estimates the uncompressed bytes of the live keys and values.
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError>;

@@ -18,6 +18,7 @@ use crate::image::ImageShard;
 use crate::image::lazy_image::LazyImage;
 use crate::resources::Sizes;
 use crate::row_map::Row;
+use crate::scan_merge::ScanMerge;
 use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
 use crate::table::merge::{MergeInput, MergeOutput, visit_merged_rows};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
@@ -217,11 +218,11 @@ impl StagedParts {
     pub fn load(stored: &Arc<ImageShard>) -> Result<Self> {
         let range = ScanRange { start: &[], end: &[0xff; 17], is_reverse: false, limit: usize::MAX };
         let mut rows = Vec::new();
-        let _ =
-            LazyImage::new(stored.clone(), STAGING_KEYSPACE).scan(range, ReadMode::Blocking, &mut |key, value| {
-                rows.push((key, value));
-                ControlFlow::Continue(())
-            })?;
+        let image = LazyImage::new(stored.clone(), STAGING_KEYSPACE);
+        let _ = image.scan(&mut ScanMerge::new(image.resources.get_reader(ReadMode::Blocking), range), |cursor| {
+            rows.extend(cursor.share_row());
+            ControlFlow::Continue(())
+        })?;
         let mut staged = Self::default();
         for (mut key, mut value) in rows {
             let read_number = |bytes: &mut Bytes| bytes.try_get_u64().map_err(|_| describe_truncation());

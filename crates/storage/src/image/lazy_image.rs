@@ -3,11 +3,12 @@
 use super::ImageShard;
 use super::keyspace::Image;
 use crate::error::Result;
+use crate::layer::LayerCursor;
 use crate::resources::Resources;
+use crate::scan_merge::ScanMerge;
 use crate::table::merge::MergeInput;
-use crate::table::reader::RowVisitor;
 use crate::table::{TableSource, find_table};
-use crate::{KeyspaceId, ReadMode, ScanRange};
+use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::atomic::Ordering;
@@ -77,9 +78,15 @@ impl LazyImage {
             .inspect_err(|_| prefetch_tables(image, key..=key, false))
     }
 
-    pub fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
-        let image = self.load_image(mode)?;
-        let result = self.resources.get_reader(mode).scan(image.get_runs(), range, visit);
+    /// Adds the stored rows below those of `merge`, and runs it.
+    #[inline]
+    pub fn scan<'a>(
+        &'a self,
+        merge: &mut ScanMerge<'a>,
+        visit: impl FnMut(&LayerCursor<'a>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        let (image, range) = (self.load_image(merge.reader.mode)?, merge.range);
+        let result = merge.add_runs(image.get_runs()).and_then(|()| merge.visit_rows(visit));
         result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
     }
 

@@ -1,26 +1,14 @@
-//! Point reads and scans over runs, through the block cache. Runs are always given newest first.
+//! Point reads of runs, and cursors over them, through the block cache. Runs are always given newest first.
 
 use super::block::Block;
 use super::cache::{BlockCache, BlockReference, DecodeBudget};
 use super::{IndexEntry, Table, filter, find_table};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
-use smallvec::SmallVec;
 use std::borrow::Cow;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
-
-/// Receives a key and its value, and decides whether the scan continues.
-pub(crate) type RowVisitor<'a> = &'a mut dyn FnMut(Bytes, Bytes) -> ControlFlow<()>;
-
-/// Returns how many deleted rows a scan may skip before it fails with `WouldBlock`.
-pub(crate) fn get_max_skipped_rows(mode: ReadMode) -> usize {
-    match mode {
-        ReadMode::NonBlocking => 4096,
-        ReadMode::Blocking => usize::MAX,
-    }
-}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a> {
@@ -60,42 +48,6 @@ impl Reader<'_> {
         Ok(None)
     }
 
-    /// Visits the live rows of `range` until `visit` breaks. Reads no block beyond the last row that it visits.
-    pub fn scan<'t>(
-        self,
-        runs: impl IntoIterator<Item = &'t [Table]>,
-        range: ScanRange<'_>,
-        visit: RowVisitor<'_>,
-    ) -> Result<ControlFlow<()>> {
-        let mut cursors = SmallVec::<[RunCursor<'t>; 6]>::new();
-        for run in runs {
-            if let Some(cursor) = RunCursor::open(self, run, &range)? {
-                cursors.push(cursor);
-            }
-        }
-        let mut remaining_skip_count = get_max_skipped_rows(self.mode);
-        loop {
-            let compare_cursors =
-                |left: &usize, right: &usize| range.compare_keys(cursors[*left].get_key(), cursors[*right].get_key());
-            let Some(newest_index) = (0..cursors.len()).min_by(compare_cursors) else {
-                return Ok(ControlFlow::Continue(()));
-            };
-            if let Some((key, value)) = cursors[newest_index].share_row() {
-                if visit(key, value).is_break() {
-                    return Ok(ControlFlow::Break(()));
-                }
-            } else {
-                remaining_skip_count = remaining_skip_count.checked_sub(1).ok_or(StorageError::WouldBlock)?;
-            }
-            for index in (newest_index..cursors.len()).rev() {
-                let is_consumed = index == newest_index || cursors[index].get_key() == cursors[newest_index].get_key();
-                if is_consumed && !cursors[index].advance(self, &range)? {
-                    cursors.remove(index);
-                }
-            }
-        }
-    }
-
     fn get_block(self, table: &Table, entry: IndexEntry<'_>, budget: &mut DecodeBudget) -> Result<Arc<Block>> {
         self.cache.get_block(table, entry.stored_range, entry.raw_bytes, self.mode, budget)
     }
@@ -105,13 +57,20 @@ struct BlockPosition<'t> {
     block: BlockReference<'t>,
     row_index: usize,
     remaining_rows: Range<usize>,
+    /// Otherwise all `remaining_rows` are in the range, and need no comparison with its end.
+    has_range_end: bool,
 }
 
 impl<'t> BlockPosition<'t> {
     fn find_first_row(block: BlockReference<'t>, range: &ScanRange<'_>) -> Option<Self> {
         let mut remaining_rows = find_scanned_rows(&block, range, 0);
         let row_index = range.take_next(&mut remaining_rows)?;
-        (!range.ends_before(block.get_key(row_index))).then_some(Self { block, row_index, remaining_rows })
+        if range.ends_before(block.get_key(row_index)) {
+            return None;
+        }
+        let has_range_end =
+            range.ends_before(block.get_key(if range.is_reverse { 0 } else { block.get_row_count() - 1 }));
+        Some(Self { block, row_index, remaining_rows, has_range_end })
     }
 }
 
@@ -182,15 +141,23 @@ impl<'t> RunCursor<'t> {
         block.share_value(*row_index).map(|value| (block.share_key(*row_index), value))
     }
 
+    #[inline]
     pub fn get_key(&self) -> &[u8] {
         self.position.block.get_key(self.position.row_index)
     }
 
+    /// Returns `None` for a tombstone.
+    #[inline]
+    pub fn get_value(&self) -> Option<&[u8]> {
+        self.position.block.get_value(self.position.row_index)
+    }
+
     /// Returns `false` if the run has no further row in `range`.
+    #[inline]
     pub fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
         if let Some(row_index) = range.take_next(&mut self.position.remaining_rows) {
             self.position.row_index = row_index;
-            return Ok(!range.ends_before(self.get_key()));
+            return Ok(!self.position.has_range_end || !range.ends_before(self.get_key()));
         }
         Ok(self.blocks.open_next(reader, range)?.map(|position| self.position = position).is_some())
     }

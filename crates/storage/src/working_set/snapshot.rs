@@ -3,7 +3,7 @@
 use super::WorkingSet;
 use super::rows::Version;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
+use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, RowVisitor, ScanRange, Snapshot};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -124,6 +124,10 @@ impl Snapshot for ResidentSnapshot {
             }
         }
         Ok(())
+    }
+
+    fn visit_rows(&self, range: ScanRange<'_>, mode: ReadMode, visit: &mut RowVisitor<'_>) -> Result<(), ReadError> {
+        self.layered.visit_rows(range, mode, visit)
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {

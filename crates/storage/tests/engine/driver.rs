@@ -30,6 +30,17 @@ pub fn read_rows(
     snapshot.scan(range, mode, &mut rows).map(|()| rows)
 }
 
+pub fn copy_borrowed_rows(
+    snapshot: &dyn Snapshot,
+    range: ScanRange<'_>,
+    mode: ReadMode,
+) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+    let mut rows = Vec::new();
+    let copy_row =
+        &mut |key: &[u8], value: &[u8]| rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+    snapshot.visit_rows(range, mode, copy_row).map(|()| rows)
+}
+
 pub fn generate_bytes(random: &mut impl RngCore, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     random.fill_bytes(&mut bytes);

@@ -3,7 +3,7 @@
 //!
 //! `HEARTHDB_SEED_COUNT` sets the number of seeds.
 
-use crate::driver::{ALL_ROWS, collect_chunks, generate_bytes, get_options, get_shard, read_rows};
+use crate::driver::{ALL_ROWS, collect_chunks, copy_borrowed_rows, generate_bytes, get_options, get_shard, read_rows};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobOutput, MemoryFileSystem, ShardId};
 use hearthdb_storage::*;
@@ -221,6 +221,7 @@ impl Simulation {
             }
             let actual = read_in_either_mode(|mode| read_rows(snapshot, range, mode));
             assert!(actual.iter().map(|(key, value)| (key, value)).eq(expected.into_iter().take(limit)), "{range:?}");
+            assert!(read_in_either_mode(|mode| copy_borrowed_rows(snapshot, range, mode)) == actual, "{range:?}");
         }
     }
 
