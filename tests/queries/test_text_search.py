@@ -1,5 +1,6 @@
 """Text indexes in transactions, schemas, moves, backups and dumps, through a stock driver."""
 
+import contextlib
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -49,6 +50,27 @@ def test_search_sees_own_writes_and_conflicts_with_a_new_match(database: Databas
         assert (search_ids(database, "sunny", session), search_ids(database, "sunny")) == ([4], [])
         database.entries.insert_one({"_id": 5, "text": "Snowing"})
         with expect_error(112):
+            session.commit_transaction()
+
+
+@pytest.mark.parametrize(
+    ("limit", "text", "has_conflict"), [(0, "snow x y z", True), (5, "snow x y z", False), (5, "snow", True)]
+)
+def test_search_conflicts_with_the_entries_that_it_has_read(
+    database: Database, limit: int, text: str, has_conflict: bool
+) -> None:
+    """The term has several batches of entries, of which a longer text is the last."""
+    entries = database.entries
+    entries.create_index([("text", "text")])
+    entries.insert_many({"_id": index, "text": "snow x"} for index in range(600))
+    with database.client.start_session() as session:
+        session.start_transaction()
+        assert len(entries.find({"$text": {"$search": "snow"}}, limit=limit, session=session).to_list()) == (
+            limit or 600
+        )
+        database.others.insert_one({}, session=session)
+        entries.insert_one({"_id": -1, "text": text})
+        with expect_error(112) if has_conflict else contextlib.nullcontext():
             session.commit_transaction()
 
 

@@ -57,11 +57,25 @@ pub trait KeyValueAccess {
         self.scan(start, end, reverse, limit, rows)
     }
 
+    /// Like `scan`, but lends the rows to `visit`, which is faster for many index entries. It can fail after it has visited some.
+    fn visit_entries(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        visit: &mut dyn FnMut(&[u8], &[u8]),
+    ) -> Result<(), Interrupt> {
+        let mut rows = Vec::new();
+        self.scan(start, end, reverse, limit, &mut rows)
+            .map(|()| rows.iter().for_each(|(key, value)| visit(key, value)))
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt>;
 
     /// Like `put`, for a row that a limit on written documents must not count.
-    fn put_index_entry(&mut self, key: Bytes, document_key: Bytes) -> Result<(), Interrupt> {
-        self.put(key, document_key)
+    fn put_index_entry(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
+        self.put(key, value)
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Interrupt>;

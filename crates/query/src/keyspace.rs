@@ -35,6 +35,8 @@ pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
 
 const FIRST_BATCH_ROWS: usize = 32;
 const MAX_BATCH_ROWS: usize = 1024;
+/// With keys of `MAX_KEY_BYTES`, this bounds the work and the memory between two accounts to 4 MiB.
+const MAX_BORROWED_ROWS: usize = 256;
 /// Batches stop growing when the next one would have about this size.
 const TARGET_BATCH_BYTES: usize = 1 << 20;
 
@@ -294,6 +296,43 @@ impl<'a> Keyspace<'a> {
             batch_rows = target_rows.clamp(1, MAX_BATCH_ROWS.min(4 * batch_rows));
         }
         Ok(false)
+    }
+
+    /// Lends the next `count` index entries of `range` to `visit`, or `MAX_BORROWED_ROWS` if that is less, and narrows `range` to
+    /// the others. Returns whether there can be any. `visit` cannot use the keyspace, not even to account for its work.
+    #[inline]
+    pub fn visit_entry_batch(
+        &self,
+        range: &mut KeyRange,
+        is_reverse: bool,
+        count: usize,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<bool> {
+        let (start, Some(end)) = (&mut range.start, &mut range.end) else {
+            self.get(&range.start)?.inspect(|value| visit(&range.start, value));
+            return Ok(false);
+        };
+        if truncate_key(start) >= truncate_key(end) {
+            return Ok(false);
+        }
+        let (limit, mut row_count, mut last_key) = (count.clamp(1, MAX_BORROWED_ROWS), 0, None);
+        self.call_access(|access| {
+            access.visit_entries(truncate_key(start), truncate_key(end), is_reverse, limit, &mut |key, value| {
+                row_count += 1;
+                if row_count == limit {
+                    last_key = Some(KeyBuffer::from_slice(key));
+                }
+                visit(key, value)
+            })
+        })?;
+        let Some(mut key) = last_key else { return Ok(false) };
+        if is_reverse {
+            *end = key;
+        } else {
+            key.push(0);
+            *start = key;
+        }
+        Ok(true)
     }
 
     /// Passes the rows of a collection or an index to `visit`, from the key `start` until `budget` is exhausted.

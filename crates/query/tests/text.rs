@@ -26,7 +26,7 @@ fn read_only_the_entries_of_the_terms_and_the_results() {
         ("walking", ranked, 5, 10),
         ("walking topic7", ranked, 5, 167),
         ("topic7 topic8 -topic8", "", 2, 8),
-        ("walking -topic7", ranked, 5, 32),
+        ("walking -topic7", ranked, 5, 17),
         ("walking", "sort: {_id: -1}, limit: 5", 5, 1005),
         ("walking", "sort: {time: -1}, limit: 5", 5, 1010),
         ("\"and rain\"", ranked, 5, 867),
@@ -108,6 +108,22 @@ fn return_each_document_on_one_page_without_a_sort() {
         }
         assert_eq!(ids.len(), 800, "{search}");
     }
+}
+
+#[test]
+fn distinguish_and_order_keys_of_any_length() {
+    let mut database = Database::default();
+    database.run_command("{createIndexes: 'entries', indexes: [{key: {text: 'text'}}]}");
+    let mut ids = Vec::from_iter((0..24).flat_map(|length| ["", "a", "z"].map(|end| "k".repeat(length) + end)));
+    ids.sort();
+    let entries = ids
+        .iter()
+        .enumerate()
+        .map(|(index, id)| doc! { "_id": id, "text": if index % 2 == 0 { "rain walk" } else { "rain fog" } });
+    database.send_command(&doc! { "insert": "entries", "documents": entries.collect::<Vec<_>>() });
+    let filter = doc! { "$text": { "$search": "rain walk -fog" } };
+    let reply = database.run_to_completion(&doc! { "find": "entries", "filter": filter, "projection": { "_id": 1 } });
+    assert_eq!(reply, doc! { "results": Vec::from_iter(ids.iter().step_by(2).map(|id| doc! { "_id": id })) });
 }
 
 #[test]

@@ -84,9 +84,16 @@ impl Planner<'_, '_> {
         {
             plan.order = Order::Sorted;
         } else if !plan.reads_only_results() || has_surplus || is_ranked || !selection.required_fields.is_empty() {
+            if plan.order == Order::Unsorted {
+                candidates.prepare_fetches()?;
+            }
             // A count needs no order. The order of the keys makes reads sequential, but with a limit only the best candidates
             // are known, and pages must not overlap.
             candidates.sort_and_truncate(is_ranked || needed_count < usize::MAX, needed_count)?;
+            // A sort with a limit copies each document that is among the first so far, and dates tend to ascend with the keys.
+            if plan.order == Order::Unsorted && selection.sort.fields[0].is_descending {
+                candidates.reverse_order();
+            }
         }
         scope.environment.retain_memory((size_of::<KeyRange>() + size_of::<f64>()) * candidates.get_count())?;
         let (first_range_index, mut scores) = (plan.ranges.len(), Vec::with_capacity(candidates.get_count()));

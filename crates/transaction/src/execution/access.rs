@@ -6,6 +6,7 @@ use super::{
 };
 use crate::memory::MemoryGrant;
 use crate::state::outcome::{LogPosition, erase_replies};
+use crate::state::read_set::ReadSet;
 use crate::state::view::{LOOKUP_NS, Rows, ScanError, View};
 use crate::state::write_set::{CursorSerial, UndoLog, compute_write_bytes};
 use crate::work_meter::WorkMeter;
@@ -24,6 +25,8 @@ use std::hash::BuildHasher;
 
 /// The estimated cost of a scanned row without its bytes. A written byte costs 1 ns, and a read one a quarter of that.
 const ROW_NS: usize = 250;
+/// That of a row of `visit_entries`.
+const BORROWED_ROW_NS: usize = 50;
 /// A statement that needs more memory runs in a job, where it counts toward the store's total.
 const MAX_INLINE_MEMORY_BYTES: usize = 2 << 20;
 
@@ -255,8 +258,7 @@ impl<'a> Access<'a> {
         serial: Option<CursorSerial>,
         rows: &mut Rows,
     ) -> Result<(), Interrupt> {
-        let (ScanRange { start, end, is_reverse, limit }, mode, first_index) =
-            (range, self.get_read_mode(), rows.len());
+        let (mode, first_index) = (self.get_read_mode(), rows.len());
         let ReadWriteSet { writes, empty_ranges, .. } = self.read_write_set;
         let result = match serial {
             Some(serial) => self.view.scan_cursor_snapshot(writes, serial, range, mode, self.meter, rows),
@@ -267,11 +269,9 @@ impl<'a> Access<'a> {
             ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
         })?;
         let (rows, reads) = (&rows[first_index..], &mut self.read_write_set.reads);
-        match rows.last().filter(|_| rows.len() == limit) {
-            _ if is_planted(PlantedBug::NoRangeCheck) => rows.iter().for_each(|(key, _)| reads.add_key(key)),
-            Some((last_key, _)) if is_reverse => reads.add_range(last_key, end, false),
-            Some((last_key, _)) => reads.add_range(start, last_key, true),
-            None => reads.add_range(start, end, false),
+        match is_planted(PlantedBug::NoRangeCheck) {
+            true => rows.iter().for_each(|(key, _)| reads.add_key(key)),
+            false => record_scan(reads, range, rows.last().filter(|_| rows.len() == range.limit).map(|row| &row.0[..])),
         }
         if self.tracks_scanned_values {
             rows.iter().for_each(|(key, value)| self.record_value_size(key, value));
@@ -339,6 +339,16 @@ impl<'a> Access<'a> {
     }
 }
 
+/// `last_key` is that of the last row, if the scan has reached its limit.
+#[inline]
+fn record_scan(reads: &mut ReadSet, ScanRange { start, end, is_reverse, .. }: ScanRange<'_>, last_key: Option<&[u8]>) {
+    match last_key {
+        Some(last_key) if is_reverse => reads.add_range(last_key, end, false),
+        Some(last_key) => reads.add_range(start, last_key, true),
+        None => reads.add_range(start, end, false),
+    }
+}
+
 impl KeyValueAccess for Access<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
         let result = self.view.get_after(&self.read_write_set.writes, key, self.get_read_mode());
@@ -373,6 +383,34 @@ impl KeyValueAccess for Access<'_> {
         rows: &mut Rows,
     ) -> Result<(), Interrupt> {
         self.scan_rows(ScanRange { start, end, is_reverse, limit }, None, rows)
+    }
+
+    fn visit_entries(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        is_reverse: bool,
+        limit: usize,
+        visit: &mut dyn FnMut(&[u8], &[u8]),
+    ) -> Result<(), Interrupt> {
+        let range = ScanRange { start, end, is_reverse, limit };
+        if self.view.has_unapplied_writes(&self.read_write_set.writes, range) {
+            let mut rows = Rows::new();
+            return self
+                .scan_rows(range, None, &mut rows)
+                .map(|()| rows.iter().for_each(|(key, value)| visit(key, value)));
+        }
+        let (mut row_count, mut last_key) = (0, None);
+        let result = self.view.snapshot.visit_rows(range, self.get_read_mode(), &mut |key, value| {
+            row_count += 1;
+            if row_count == limit {
+                last_key = Some(key.to_vec());
+            }
+            visit(key, value)
+        });
+        result.map_err(|error| self.record_read_error(&error))?;
+        record_scan(&mut self.read_write_set.reads, range, last_key.as_deref());
+        self.charge_work_ns(LOOKUP_NS + (row_count * BORROWED_ROW_NS) as u64)
     }
 
     fn scan_cursor_snapshot(

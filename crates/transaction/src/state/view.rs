@@ -130,6 +130,14 @@ impl View {
         scan.scan_layers(&self.list_layers(writes, Some(serial)), range, rows, None)
     }
 
+    /// Returns whether `writes` or an unapplied commit changes a row of `range`.
+    pub fn has_unapplied_writes(&self, writes: &WriteSet, range: ScanRange<'_>) -> bool {
+        self.list_layers(writes, None)
+            .iter()
+            .filter_map(|layer| layer.0)
+            .any(|writes| writes.overlaps_range(range.start, range.end))
+    }
+
     fn list_layers<'a>(&'a self, writes: &'a WriteSet, serial: Option<CursorSerial>) -> [Layer<'a>; 3] {
         [(Some(writes), serial), (self.large_writes.as_deref(), None), (self.pending_writes.as_deref(), None)]
     }

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
 
-use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::{Result, Scope, TextSearch, measure_key_comparison};
@@ -15,12 +14,15 @@ use crate::text_index::{decode_score, encode_term};
 
 /// A fetch in random order takes about as long as this many in the order of the keys, or as reading this many index entries.
 const RANDOM_FETCH_COST: usize = 6;
+/// More fetches take longer than a worker's thread allows.
+const MAX_INLINE_FETCH_COUNT: usize = 1000;
+/// Only its control bytes are initialized, in less time than one lookup in the index takes.
+const INITIAL_TABLE_CAPACITY: usize = 3000;
 /// Marks a document with an excluded term. A score is positive.
 const EXCLUDED_SCORE: f64 = f64::NEG_INFINITY;
 
 /// With more terms, the best candidates are rarely known before nearly all entries are read.
 const MAX_MERGED_TERM_COUNT: usize = 4;
-/// The first two batches of `Keyspace::visit_rows`.
 const TURN_ENTRY_COUNT: usize = 160;
 
 /// The unread entries of one term.
@@ -34,6 +36,7 @@ struct TermEntries {
 
 #[derive(Clone, Copy)]
 struct Candidate {
+    key_prefix: KeyPrefix,
     /// The document's key is this part of `Candidates::keys`.
     key_start: usize,
     key_end: usize,
@@ -47,6 +50,29 @@ impl Candidate {
     }
 }
 
+/// The first bytes of a document's key, padded with zeros. No key starts with another, so only longer keys can tie.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct KeyPrefix(u128);
+
+impl KeyPrefix {
+    const SIZE_BYTES: usize = size_of::<Self>();
+
+    #[inline(always)]
+    fn new(key: &[u8]) -> Self {
+        let bytes = &key[..key.len().min(Self::SIZE_BYTES)];
+        let padding_bits = 8 * (Self::SIZE_BYTES - bytes.len()) as u32;
+        // Copying to an array would take a call, and then a load that waits for its stores.
+        Self(match bytes.first_chunk().zip(bytes.last_chunk()) {
+            Some((head, tail)) => {
+                u128::from(u64::from_be_bytes(*head)) << 64 | u128::from(u64::from_be_bytes(*tail)) << padding_bits
+            }
+            None => {
+                u128::from(bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))).unbounded_shl(padding_bits)
+            }
+        })
+    }
+}
+
 pub(super) struct Candidates<'a, 'k> {
     keyspace: &'a Keyspace<'k>,
     scope: &'a Scope<'a>,
@@ -57,23 +83,36 @@ pub(super) struct Candidates<'a, 'k> {
 }
 
 /// Finds a candidate's index by its key. Clients choose the keys, so the hash is seeded. The table is never iterated.
-#[derive(Default)]
 struct CandidateTable {
-    indexes: HashTable<(u64, usize)>,
+    indexes: HashTable<usize>,
     hasher: DefaultHashBuilder,
 }
 
 impl CandidateTable {
+    #[inline(always)]
+    fn hash_key(hasher: &DefaultHashBuilder, key: &[u8], prefix: KeyPrefix) -> u64 {
+        if key.len() <= KeyPrefix::SIZE_BYTES { hasher.hash_one(prefix) } else { hasher.hash_one(key) }
+    }
+
     /// Returns the index of the candidate with `key`. If there is none, records `new_index` as that.
-    #[inline]
+    #[inline(always)]
     fn find_index(&mut self, candidates: &Candidates<'_, '_>, key: &[u8], new_index: Option<usize>) -> Option<usize> {
-        let hash = self.hasher.hash_one(key);
-        let has_key =
-            |&(other, index): &(u64, usize)| other == hash && candidates.items[index].get_key(&candidates.keys) == key;
-        match self.indexes.entry(hash, has_key, |entry| entry.0) {
-            Entry::Occupied(entry) => Some(entry.get().1),
-            Entry::Vacant(entry) => new_index.map(|index| entry.insert((hash, index))).and(None),
+        let (Candidates { items, keys, .. }, hasher, prefix) = (candidates, &self.hasher, KeyPrefix::new(key));
+        let has_key = |&index: &usize| {
+            items[index].key_prefix == prefix
+                && (key.len() <= KeyPrefix::SIZE_BYTES || items[index].get_key(keys) == key)
+        };
+        let hash = Self::hash_key(hasher, key, prefix);
+        let found_index = self.indexes.find(hash, has_key).copied();
+        if let (None, Some(index)) = (found_index, new_index) {
+            let rehash = |&index: &usize| Self::hash_key(hasher, items[index].get_key(keys), items[index].key_prefix);
+            self.indexes.insert_unique(hash, index, rehash);
         }
+        found_index
+    }
+
+    fn with_capacity(count: usize) -> Self {
+        Self { indexes: HashTable::with_capacity(count), hasher: DefaultHashBuilder::default() }
     }
 }
 
@@ -94,7 +133,8 @@ impl<'a, 'k> Candidates<'a, 'k> {
             examined_key_count: 0,
             examined_document_count: 0,
         };
-        let table = &mut (search.terms.len() + search.excluded_terms.len() > 1).then(CandidateTable::default);
+        let table = &mut (search.terms.len() + search.excluded_terms.len() > 1)
+            .then(|| CandidateTable::with_capacity(INITIAL_TABLE_CAPACITY));
         let open_term = |term: &str| {
             let range = KeyRange::from_prefix(encode_term(prefix, term, scope)?);
             Ok(TermEntries { term_bytes: range.start.len(), range, max_score: f64::INFINITY })
@@ -131,27 +171,35 @@ impl<'a, 'k> Candidates<'a, 'k> {
         table: &mut Option<CandidateTable>,
         mut visit: impl FnMut(&mut Candidate, usize, f64) -> bool,
     ) -> Result<()> {
-        let (keyspace, environment, mut count) = (self.keyspace, self.scope.environment, 0);
-        let has_more_rows = keyspace.visit_rows(&mut term.range, false, max_count, |key, document_key| {
-            environment.charge_work(30 + document_key.len())?;
-            self.examined_key_count += 1;
-            let new_index = self.items.len();
-            let index = table
-                .as_mut()
-                .and_then(|table| table.find_index(self, &document_key, Some(new_index)))
-                .unwrap_or(new_index);
-            if index == new_index {
-                environment.retain_memory(6 * size_of::<Candidate>() + document_key.len())?;
-                let key_start = self.keys.len();
-                self.keys.extend_from_slice(&document_key);
-                self.items.push(Candidate { key_start, key_end: self.keys.len(), score: 0.0 });
+        let (keyspace, environment) = (self.keyspace, self.scope.environment);
+        let (mut count, initial_entry_count) = (0, self.examined_key_count);
+        while count < max_count && term.max_score > 0.0 {
+            // Batches grow if `visit` counts few entries.
+            let batch_count = (max_count - count).max(self.examined_key_count - initial_entry_count);
+            let (initial_item_count, initial_key_bytes, mut work_ns) = (self.items.len(), self.keys.len(), 0);
+            let has_more_rows =
+                keyspace.visit_entry_batch(&mut term.range, false, batch_count, |key, document_key| {
+                    work_ns += 30 + document_key.len();
+                    self.examined_key_count += 1;
+                    let new_index = self.items.len();
+                    let index = table
+                        .as_mut()
+                        .and_then(|table| table.find_index(self, document_key, Some(new_index)))
+                        .unwrap_or(new_index);
+                    if index == new_index {
+                        let (key_prefix, key_start) = (KeyPrefix::new(document_key), self.keys.len());
+                        self.keys.extend_from_slice(document_key);
+                        self.items.push(Candidate { key_prefix, key_start, key_end: self.keys.len(), score: 0.0 });
+                    }
+                    term.max_score = decode_score(key, term.term_bytes);
+                    count += usize::from(visit(&mut self.items[index], index, term.max_score));
+                })?;
+            let item_bytes = 3 * size_of::<Candidate>() * (self.items.len() - initial_item_count);
+            environment.retain_memory(item_bytes + self.keys.len() - initial_key_bytes)?;
+            environment.charge_work(work_ns)?;
+            if !has_more_rows {
+                term.max_score = 0.0;
             }
-            term.max_score = decode_score(key, term.term_bytes);
-            count += usize::from(visit(&mut self.items[index], index, term.max_score));
-            Ok(count < max_count)
-        })?;
-        if !has_more_rows {
-            term.max_score = 0.0;
         }
         Ok(())
     }
@@ -177,7 +225,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
             if max_unread_score > 0.0 && self.examined_key_count < next_check_count {
                 continue;
             }
-            next_check_count = self.examined_key_count + self.examined_key_count / 4;
+            next_check_count = self.examined_key_count + self.examined_key_count / 2;
             self.scope.environment.charge_work(15 * term_scores.len())?;
             let (mut complete_scores, mut max_incomplete_score) = (Vec::new(), max_unread_score);
             for (candidate, scores) in self.items.iter_mut().zip(&term_scores).filter(|pair| pair.0.score >= 0.0) {
@@ -210,18 +258,32 @@ impl<'a, 'k> Candidates<'a, 'k> {
 
     /// Keeps the first `count` candidates in the order of their keys, or with `is_ranked` of their descending scores.
     pub fn sort_and_truncate(&mut self, is_ranked: bool, count: usize) -> Result<()> {
-        let (keys, environment) = (&self.keys, self.scope.environment);
+        self.sort_first_items(is_ranked, count).map(|()| self.items.truncate(count))
+    }
+
+    /// Like `sort_and_truncate`, but the other candidates follow in any order.
+    fn sort_first_items(&mut self, is_ranked: bool, count: usize) -> Result<()> {
+        let (keys, environment, count) = (&self.keys, self.scope.environment, count.min(self.items.len()));
         let compare = |left: &Candidate, right: &Candidate| {
             let ordering = if is_ranked { right.score.total_cmp(&left.score) } else { Ordering::Equal };
+            let ordering = ordering.then(left.key_prefix.cmp(&right.key_prefix));
             ordering.then_with(|| left.get_key(keys).cmp(right.get_key(keys)))
         };
         let measure_comparison = |candidate: &Candidate| measure_key_comparison(candidate.get_key(keys));
         if count < self.items.len() {
             environment.charge_work(2 * self.items.iter().map(measure_comparison).sum::<usize>())?;
             self.items.select_nth_unstable_by(count, compare);
-            self.items.truncate(count);
         }
-        environment.sort_items(&mut self.items, measure_comparison, compare)
+        environment.sort_items(&mut self.items[..count], measure_comparison, compare)
+    }
+
+    /// Moves the statement to a query thread at once if fetching all candidates needs one, because it starts again there.
+    pub fn prepare_fetches(&self) -> Result<()> {
+        if self.items.len() > MAX_INLINE_FETCH_COUNT { self.scope.environment.begin_blocking_call() } else { Ok(()) }
+    }
+
+    pub fn reverse_order(&mut self) {
+        self.items.reverse();
     }
 
     /// Keeps the first `count` candidates in the order of `plan`, which reads each document once from an index.
@@ -235,7 +297,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
             self.items.truncate(count);
             return Ok(true);
         }
-        let (environment, mut table) = (self.scope.environment, CandidateTable::default());
+        let (environment, mut table) = (self.scope.environment, CandidateTable::with_capacity(self.items.len()));
         for (index, candidate) in self.items.iter().enumerate() {
             environment.charge_work(30 + candidate.get_key(&self.keys).len())?;
             table.find_index(self, candidate.get_key(&self.keys), Some(index));
@@ -244,13 +306,20 @@ impl<'a, 'k> Candidates<'a, 'k> {
         let (mut sorted, mut entry_count) = (Vec::new(), 0);
         while let Some(mut range) = plan.ranges.pop().filter(|_| sorted.len() < count && entry_count < max_entry_count)
         {
-            self.keyspace.visit_rows(&mut range, plan.is_reverse, count, |_, value| {
-                environment.charge_work(30 + value.len())?;
-                entry_count += 1;
-                sorted.extend(table.find_index(self, get_document_key(&value), None).map(|index| self.items[index]));
-                Ok(sorted.len() < count && entry_count < max_entry_count)
-            })?;
+            let mut has_more_rows = true;
+            while has_more_rows && sorted.len() < count && entry_count < max_entry_count {
+                let (batch_count, mut work_ns) = ((count - sorted.len()).max(entry_count), 0);
+                has_more_rows =
+                    self.keyspace.visit_entry_batch(&mut range, plan.is_reverse, batch_count, |_, value| {
+                        (work_ns, entry_count) = (work_ns + 30 + value.len(), entry_count + 1);
+                        sorted.extend(
+                            table.find_index(self, get_document_key(value), None).map(|index| self.items[index]),
+                        );
+                    })?;
+                environment.charge_work(work_ns)?;
+            }
         }
+        sorted.truncate(count);
         self.examined_key_count += entry_count;
         let is_complete = sorted.len() == count;
         if is_complete {
@@ -264,9 +333,9 @@ impl<'a, 'k> Candidates<'a, 'k> {
     pub fn select_best_matches(&mut self, count: usize, is_match: impl Fn(&[u8]) -> Result<bool>) -> Result<()> {
         let (keyspace, mut matches) = (self.keyspace, Vec::new());
         let test_candidate = |key: &[u8]| keyspace.get(key)?.map_or(Ok(false), |document| is_match(&document));
-        self.sort_and_truncate(true, usize::MAX)?;
-        let mut fetch_count = 0usize;
-        while matches.len() < count && fetch_count < self.items.len() {
+        let (mut fetch_count, ranked_count) = (0, (self.items.len() / RANDOM_FETCH_COST).max(16).min(self.items.len()));
+        self.sort_first_items(true, ranked_count)?;
+        while matches.len() < count && fetch_count < ranked_count {
             let expected_count = (count - matches.len()).saturating_mul(fetch_count + 1) / (matches.len() + 1);
             if expected_count > (self.items.len() - fetch_count) / RANDOM_FETCH_COST && fetch_count >= count.min(16) {
                 break;
@@ -278,6 +347,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
         self.examined_document_count = if matches.len() < count { self.items.len() } else { fetch_count };
         if matches.len() < count {
             self.items.drain(..fetch_count);
+            self.prepare_fetches()?;
             self.sort_and_truncate(false, usize::MAX)?;
             for candidate in &self.items {
                 matches.extend(test_candidate(candidate.get_key(&self.keys))?.then_some(*candidate));
