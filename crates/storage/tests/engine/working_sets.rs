@@ -37,8 +37,23 @@ fn generate_key(random: &mut SmallRng) -> Bytes {
     vec![random.random_range(0..3), random.random_range(0..24)].into()
 }
 
+/// The first four bytes of a value identify its write.
+fn build_excerpt(_: &[u8], value: &[u8]) -> Option<Vec<u8>> {
+    Some([b"excerpt", &value[..4]].concat())
+}
+
+fn check_excerpt(snapshot: &dyn Snapshot, rows: &Rows, key: &[u8], accepts_excerpt: bool) {
+    let request = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| accepts_excerpt };
+    let (actual, expected) = (snapshot.get_excerpt(key, request, ReadMode::Blocking).unwrap(), rows.get(key));
+    if actual.as_ref() != expected {
+        let excerpt = expected.filter(|_| accepts_excerpt).and_then(|value| build_excerpt(key, value));
+        assert!(excerpt.is_some() && actual.as_deref() == excerpt.as_deref(), "key={key:?} actual={actual:?}");
+    }
+}
+
 fn check_random_reads(snapshot: &dyn Snapshot, rows: &Rows, random: &mut SmallRng) {
     for _ in 0..3 {
+        check_excerpt(snapshot, rows, &generate_key(random), random.random_bool(0.8));
         let (start, end) = (generate_key(random), generate_key(random));
         assert_eq!(snapshot.get(&start, ReadMode::Blocking).unwrap().as_ref(), rows.get(&start));
         assert_eq!(snapshot.get_in_group(&end, 1, ReadMode::Blocking).unwrap().as_ref(), rows.get(&end));
