@@ -21,7 +21,7 @@ def check_streams(history: History, verdicts: Verdicts) -> None:
                 Promise.STREAMS, has_no_gap, start.request.end_s, "a commit after a read is missing:", start
             )
         check_restore_times(actions["watch"], actions["restore_time"], verdicts)
-        if actions["feed"] and not any(step.values.get("has_removed_region") for step in actions["feed"]):
+        if actions["feed"]:
             check_feed(actions["feed"], acknowledged_count, verdicts)
         lost_steps = (step for step in steps if step.request.code == HISTORY_LOST)
         for step in (step for step in lost_steps if not step.values.get("has_removed_region")):
@@ -61,6 +61,8 @@ def check_feed(reads: list[Step], acknowledged_count: int, verdicts: Verdicts) -
     """A driver's resumption may repeat earlier counts. Each `None` reports one erased commit."""
     previous_count = erased_count = 0
     for read in reads:
+        if "reopened_count" in read.values:
+            previous_count, erased_count = read.values["reopened_count"], 0
         for count in read.values["counts"]:
             if count is None:
                 erased_count += 1

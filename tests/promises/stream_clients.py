@@ -15,6 +15,8 @@ from promises.recorder import connect_client
 MAX_BATCH_COUNT = 20
 # The last read of the feed ends after this time without an event.
 FEED_IDLE_TIMEOUT_S = 10
+# Replaces the token of a feed that the removal of a region has ended.
+ENDED_FEED_TOKEN: Document = {"has_ended": True}
 
 
 def create_stream_database(prefix: str, uris: dict[str, str]) -> None:
@@ -94,6 +96,10 @@ class StreamClient(StepClient):
             if max_batch_count is None:
                 step.values["final_count"] = database.counters.find().next()["count"]
             token = token or database.tokens.find().next()["feed_token"]
+            if token == ENDED_FEED_TOKEN:
+                with database.client.watch() as feed:
+                    token = feed.resume_token
+                    step.values.update(reopened_count=database.counters.find().next()["count"], token=token)
             pipeline = [{"$match": {"ns.db": database.name, "operationType": "update"}}]
             try:
                 with database.client.watch(pipeline, resume_after=token, max_await_time_ms=200) as feed:
@@ -110,7 +116,8 @@ class StreamClient(StepClient):
                         if has_final_count or time.monotonic() > event_time_s + FEED_IDLE_TIMEOUT_S:
                             break
             except OperationFailure as error:
-                step.values["has_removed_region"] = "one of its regions was removed" in str(error)
+                if "one of its regions was removed" in str(error):
+                    step.values.update(has_removed_region=True, token=ENDED_FEED_TOKEN)
                 raise
         return step
 

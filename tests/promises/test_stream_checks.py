@@ -35,6 +35,8 @@ def build_restore(time_ms: int, count: int) -> Step:
         ([build_feed_read(2, [1, 2]), build_feed_read(3, [1, 2, None, 4], final_count=4)], set()),
         ([build_feed_read(2, [1]), build_feed_read(3, [3], final_count=3)], {"FEED"}),
         ([build_feed_read(2, [1, 2, 3]), build_feed_read(3, [1, 3], final_count=3)], {"FEED"}),
+        ([build_feed_read(2, [1]), build_feed_read(3, [5, 6], reopened_count=5, final_count=6)], set()),
+        ([build_feed_read(2, [1]), build_feed_read(3, [7], reopened_count=5, final_count=7)], {"FEED"}),
         ([build_feed_read(2, [1, 2, 1], final_count=2)], {"FEED"}),
         ([build_feed_read(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
         ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(2999, 1)], set()),

@@ -160,7 +160,7 @@ def record_final_state(recording: Recording) -> None:
     def finish_feed() -> bool:
         step = stream_client.read_feed(feed_tokens[-1])
         feed_tokens.append(step.values["token"])
-        return step.request.code == OK or bool(step.values.get("has_removed_region"))
+        return step.request.code == OK
 
     stream_client = StreamClient(recording, clients, "streams")
     feed_reads = (step for step in read_records(recording.directory, Step) if step.action == "feed")
