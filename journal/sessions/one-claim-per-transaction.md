@@ -89,4 +89,4 @@ Only the chosen ones were built.
   stores, and committed on a database of another region after 400 ms. The second front named another database, so it asked only its own
   region. That is the listed known issue. Relaying the verification through the home region would cover this seed, but not a region that is
   split between its two fronts; only refusing every commit of such a front would, and that ends its service for other regions' databases.
-  So it stays open. Fronts now count these commits, and the simulator accepts a split commit only while that counter rises.
+  So it stays open. Fronts now count these commits, and the simulator accepts a split commit only while the counter of the transaction's own front rises.

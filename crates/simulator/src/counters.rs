@@ -31,8 +31,9 @@ impl Counters {
         self.divergence_count.swap(0, Ordering::Relaxed) > 0
     }
 
-    pub fn get_unverified_commit_count(&self) -> u64 {
-        self.unverified_commit_count.load(Ordering::Relaxed)
+    /// Returns the number of commits without a verified claim since the last call.
+    pub fn take_unverified_commit_count(&self) -> u64 {
+        self.unverified_commit_count.swap(0, Ordering::Relaxed)
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = (String, u64)> {

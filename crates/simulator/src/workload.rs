@@ -245,7 +245,9 @@ impl Client {
         self.is_commit_read_only = !operations.iter().any(|operation| matches!(operation, Operation::Append(..)));
         let is_split = simulation.draw_bool(SPLIT_PROBABILITY) && self.divert_statement(self.draw_key()).await;
         let command = doc! {"commitTransaction": 1};
-        let count_unverified_commits = || simulation.get_world().counters.get_unverified_commit_count();
+        // Only the front of the statements verifies their claim.
+        let front = self.driver.get_front();
+        let count_unverified_commits = || simulation.get_world().unverified_commit_counts.get(&front?).copied();
         let previous_count = count_unverified_commits();
         let outcome = self.send_until_decided(&command).await.0;
         if is_split && outcome == Outcome::Committed && count_unverified_commits() > previous_count {

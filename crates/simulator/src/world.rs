@@ -35,7 +35,9 @@ pub struct World {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
-    pub counters: Counters,
+    /// By front, the commits that have proceeded without a verified claim.
+    pub unverified_commit_counts: BTreeMap<NodeIndex, u64>,
+    counters: Counters,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
@@ -56,6 +58,7 @@ impl World {
             node_indexes: layout.nodes.iter().enumerate().map(|(index, node)| (node.get_id(), index)).collect(),
             connections: BTreeMap::new(),
             last_connection_id: 0,
+            unverified_commit_counts: BTreeMap::new(),
             counters,
             layout,
             nodes,
@@ -206,6 +209,9 @@ impl World {
             SimulationEvent::Worker { node, start_count, worker, event } => {
                 self.deliver_event(node, start_count, worker, event);
                 self.check_divergence(node);
+                if let count @ 1.. = self.counters.take_unverified_commit_count() {
+                    *self.unverified_commit_counts.entry(node).or_default() += count;
+                }
             }
             SimulationEvent::Restart(node) => self.start_process(node),
             SimulationEvent::PollTask(task) => return Some(task),
