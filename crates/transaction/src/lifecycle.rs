@@ -324,6 +324,7 @@ impl Database {
         let copy =
             self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
+            previous.discard_staged_events(shard);
             self.handle_copy_replaced(shard, previous);
         }
     }

@@ -198,6 +198,13 @@ impl ServingCopy {
         Ok(())
     }
 
+    /// For a copy that has stopped serving. Its own parts end with its keyspace, but those of the feed have another.
+    pub fn discard_staged_events(&self, shard: &mut Shard<'_>) {
+        if let Some(keyspace) = self.write_priority.get_staged_events().keyspace {
+            shard.propose(|batch| batch.discard_staged(keyspace));
+        }
+    }
+
     /// Does nothing unless `task` has the priority or has reserved reads.
     pub fn release_write_priority(&mut self, shard: &mut Shard<'_>, task: TaskId) {
         self.should_resume |= self.write_priority.reserved_reads.take_if(|(other, _)| *other == task).is_some();
