@@ -77,6 +77,7 @@ impl NodeConfig {
             ("front.max_connections", front.max_connections == 0),
             ("front.max_sessions", front.max_sessions == 0),
             ("front.max_cursors", front.max_cursors == 0),
+            ("front.max_user_feed_reads_per_second", front.max_user_feed_reads_per_second == 0),
             ("front.max_request_memory_bytes", front.max_request_memory_bytes == 0),
             ("front.max_reply_memory_bytes", front.max_reply_memory_bytes == 0),
             ("front.message_timeout_ms", front.message_timeout_ms == 0),
@@ -89,6 +90,8 @@ impl NodeConfig {
             ("limits.cursor_idle_timeout_ms", limits.cursor_idle_timeout_ms == 0),
             ("limits.max_database_version_bytes", limits.max_database_version_bytes == 0),
             ("limits.max_worker_transaction_bytes", limits.max_worker_transaction_bytes == 0),
+            ("limits.feed_retention_seconds", limits.feed_retention_seconds == 0),
+            ("limits.max_shard_feed_bytes", limits.max_shard_feed_bytes == 0),
             ("runtime.max_client_output_bytes", runtime.max_client_output_bytes == 0),
         ] {
             if is_zero {

@@ -21,6 +21,27 @@ has written before recording began is repaired. Capturing always would avoid tha
 The price is erasure: one database's rows are spread over the segments, so a pass scans them all. A second row per commit, by database,
 would avoid the scan and slow the commit path.
 
+## Which databases are recorded
+
+The first version recorded every database of a shard once any feed had opened. So a user who could read one database could add about 6% to
+every tenant's commits in all regions, store up to 1 GiB per shard, and give every database the feed's weaker erasure.
+
+| Option | Why not |
+| --- | --- |
+| Only `root` and `backup` open a feed | An application's own user, with a role on `user_*`, is the usual consumer. |
+| Only a role with a `*` starts recording | `tenant_7_*` is such a role too. |
+| A shard stores the patterns of its consumers' roles, and records only their databases | Chosen. A user's feed then costs what streams on its own databases cost. |
+
+Each pattern expires by itself, so a narrow feed does not prolong a broad one. It ends only after the segment of its last read, which lets
+the existing check of positions report the gap. A token has a hash of the roles: with other roles, a resumption must prove that they were recorded.
+Refusing a 65th pattern would let one user block all others, so similar patterns are merged instead.
+
+Feed reads have no database, so admission control could not count them. A front paces them per user, and a store queues and schedules them per user.
+
+The erasure of a drop or a move still needs a quorum 60 to 120 s later, and the name stays in the notices. Erasing at once would take the last
+events from a consumer that lags by one poll. Erasing without a commit needs a keyspace per database, which is the second option above. A
+notice without a name cannot be filtered by role or partition. Both limits now apply only where a database's own reader has opened a feed.
+
 ## The token
 
 A position per shard is about 30 KB in every event. A strict merge by time needs only one time, but a shard whose clock is ahead must then
@@ -56,4 +77,5 @@ adds only tests of flags.
   values stayed. `compact` now waits for the pass. A drop and a move keep the delay, or most consumers would lose their last events.
 - Segments first expired by the majority's clock. With one replica down and one clock a day behind, a stored time was a day old, and recording
   stopped when the clock recovered. The feed now counts its own time from the leaders' monotonic clocks.
+- A drop during a large commit left its staged events in memory and in the files until the term ended, because they have a keyspace of their own.
 - A full disk first dropped all segments, however small, and ended feeds for no gain.

@@ -243,6 +243,34 @@ def test_deliver_each_commit_across_a_crash_and_new_shards() -> None:
         assert all(list_kinds(events, name) == ["insert"] for name in created_names)
 
 
+def test_confine_the_cost_of_a_feed_to_the_databases_of_its_user() -> None:
+    settings = ["--set", "front.max_user_feed_reads_per_second=20"]
+    with run_cluster(["us-east"], settings) as cluster:
+        own, other, name = cluster.create_database(), cluster.create_database(), generate_name()
+        admin = own.client.admin
+        admin.command("createUser", name, pwd="password", roles=[{"role": "read", "db": own.name}])
+        tenant = cluster.connect_client(front_index=0, username=name, password="password")
+        stream = tenant.watch()
+        for database in (other, own):
+            database.entries.insert_one({})
+        assert [event["ns"]["db"] for event in take_events(stream, 1)] == [own.name]
+
+        # The other database's insert was not recorded, so a user who may read it cannot resume before it.
+        first_token = tenant.watch(batch_size=0).resume_token
+        other.entries.insert_one({})
+        with pytest.raises(OperationFailure, match="no consumer could read the same databases"):
+            other.client.watch(resume_after=first_token)
+
+        def open_feed(client: Client) -> str:
+            stage = {"$changeStream": {"allChangesForCluster": True}}
+            return str(client.admin.command("aggregate", 1, pipeline=[stage], cursor={}, check=False).get("errmsg"))
+
+        with ThreadPoolExecutor(80) as executor:
+            messages = executor.map(open_feed, [tenant] * 80)
+            assert {open_feed(other.client) for _ in range(80)} == {"None"}
+            assert any("exceed max_user_feed_reads_per_second=20" in message for message in messages)
+
+
 def test_erase_and_bound_the_events() -> None:
     settings = ["storage.erasure_deadline_seconds=10", f"limits.max_shard_feed_bytes={2 << 20}"]
     with run_cluster(["us-east"], [argument for setting in settings for argument in ("--set", setting)]) as cluster:

@@ -24,6 +24,8 @@ pub struct FrontOptions {
     /// Transactions that are open, or that ended recently and whose commit may be resent.
     pub max_sessions: usize,
     pub max_cursors: usize,
+    /// Limits the reads of shards by all region feeds of one user who has neither `root` nor `backup`.
+    pub max_user_feed_reads_per_second: u32,
     /// Bounds the requests that are being received, and the large ones in progress, over all connections.
     pub max_request_memory_bytes: usize,
     /// Bounds the large replies that clients have not read.
@@ -70,6 +72,7 @@ impl Default for FrontOptions {
             max_connections: 65_536,
             max_sessions: 1_000_000,
             max_cursors: 1_000_000,
+            max_user_feed_reads_per_second: 4000,
             max_request_memory_bytes: 512 << 20,
             max_reply_memory_bytes: 512 << 20,
             message_timeout_ms: 60_000,

@@ -14,6 +14,7 @@ use crate::connection::reply::ReplyEncoder;
 use crate::connection::wire::MAX_MESSAGE_BYTES;
 use crate::data::change_stream::StreamRequest;
 use crate::data::cursors::CursorTable;
+use crate::data::feed::FeedPacer;
 use crate::data::forwarding::CallOutcome;
 use crate::data::operation::Operation;
 use crate::data::quarantine::Quarantine;
@@ -69,6 +70,7 @@ pub struct SharedState {
     pub(crate) cursor_pool: Arc<FairPool>,
     pub(crate) request_memory: Arc<FairPool>,
     pub(crate) reply_memory: Arc<FairPool>,
+    pub(crate) feed_pacer: FeedPacer,
     pub(crate) quarantine: Quarantine,
     pub(crate) slow_log_limiter: SlowLogLimiter,
     pub(crate) listing_schedule: ListingSchedule,
@@ -91,6 +93,7 @@ impl SharedState {
             cursor_pool: FairPool::new(settings.options.max_cursors, COUNT_SHARE_FACTOR),
             request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
             reply_memory: create_memory_pool(settings.options.max_reply_memory_bytes),
+            feed_pacer: FeedPacer::default(),
             quarantine: Quarantine::default(),
             slow_log_limiter: SlowLogLimiter::default(),
             listing_schedule: ListingSchedule::default(),
@@ -274,6 +277,7 @@ impl FrontWorker {
             self.close_connection(context, id, reason);
         }
         self.shared.quarantine.sweep_suspects(now);
+        self.shared.feed_pacer.sweep_users(now);
         self.cancel_abandoned_operations();
         self.refresh_slow_routes();
         self.sessions.sweep_sessions(now);

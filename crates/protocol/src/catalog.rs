@@ -6,7 +6,9 @@ mod users;
 
 pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
-pub use users::{Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId, find_role};
+pub use users::{
+    Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId, covers_pattern, find_role,
+};
 
 use crate::archive::RegionArchive;
 use crate::data::{Home, TransactionId};

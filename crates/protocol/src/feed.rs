@@ -1,6 +1,6 @@
 //! Reads of one data shard's part of the region feed.
 
-use crate::catalog::RoleGrant;
+use crate::catalog::{RoleGrant, UserId};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -18,12 +18,12 @@ impl FeedPosition {
     }
 }
 
-/// Where a read starts. The first two make the shard record if it does not yet.
+/// Where a read starts. Each read subscribes to its databases, but only the first two make an idle shard record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedStart {
     /// After all applied commits.
     Now,
-    /// Fails unless the shard has recorded every commit from this position on.
+    /// Fails unless the shard has recorded every commit of the readable databases from this position on.
     Complete(FeedPosition),
     /// The shard was recording when the consumer obtained this position, which can precede the start of recording.
     Continued(FeedPosition),
@@ -40,6 +40,7 @@ pub enum FeedRequest {
 pub struct FeedRead {
     /// The consumer's `aggregate`.
     pub command: Bytes,
+    pub user: UserId,
     pub roles: Vec<RoleGrant>,
     /// `None` if the consumer reads all regions.
     pub region: Option<RegionId>,
@@ -59,7 +60,8 @@ pub enum FeedResponse {
     },
     /// The read may succeed later.
     Unavailable,
-    Subscribed(bool),
+    /// The patterns of the databases that the shard records.
+    Subscribed(Vec<String>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

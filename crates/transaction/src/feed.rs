@@ -1,14 +1,16 @@
 //! A shard's part of the region feed: the events of all its databases, in commit order.
 //!
-//! While the shard records, a statement captures `events` beside its writes, and the commit's own log entry appends them
+//! While one of the `subscriptions` covers its database, a statement captures `events` beside its writes, and the commit's own log entry appends them
 //! to the `stored` segments. So they replicate and fail over with the commit. The `recorder` writes and expires them, the
 //! `reader` serves a batch without keeping state, and the `eraser` removes the events of a dropped, moved or compacted
 //! database.
 //!
 //! # Invariants
-//! - From `complete_time` on, each commit that has an event, and each change of a serving copy, has one record.
+//! - From a subscription's `complete_time` on, each commit of its databases that has an event, and each change of their
+//!   serving copies, has one record.
 //! - A record's key is its time, which is at least every watermark that a read has reported before.
-//! - A read fails if its position precedes `retained_time`. A pause of recording moves that past every position.
+//! - A read fails if its position precedes `retained_time`. A subscription ends only once that has passed the positions of
+//!   its consumers.
 
 mod eraser;
 mod events;
@@ -16,6 +18,7 @@ mod reader;
 mod recorder;
 mod server;
 mod stored;
+mod subscriptions;
 
 pub(crate) use events::FeedEvents;
 pub(crate) use recorder::{FeedRecorder, StagedEvents};

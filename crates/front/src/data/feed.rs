@@ -7,7 +7,10 @@
 //! - The credential is checked before each round and before the reply.
 
 mod cursor;
+mod pacer;
 mod token;
+
+pub(crate) use pacer::FeedPacer;
 
 use super::change_stream::{
     NO_HOME, build_resumable_failure, build_stream_failure, check_stream_command, check_stream_request,
@@ -27,7 +30,7 @@ use bytes::Bytes;
 use cursor::{FeedCursor, FeedEvent, FeedOrigin, PlannedRead, build_lost_history_error};
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_document::{CommandError, Document, ErrorCode, IndexName, Value, Writer};
-use hearthdb_protocol::catalog::{Role, Route, User};
+use hearthdb_protocol::catalog::{Role, RoleGrant, Route, User};
 use hearthdb_protocol::data::CursorPosition;
 use hearthdb_protocol::feed::{FeedRead, FeedRequest, FeedResponse};
 use hearthdb_protocol::message::{Request, Response};
@@ -37,13 +40,14 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use token::{FeedScope, FeedToken};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A feed's cursors and replies count toward the shares of this id, which no database has.
 const FEED_ACCOUNT_DATABASE: DatabaseId = DatabaseId(0);
 /// Every read of every shard sends the command again.
 const MAX_COMMAND_BYTES: usize = 64 << 10;
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The credential of a waiting request is checked at least this often.
+/// The credential of a request that waits for events is checked at least this often.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// What the cursor of a feed keeps between its batches.
@@ -89,7 +93,7 @@ pub fn open_feed(
 ) -> Result<(), Failure> {
     check_stream_command(&request, body.as_bytes(), MAX_COMMAND_BYTES)?;
     let options = hearthdb_query::parse_feed_options(body.as_bytes(), database).map_err(build_stream_failure)?;
-    if !user.roles.iter().any(|grant| grant.role >= Role::Read || grant.role == Role::Backup) {
+    if user.roles.iter().all(|grant| grant.find_readable_pattern().is_none()) {
         let message = format!("not authorized to open a feed: user '{}' has the role read on no database", user.name);
         return Err(Failure::new(ErrorCode::Unauthorized, message));
     }
@@ -151,6 +155,12 @@ fn update_shards(worker: &FrontWorker, cursor: &mut FeedCursor) -> Result<Option
     Ok(incomplete_region)
 }
 
+/// The result does not depend on the order of the roles.
+fn hash_readable_patterns(user: &User) -> u32 {
+    let patterns = user.roles.iter().filter_map(RoleGrant::find_readable_pattern);
+    patterns.map(|pattern| xxh3_64(pattern.as_bytes()) as u32).fold(0, u32::wrapping_add)
+}
+
 fn append_token(writer: &mut Writer, field_name: &str, digits: &[u8]) {
     let start = writer.begin_document(field_name);
     writer.append("_data", Value::String(digits));
@@ -169,6 +179,7 @@ impl FeedRequestState {
             return Err(build_resumable_failure("the front is shutting down".into()));
         }
         let cursor = &mut *self.state.cursor.lock();
+        cursor.set_role_hash(hash_readable_patterns(&self.user));
         let incomplete_region = update_shards(worker, cursor).map_err(build_stream_failure)?;
         let incomplete_region = incomplete_region.filter(|_| !cursor.is_open());
         if !cursor.is_open() && worker.now + MAP_POLL_INTERVAL >= worker.get_request_deadline(&self.request) {
@@ -203,6 +214,24 @@ impl FeedRequestState {
             }
             Err(failure) => return self.fail_request(worker, context, failure),
         };
+        let rate = worker.shared.settings.options.max_user_feed_reads_per_second;
+        let start_time = match self.user.has_any_role(&[Role::Backup]) {
+            true => Some(worker.now),
+            false => worker.shared.feed_pacer.reserve_reads(worker.now, self.user.id, reads.len() as u32, rate),
+        };
+        match start_time {
+            Some(time) if time <= worker.now => self.send_reads(worker, context, reads),
+            Some(time) => {
+                worker.continuations.await_time(time, |worker, context| self.send_reads(worker, context, reads));
+            }
+            None => {
+                let message = format!("the user's feeds on this front exceed max_user_feed_reads_per_second={rate}");
+                self.fail_request(worker, context, build_resumable_failure(message))
+            }
+        }
+    }
+
+    fn send_reads(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, reads: Vec<PlannedRead>) {
         let (command, user, region) =
             (self.state.command.clone(), self.user.clone(), self.state.cursor.lock().get_region());
         let receivers =
@@ -212,6 +241,7 @@ impl FeedRequestState {
         {
             let read = FeedRead {
                 command: command.clone(),
+                user: user.id,
                 roles: user.roles.clone(),
                 region,
                 start,

@@ -55,11 +55,22 @@ pub struct RoleGrant {
 }
 
 impl RoleGrant {
-    /// Returns whether the grant's pattern matches `pattern`, which is a name, or every name that `pattern` matches.
     fn covers_pattern(&self, pattern: &str) -> bool {
-        self.database_pattern == pattern
-            || self.database_pattern.strip_suffix('*').is_some_and(|prefix| pattern.starts_with(prefix))
+        covers_pattern(&self.database_pattern, pattern)
     }
+
+    /// Returns the pattern of the databases that the grant allows to read, if there are any.
+    pub fn find_readable_pattern(&self) -> Option<&str> {
+        match self.role {
+            Role::Root | Role::Backup => Some("*"),
+            role => (role >= Role::Read).then_some(&self.database_pattern),
+        }
+    }
+}
+
+/// Returns whether `outer_pattern` matches `pattern`, which is a name, or every name that `pattern` matches.
+pub fn covers_pattern(outer_pattern: &str, pattern: &str) -> bool {
+    outer_pattern == pattern || outer_pattern.strip_suffix('*').is_some_and(|prefix| pattern.starts_with(prefix))
 }
 
 /// Returns the highest of the roles from `Read` to `Root` that `grants` give on `database_name`.

@@ -2,11 +2,13 @@
 
 use super::FeedEvents;
 use super::stored::{Erasure, FeedState, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key};
+use super::subscriptions::{SubscriptionTime, Subscriptions};
 use crate::shard::{Shard, ShardState};
 use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, decode_value, encode_value, scan_records};
 use crate::task::{Blocked, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
+use hearthdb_protocol::catalog::RoleGrant;
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
@@ -55,8 +57,7 @@ pub(crate) struct FeedWrites {
     staged: StagedEvents,
     commits_staged_events: bool,
     state: Option<Bytes>,
-    /// Has the time of `record`.
-    erasure: Option<Erasure>,
+    erasure: Option<(CommitTime, Erasure)>,
 }
 
 impl FeedWrites {
@@ -67,7 +68,7 @@ impl FeedWrites {
             None => {}
         }
         self.record.iter().for_each(|(keyspace, time, value)| batch.put(*keyspace, &time.0.to_be_bytes(), value));
-        if let (Some((_, time, _)), Some(erasure)) = (&self.record, &self.erasure) {
+        if let Some((time, erasure)) = &self.erasure {
             batch.put(STATE_KEYSPACE, &build_erasure_key(*time), &encode_value(erasure));
         }
         self.state.iter().for_each(|state| batch.put(STATE_KEYSPACE, STATE_KEY, state));
@@ -95,7 +96,9 @@ impl FeedRecorder {
         (shard.feed.state, shard.feed.latest_record_time) = (Some(state), shard.commit_clock.get_latest_time());
         shard.feed.clock_read_at = context.get_time();
         if should_record {
-            Self::start_recording(context, shard);
+            Self::change_subscriptions(context, shard, |subscriptions, time| {
+                *subscriptions = Subscriptions::build_founding(time.clock_ms)
+            });
         }
         Ok(())
     }
@@ -112,9 +115,13 @@ impl FeedRecorder {
         self.state.as_ref().is_some_and(|state| !state.segments.is_empty())
     }
 
+    pub fn records_database(&self, database_name: &str) -> bool {
+        self.state.as_ref().is_some_and(|state| state.subscriptions.covers_database(database_name))
+    }
+
     /// Returns whether the statements that have produced `events` must run again, because recording has started since.
-    pub fn lacks_events(&self, events: &FeedEvents) -> bool {
-        events.is_incomplete && self.is_recording()
+    pub fn lacks_events(&self, database_name: &str, events: &FeedEvents) -> bool {
+        events.is_incomplete && self.records_database(database_name)
     }
 
     pub fn record_seal(&mut self, database: DatabaseId, source: ShardId) {
@@ -129,7 +136,8 @@ impl FeedRecorder {
         staged: StagedEvents,
         transaction: Option<TransactionId>,
     ) -> FeedWrites {
-        if !shard.state.feed.is_recording() || (events.get_size_bytes() == 0 && !events.is_incomplete) {
+        if !shard.state.feed.records_database(database_name) || (events.get_size_bytes() == 0 && !events.is_incomplete)
+        {
             return FeedWrites { staged, ..FeedWrites::default() };
         }
         let has_attachment =
@@ -164,10 +172,14 @@ impl FeedRecorder {
             (_, Residence::Dropped) => (RecordKind::Dropped, &previous.name),
             (_, Residence::Absent) => (RecordKind::LostCommit, &previous.name),
         };
-        let erasure = current
-            .get_serving_copy()
-            .is_none()
-            .then(|| Erasure { database: database.0, request_time_ms: Some(shard.context.get_expiry_time_ms()) });
+        // The segments can have events of a subscription that has ended.
+        let erasure = current.get_serving_copy().is_none().then(|| {
+            let request_time_ms = Some(shard.context.get_expiry_time_ms());
+            (shard.state.commit_clock.get_latest_time(), Erasure { database: database.0, request_time_ms })
+        });
+        if !shard.state.feed.records_database(database_name) {
+            return FeedWrites { erasure, ..FeedWrites::default() };
+        }
         FeedWrites {
             erasure,
             ..Self::append_record(shard, Record { database, database_name, kind }.encode_record(&[]), None)
@@ -225,11 +237,23 @@ impl FeedRecorder {
         (shard.last_proposal, shard.feed.state_proposal) = (proposal, proposal);
     }
 
-    pub(super) fn start_recording(context: &mut dyn LeaderContext, shard: &mut ShardState) {
-        let unrecorded_time = shard.commit_clock.get_latest_time();
-        let state = shard.feed.state.as_mut().expect("the feed's state is loaded");
-        state.complete_time = if state.is_unused { CommitTime::default() } else { unrecorded_time.get_successor() };
-        Self::add_segment(context, shard);
+    /// Also starts or stops recording.
+    pub(super) fn change_subscriptions(
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        change: impl FnOnce(&mut Subscriptions, SubscriptionTime),
+    ) {
+        let next_time = shard.commit_clock.get_latest_time().get_successor();
+        Self::change_state(context, shard, |state, _, _| {
+            let complete_time = if state.is_unused { CommitTime::default() } else { next_time };
+            change(&mut state.subscriptions, SubscriptionTime { complete_time, clock_ms: state.clock_ms });
+        });
+        let state = shard.feed.get_state();
+        match (state.subscriptions.is_empty(), state.segments.len()) {
+            (false, 0) => Self::add_segment(context, shard),
+            (true, count @ 1..) => Self::drop_segments(context, shard, count),
+            _ => {}
+        }
     }
 
     fn add_segment(context: &mut dyn LeaderContext, shard: &mut ShardState) {
@@ -241,14 +265,14 @@ impl FeedRecorder {
     }
 
     /// Drops the oldest `count` segments. Dropping all of them stops recording.
-    pub(super) fn drop_segments(context: &mut dyn LeaderContext, shard: &mut ShardState, count: usize) {
+    fn drop_segments(context: &mut dyn LeaderContext, shard: &mut ShardState, count: usize) {
         Self::change_state(context, shard, |state, time, batch| {
             for segment in state.segments.drain(..count) {
                 batch.drop_keyspace(segment.keyspace);
                 segment.attachments.iter().for_each(|(_, keyspace)| batch.drop_keyspace(*keyspace));
             }
             // No consumer can have a position in a shard that none has read.
-            let has_no_position = state.is_unused && state.read_time_ms.is_none();
+            let has_no_position = state.is_unused && !state.is_read;
             match state.segments.first() {
                 _ if has_no_position => {}
                 Some(first) => state.retained_time = first.start_time,
@@ -257,23 +281,37 @@ impl FeedRecorder {
         });
     }
 
-    /// Postpones the end of recording.
-    pub(super) fn record_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
-        let (time_ms, precision_ms) =
-            (shard.feed.read_clock_ms(context.get_time()), get_retention_ms(limits) / READ_TIME_DIVISOR);
-        if shard.feed.get_state().read_time_ms.is_none_or(|stored_ms| time_ms - stored_ms > precision_ms) {
-            Self::change_state(context, shard, |state, _, _| state.read_time_ms = Some(time_ms));
+    /// Subscribes to the databases that `roles` allow to read, or postpones the end of those subscriptions.
+    pub(super) fn record_read(
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        limits: &Limits,
+        roles: &[RoleGrant],
+    ) {
+        let min_time_ms = shard.feed.read_clock_ms(context.get_time()) - get_retention_ms(limits) / READ_TIME_DIVISOR;
+        let state = shard.feed.state.as_mut().expect("the feed's state is loaded");
+        let patterns = || roles.iter().filter_map(RoleGrant::find_readable_pattern);
+        let is_first_read = !std::mem::replace(&mut state.is_read, true);
+        if is_first_read || patterns().any(|pattern| state.subscriptions.find_read_time_ms(pattern) < Some(min_time_ms))
+        {
+            Self::change_subscriptions(context, shard, |subscriptions, time| {
+                patterns().for_each(|pattern| subscriptions.record_read(pattern, time))
+            });
         }
     }
 
-    /// Starts a segment, drops the expired ones, or stops recording, whichever is due.
+    /// Starts a segment, drops the expired ones, or ends subscriptions, whichever is due.
     pub(super) fn maintain_segments(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits) {
         let (state, time_ms, retention_ms) =
             (shard.feed.get_state(), shard.feed.read_clock_ms(context.get_time()), get_retention_ms(limits));
         let Some(last) = state.segments.last() else { return };
-        let read_time_ms = state.read_time_ms.unwrap_or(state.segments[0].creation_time_ms);
-        if time_ms - read_time_ms > retention_ms + retention_ms / READ_TIME_DIVISOR {
-            return Self::drop_segments(context, shard, state.segments.len());
+        // The positions of a consumer whose last read precedes the first segment are before `retained_time`.
+        let min_read_time_ms =
+            state.segments[0].creation_time_ms.min(time_ms - retention_ms) - retention_ms / READ_TIME_DIVISOR;
+        if state.subscriptions.has_unread(min_read_time_ms) {
+            return Self::change_subscriptions(context, shard, |subscriptions, _| {
+                subscriptions.remove_unread(min_read_time_ms)
+            });
         }
         let is_disk_full = context.get_write_pressure() == WritePressure::DiskFull;
         let segment_bytes = limits.max_shard_feed_bytes / SEGMENT_DIVISOR;

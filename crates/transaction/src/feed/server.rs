@@ -5,8 +5,9 @@ use super::eraser::Eraser;
 use super::reader::{ReadPlan, build_failure, read_batch};
 use crate::shard::ShardState;
 use crate::task::Blocked;
-use hearthdb_base::{CommitTime, Instant, Job, JobClass, JobId, JobOutput};
+use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::catalog::{RoleGrant, UserId};
 use hearthdb_protocol::feed::{FeedBatch, FeedPosition, FeedRead, FeedRequest, FeedResponse, FeedStart};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -18,10 +19,13 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const SUBSCRIPTION_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A read makes an idle shard store a new ceiling if the watermark is this old.
 const MAX_WATERMARK_LAG_MS: i64 = 1000;
-/// Each holds a command and snapshots. Further reads are refused, and their fronts repeat them.
-const MAX_READ_COUNT: usize = 64;
-/// Reads that run at once leave the other query threads to statements.
-const MAX_JOB_COUNT: usize = 2;
+/// Each holds a command. Further reads are refused, and their fronts repeat them.
+const MAX_WAITING_READ_COUNT: usize = 256;
+const MAX_USER_WAITING_READ_COUNT: usize = 64;
+/// Each holds snapshots and a batch.
+const MAX_JOB_COUNT: usize = 8;
+/// One user's slow pipelines leave jobs to other users.
+const MAX_USER_JOB_COUNT: usize = 2;
 /// A batch ends before the next large commit.
 const MAX_ATTACHMENT_COUNT: usize = 8;
 
@@ -29,10 +33,9 @@ const MAX_ATTACHMENT_COUNT: usize = 8;
 pub(crate) struct FeedServer {
     /// Oldest first. They wait for the state to be loaded or applied, or for a job.
     waiting_reads: Vec<WaitingRead>,
-    running_reads: BTreeMap<JobId, Caller>,
+    running_reads: BTreeMap<JobId, (Caller, UserId)>,
     load_job: Option<JobId>,
     subscription_check: Option<CallId>,
-    is_subscription_checked: bool,
     eraser: Eraser,
     next_maintenance_at: Instant,
 }
@@ -40,7 +43,7 @@ pub(crate) struct FeedServer {
 struct WaitingRead {
     caller: Caller,
     read: Box<FeedRead>,
-    /// It has started recording and stored a ceiling, if it needs those.
+    /// It has subscribed and stored a ceiling, if it needs those.
     is_prepared: bool,
 }
 
@@ -56,16 +59,13 @@ fn build_lost_history_response(context: &dyn LeaderContext, cause: &str) -> Feed
     build_failure(CommandError::new(ErrorCode::ChangeStreamHistoryLost, message))
 }
 
-fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits, start: FeedStart) {
-    if !shard.feed.is_recording() && !matches!(start, FeedStart::Continued(_)) {
-        FeedRecorder::start_recording(context, shard);
-    }
-    if !shard.feed.is_recording() {
+fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits, read: &FeedRead) {
+    if !shard.feed.is_recording() && matches!(read.start, FeedStart::Continued(_)) {
         return;
     }
-    FeedRecorder::record_read(context, shard, limits);
+    FeedRecorder::record_read(context, shard, limits, &read.roles);
     // The first position of a consumer must follow the commits that other shards have acknowledged.
-    let max_lag_ms = if start == FeedStart::Now { 0 } else { MAX_WATERMARK_LAG_MS };
+    let max_lag_ms = if read.start == FeedStart::Now { 0 } else { MAX_WATERMARK_LAG_MS };
     if shard.commit_clock.get_proposed_ceiling().to_unix_ms() + max_lag_ms <= context.get_unix_time_ms()
         && !context.is_log_exhausted()
     {
@@ -81,12 +81,16 @@ fn plan_read(
 ) -> Result<ReadPlan, FeedResponse> {
     let now_ms = context.get_unix_time_ms();
     let (watermark, state) = (shard.commit_clock.get_read_time(now_ms), shard.feed.get_state());
+    let is_complete = |time: CommitTime| {
+        let mut patterns = read.roles.iter().filter_map(RoleGrant::find_readable_pattern);
+        patterns.all(|pattern| state.subscriptions.find_complete_time(pattern).is_some_and(|start| start <= time))
+    };
     let position = match read.start {
         FeedStart::Now => FeedPosition::from_time(watermark),
-        FeedStart::Complete(position) if position.time < state.complete_time => {
+        FeedStart::Complete(position) if !is_complete(position.time) => {
             return Err(build_lost_history_response(
                 context,
-                "did not record its changes then, because it had no consumer",
+                "did not record its changes then, because no consumer could read the same databases",
             ));
         }
         FeedStart::Complete(position) | FeedStart::Continued(position) => position,
@@ -133,10 +137,11 @@ impl FeedServer {
         let is_loaded = self.load_state(context, shard);
         match request {
             FeedRequest::CheckSubscription if is_loaded => {
-                send_response(context, caller, FeedResponse::Subscribed(shard.feed.is_recording()))
+                let patterns = shard.feed.get_state().subscriptions.list_patterns();
+                send_response(context, caller, FeedResponse::Subscribed(patterns))
             }
             FeedRequest::Read(_) if self.list_callers().any(|other| other == caller) => {}
-            FeedRequest::Read(read) if self.waiting_reads.len() < MAX_READ_COUNT => {
+            FeedRequest::Read(read) if self.can_queue_read(read.user) => {
                 self.waiting_reads.push(WaitingRead { caller, read, is_prepared: false });
                 self.advance_reads(context, shard, limits);
             }
@@ -145,7 +150,17 @@ impl FeedServer {
     }
 
     pub fn list_callers(&self) -> impl Iterator<Item = Caller> {
-        self.waiting_reads.iter().map(|read| read.caller).chain(self.running_reads.values().copied())
+        self.waiting_reads.iter().map(|read| read.caller).chain(self.running_reads.values().map(|(caller, _)| *caller))
+    }
+
+    fn can_queue_read(&self, user: UserId) -> bool {
+        self.waiting_reads.len() < MAX_WAITING_READ_COUNT
+            && self.waiting_reads.iter().filter(|waiting| waiting.read.user == user).count()
+                < MAX_USER_WAITING_READ_COUNT
+    }
+
+    fn can_start_job(&self, user: UserId) -> bool {
+        self.running_reads.values().filter(|(_, other)| *other == user).count() < MAX_USER_JOB_COUNT
     }
 
     /// Returns whether the state is loaded. Otherwise a job or the timer tries again.
@@ -165,20 +180,22 @@ impl FeedServer {
             return;
         }
         for waiting in self.waiting_reads.iter_mut().filter(|waiting| !waiting.is_prepared) {
-            prepare_read(context, shard, limits, waiting.read.start);
+            prepare_read(context, shard, limits, &waiting.read);
             waiting.is_prepared = true;
         }
         context.set_timer(self.next_maintenance_at);
         // The snapshots must agree with the state.
         while shard.feed.state_proposal <= shard.applied_proposal
             && self.running_reads.len() < MAX_JOB_COUNT
-            && !self.waiting_reads.is_empty()
+            && let Some(index) = self.waiting_reads.iter().position(|waiting| self.can_start_job(waiting.read.user))
         {
-            let WaitingRead { caller, read, .. } = self.waiting_reads.remove(0);
+            let WaitingRead { caller, read, .. } = self.waiting_reads.remove(index);
+            let user = read.user;
             match plan_read(context, shard, read) {
                 Ok(plan) => {
-                    let job = context.spawn_job(Job::new(JobClass::Query, move || read_batch(&plan)));
-                    self.running_reads.insert(job, caller);
+                    // On all shards together, a user's feeds get the share of the query threads that one database has.
+                    let job = Job::new(JobClass::Query, move || read_batch(&plan)).with_owner(DatabaseId(!user.0));
+                    self.running_reads.insert(context.spawn_job(job), (caller, user));
                 }
                 Err(response) => send_response(context, caller, response),
             }
@@ -203,7 +220,7 @@ impl FeedServer {
         job: JobId,
         output: JobOutput,
     ) {
-        if let Some(caller) = self.running_reads.remove(&job) {
+        if let Some((caller, _)) = self.running_reads.remove(&job) {
             send_response(context, caller, *output.downcast().expect("the job of a read returns its response"));
         } else if self.load_job.take_if(|load_job| *load_job == job).is_some() {
             context.set_timer(context.get_time());
@@ -217,7 +234,7 @@ impl FeedServer {
         self.subscription_check == Some(call)
     }
 
-    /// Makes a new shard stop recording if its region has no consumer.
+    /// Makes a new shard record only what its region's consumers read.
     pub fn handle_response(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -225,11 +242,12 @@ impl FeedServer {
         response: Option<Response>,
     ) {
         self.subscription_check = None;
-        let Some(Response::Feed(FeedResponse::Subscribed(is_subscribed))) = response else { return };
-        self.is_subscription_checked = true;
-        let state = shard.feed.get_state();
-        if !is_subscribed && state.read_time_ms.is_none() && shard.feed.is_recording() {
-            FeedRecorder::drop_segments(context, shard, state.segments.len());
+        if let Some(Response::Feed(FeedResponse::Subscribed(patterns))) = response
+            && shard.feed.get_state().subscriptions.is_founding()
+        {
+            FeedRecorder::change_subscriptions(context, shard, |subscriptions, time| {
+                subscriptions.replace_founding(&patterns, time)
+            });
         }
     }
 
@@ -244,8 +262,7 @@ impl FeedServer {
         let now = context.get_time();
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
-            let is_check_due = !self.is_subscription_checked && self.subscription_check.is_none();
-            if is_check_due && shard.feed.get_state().read_time_ms.is_none() {
+            if self.subscription_check.is_none() && shard.feed.get_state().subscriptions.is_founding() {
                 self.subscription_check = context.find_older_shard().map(|older_shard| {
                     let request = Request::Feed(FeedRequest::CheckSubscription);
                     context.start_call(older_shard, request, SUBSCRIPTION_CHECK_TIMEOUT)

@@ -9,6 +9,7 @@
 //!
 //! The numbers in keys are big-endian.
 
+use super::subscriptions::Subscriptions;
 use hearthdb_base::{CommitTime, DatabaseId, ShardId};
 use hearthdb_storage::KeyspaceId;
 use serde::{Deserialize, Serialize};
@@ -22,14 +23,14 @@ pub(super) const ERASURE_PREFIX: u8 = 1;
 pub(super) struct FeedState {
     /// Oldest first. The shard records if there is one, and appends to the last.
     pub segments: Vec<Segment>,
-    /// Every commit with this time or a later one was recorded.
-    pub complete_time: CommitTime,
+    /// Empty exactly if `segments` is.
+    pub subscriptions: Subscriptions,
     /// An earlier position may precede a deleted record, or a pause of recording.
     pub retained_time: CommitTime,
     /// Counts the time for which leaders have run, so no wrong wall clock expires an event. The `_ms` times are its readings.
     pub clock_ms: i64,
-    /// When a consumer last read. It is `None` in a new shard that records without knowing of one.
-    pub read_time_ms: Option<i64>,
+    /// A consumer has read the shard, and so may have a position in it.
+    pub is_read: bool,
     /// No database has ever been on the shard.
     #[serde(skip)]
     pub is_unused: bool,
@@ -123,7 +124,8 @@ mod tests {
         let (keyspace, start_time) = (KeyspaceId(1 << 36), CommitTime(1 << 60));
         let attachments = vec![(start_time, keyspace)];
         let segment = Segment { keyspace, start_time, creation_time_ms: 5, size_bytes: 6, attachments };
-        let state = FeedState { segments: vec![segment], read_time_ms: Some(7), ..FeedState::default() };
+        let subscriptions = Subscriptions::build_founding(7);
+        let state = FeedState { segments: vec![segment], subscriptions, ..FeedState::default() };
         hearthdb_fuzz::run_target(
             [record.encode_record(events.as_bytes()), encode_value(&state).to_vec()],
             |encoded| {

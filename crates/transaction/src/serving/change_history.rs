@@ -99,7 +99,8 @@ impl CommitStamp {
 impl ServingCopy {
     /// Returns whether the statements of `writes` must run again for the feed. A commit whose parts are in the log cannot.
     pub(super) fn must_capture_again(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
-        shard.state.feed.lacks_events(&writes.feed_events) && self.write_priority.get_staged_part_count() == 0
+        shard.state.feed.lacks_events(self.get_name(), &writes.feed_events)
+            && self.write_priority.get_staged_part_count() == 0
     }
 
     /// Returns a time such that every commit that the applied state lacks has this time or a later one.
@@ -126,7 +127,7 @@ impl ServingCopy {
                     false => self.get_applied_view(shard),
                 };
                 let kind = ProgramKind::ReadChanges(request.clone());
-                let mut program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let mut program = build_program(shard, &self.executor, kind, &statement.command, statement.cursor_id);
                 program.schema.max_expiry_time_ms = Some(shard.context.get_expiry_time_ms());
                 progress.timer.operation_time = self.get_read_time(shard, program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };

@@ -217,7 +217,7 @@ impl ServingCopy {
             replay.first_read_indexes.push(replay.read_write_set.reads.iter().len());
             result = Access::new(&self.executor.settings, view, &mut replay.read_write_set, &meter).replay_statements(
                 statement,
-                (now_ms, shard.state.feed.is_recording()),
+                (now_ms, shard.state.feed.records_database(&self.executor.settings.name)),
                 &mut shard.resources.query_cache.borrow_mut(),
             );
             if !matches!(result, Ok(None)) {

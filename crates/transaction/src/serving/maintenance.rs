@@ -78,7 +78,7 @@ impl ServingCopy {
         let view = self.get_newest_view(shard);
         let program = Program {
             schema: self.build_expiry_context(shard),
-            ..build_program(shard, ProgramKind::Maintain(step), &Bytes::new(), 1)
+            ..build_program(shard, &self.executor, ProgramKind::Maintain(step), &Bytes::new(), 1)
         };
         let (output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         // The log can have filled while a job ran the step.

@@ -83,7 +83,8 @@ impl ServingCopy {
             Some(finished) => (finished.view, Some(finished.reservation.pin), finished.output),
             None => {
                 let view = self.get_applied_view(shard);
-                let program = build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id);
+                let program =
+                    build_program(shard, &self.executor, ProgramKind::Command, &statement.command, statement.cursor_id);
                 progress.timer.operation_time = self.get_read_time(shard, program.now_ms);
                 let reserve = || Reservation { pin: self.versions.pin_applied_state(), has_write_priority: false };
                 let output =
@@ -133,7 +134,7 @@ impl ServingCopy {
             Some(finished) => finished.output,
             None => {
                 let kind = ProgramKind::GetMore(Box::new(next_batch.cursor.clone()));
-                let program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let program = build_program(shard, &self.executor, kind, &statement.command, statement.cursor_id);
                 let reserve = || Reservation { pin: next_batch.pin.clone(), has_write_priority: false };
                 self.executor.run_program(shard, &next_batch.view, &program, &mut ReadWriteSet::default(), reserve)?
             }

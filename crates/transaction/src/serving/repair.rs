@@ -94,7 +94,7 @@ impl ServingCopy {
             let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
             Access::new(&self.executor.settings, view, &mut read_write_set, &meter).replay_statements(
                 statements,
-                (now_ms, shard.state.feed.is_recording()),
+                (now_ms, shard.state.feed.records_database(&self.executor.settings.name)),
                 cache,
             )
         } else {
@@ -137,7 +137,7 @@ impl ServingCopy {
             ProgramKind::Encode => std::mem::take(&mut open.read_write_set),
             _ => ReadWriteSet::default(),
         };
-        let program = build_program(shard, kind, &Bytes::new(), 1);
+        let program = build_program(shard, &self.executor, kind, &Bytes::new(), 1);
         let has_write_priority = self.write_priority.get_holder() == Some(task);
         let reservation = Reservation { pin: self.versions.pin_newest_state(), has_write_priority };
         Blocked::Execute(self.executor.create_execution(&view, program, read_write_set, interruption), reservation)

@@ -321,7 +321,7 @@ impl ServingCopy {
         let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
         let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));
         let input = probe.as_ref().unwrap_or(collections);
-        let program = Program { schema, ..build_program(shard, ProgramKind::ApplySchema, input, 1) };
+        let program = Program { schema, ..build_program(shard, &self.executor, ProgramKind::ApplySchema, input, 1) };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         if !output.keeps_writes {
             writes = WriteSet::default();

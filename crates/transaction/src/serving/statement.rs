@@ -40,7 +40,13 @@ pub(super) struct FinishedStatement {
     pub reservation: Reservation,
 }
 
-pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &Bytes, cursor_id: i64) -> Program {
+pub(super) fn build_program(
+    shard: &mut Shard<'_>,
+    executor: &Executor,
+    kind: ProgramKind,
+    command: &Bytes,
+    cursor_id: i64,
+) -> Program {
     let now_ms = shard.context.get_unix_time_ms();
     Program {
         kind,
@@ -51,7 +57,7 @@ pub(super) fn build_program(shard: &mut Shard<'_>, kind: ProgramKind, command: &
         random_seed: shard.context.generate_random(),
         in_transaction: false,
         is_retryable_write: false,
-        captures_feed: shard.state.feed.is_recording(),
+        captures_feed: shard.state.feed.records_database(&executor.settings.name),
         reply_session: None,
         schema: Default::default(),
     }

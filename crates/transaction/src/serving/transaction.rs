@@ -369,7 +369,7 @@ impl ServingCopy {
                 }
                 let cursor = open.cursors.get(&statement.cursor_id).filter(|_| is_get_more);
                 let kind = cursor.map_or(ProgramKind::Command, |cursor| ProgramKind::GetMore(cursor.clone().into()));
-                let program = build_program(shard, kind, &statement.command, statement.cursor_id);
+                let program = build_program(shard, &self.executor, kind, &statement.command, statement.cursor_id);
                 let program = Program { in_transaction: true, ..program };
                 let output = if is_get_more && cursor.is_none() {
                     build_error_output(&build_cursor_not_found_error(statement.cursor_id))

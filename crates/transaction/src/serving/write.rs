@@ -109,7 +109,7 @@ impl ServingCopy {
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
             schema: self.build_expiry_context(shard),
-            ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
+            ..build_program(shard, &self.executor, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         // A command gets a record even if it wrote nothing, so that a delayed duplicate cannot write later. A full disk

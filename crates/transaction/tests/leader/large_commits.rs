@@ -1,5 +1,6 @@
 //! Commits that are validated in steps, and that enter the log in parts.
 
+use crate::feed::open_feed;
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::{Binary, Document, doc, spec::BinarySubtype};
@@ -8,6 +9,7 @@ use hearthdb_protocol::data::{DataOperation, DataResponse, SchemaHint};
 use hearthdb_protocol::lifecycle::LifecycleOperation;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::{Caller, WritePressure};
+use hearthdb_storage::{KeyspaceId, WriteBatch};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
@@ -126,6 +128,26 @@ fn stop_staging_for_a_dropped_database() {
     shard.send_lifecycle(LifecycleOperation::Drop);
     shard.run_until_idle();
     assert!(matches!(shard.get_response(caller), Some(DataResponse::NotHere)));
+}
+
+#[test]
+fn discard_the_staged_feed_events_of_a_dropped_database() {
+    let shard = &mut create_large_database();
+    open_feed(shard, "*");
+    let initial_bytes = shard.context.applied_bytes;
+    let (caller, _) = start_large_commit(shard, false);
+    // The events follow the database's own 3.3 MB.
+    while shard.context.applied_bytes - initial_bytes < 4 << 20 {
+        shard.apply_proposals();
+    }
+    let drop_caller = shard.send_lifecycle(LifecycleOperation::Drop);
+    shard.run_jobs();
+    assert!(shard.get_response(caller).is_none() && !shard.context.responses.contains_key(&drop_caller));
+    // The database and the feed's segment have the term's first two keyspaces.
+    let mut expected = WriteBatch::default();
+    expected.discard_staged(KeyspaceId(1 << 36 | 3));
+    let expected = expected.into_bytes();
+    assert!(std::mem::take(&mut shard.context.unapplied).into_iter().any(|batch| batch.into_bytes() == expected));
 }
 
 #[test]

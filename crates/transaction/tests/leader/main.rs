@@ -9,6 +9,7 @@ mod definitions;
 mod disk_reads;
 mod early_conflicts;
 mod fairness;
+mod feed;
 mod full_disks;
 mod harness;
 mod isolation;

@@ -106,6 +106,8 @@ pub struct FeedCursor {
     origin: Option<FeedOrigin>,
     shards: BTreeMap<ShardId, ShardCursor>,
     checkpoint: Checkpoint,
+    /// `Checkpoint::role_hash` of the current request.
+    role_hash: u32,
     /// By shard, the last delivered event that the checkpoint does not cover.
     later_events: BTreeMap<ShardId, FeedPosition>,
     round: u64,
@@ -132,10 +134,15 @@ impl FeedCursor {
             origin: Some(origin),
             shards,
             checkpoint,
+            role_hash: 0,
             later_events,
             round: 0,
             poll_interval: MIN_POLL_INTERVAL,
         }
+    }
+
+    pub fn set_role_hash(&mut self, role_hash: u32) {
+        self.role_hash = role_hash;
     }
 
     pub fn get_region(&self) -> Option<RegionId> {
@@ -158,6 +165,7 @@ impl FeedCursor {
 
     /// Does nothing if the cursor has the shard.
     pub fn add_shard(&mut self, id: ShardId) {
+        let has_same_roles = self.role_hash == self.checkpoint.role_hash;
         let (origin, checkpoint, later_events) = (&self.origin, &self.checkpoint, &mut self.later_events);
         self.shards.entry(id).or_insert_with(|| {
             let exact_position = if let Some(FeedOrigin::Token(token)) = origin {
@@ -170,7 +178,8 @@ impl FeedCursor {
                 Some(FeedOrigin::Now) => FeedStart::Now,
                 Some(FeedOrigin::Time(time)) => FeedStart::Complete(FeedPosition::from_time(*time)),
                 _ if checkpoint.counts_shard(id.region, id.index) => {
-                    FeedStart::Continued(exact_position.unwrap_or(FeedPosition::from_time(checkpoint.time)))
+                    let position = exact_position.unwrap_or(FeedPosition::from_time(checkpoint.time));
+                    if has_same_roles { FeedStart::Continued(position) } else { FeedStart::Complete(position) }
                 }
                 _ => FeedStart::Complete(exact_position.unwrap_or_default()),
             };
@@ -352,7 +361,7 @@ impl FeedCursor {
             shard_counts.push((id.region, id.index + 1));
         }
         let override_term_sum = self.shards.values().filter_map(|shard| shard.override_term).sum();
-        self.checkpoint = Checkpoint { time, shard_counts, override_term_sum };
+        self.checkpoint = Checkpoint { time, shard_counts, override_term_sum, role_hash: self.role_hash };
         self.later_events.retain(|_, position| position.time >= time);
     }
 

@@ -30,6 +30,8 @@ pub struct Checkpoint {
     pub shard_counts: Vec<(RegionId, u32)>,
     /// The sum of `FeedBatch::override_term` over the counted shards, which every quorum override changes.
     pub override_term_sum: u64,
+    /// A hash of the patterns that the consumer could read. The shards may have recorded only those.
+    pub role_hash: u32,
 }
 
 /// The position after the last delivered event of one shard.
@@ -107,7 +109,7 @@ mod tests {
     #[test]
     fn fuzz_feed_tokens() {
         let (region, time) = (RegionId(2), CommitTime::from_unix_ms(1_800_000_000_000));
-        let checkpoint = Checkpoint { time, shard_counts: vec![(region, 3074)], override_term_sum: 9 };
+        let checkpoint = Checkpoint { time, shard_counts: vec![(region, 3074)], override_term_sum: 9, role_hash: 5 };
         let position = checkpoint.build_position(region, 300, FeedPosition { time: time.get_successor(), offset: 70 });
         let scope = FeedScope { region: Some(region), partition: (3, 16) };
         let seeds = [LaterEvents::Exact(vec![position]), LaterEvents::Repeated(position)];
