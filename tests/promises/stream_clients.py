@@ -98,7 +98,7 @@ class StreamClient(StepClient):
             token = token or database.tokens.find().next()["feed_token"]
             if token == ENDED_FEED_TOKEN:
                 with database.client.watch() as feed:
-                    token = feed.resume_token
+                    token = dict(feed.resume_token or {})
                     step.values.update(reopened_count=database.counters.find().next()["count"], token=token)
             pipeline = [{"$match": {"ns.db": database.name, "operationType": "update"}}]
             try:
