@@ -1,5 +1,6 @@
 """The region feed: its events, positions, partitions, roles and bounds."""
 
+import os
 import threading
 import time
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from bson import Timestamp
 from pymongo.change_stream import ChangeStream
 from pymongo.errors import BulkWriteError, OperationFailure
 
+from archives import FAST_UPLOADS, mark_time, restore_copy
 from faults.harness import count_files_with_marker
 from harness import Client, Cluster, Document, generate_name, run_cluster, wait_until
 
@@ -45,7 +47,7 @@ class Feed:
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    with run_cluster(["us-east", "eu-west"]) as running_cluster:
+    with run_cluster(["us-east", "eu-west"], ["--archive", *FAST_UPLOADS]) as running_cluster:
         yield running_cluster
 
 
@@ -130,6 +132,44 @@ def test_report_moves_only_across_the_border_of_the_feed(cluster: Cluster) -> No
         (None, None, None),
         (None, "us-east", 3),
     ]
+
+
+def test_deliver_the_commits_during_a_large_move_but_not_its_documents(cluster: Cluster) -> None:
+    database = cluster.create_database("us-east")
+    database.entries.insert_many({"data": os.urandom(100_000)} for _ in range(60))
+    stream, write_count = watch_databases(database.client, database.name), 0
+    with ThreadPoolExecutor() as executor:
+        move = executor.submit(database.client.admin.command, "moveDatabase", database.name, toRegion="eu-west")
+        while not move.done():
+            database.entries.insert_one({"_id": write_count})
+            write_count += 1
+        move.result()
+    database.entries.insert_one({"_id": write_count})
+    assert [event["documentKey"]["_id"] for event in take_events(stream, write_count + 1)] == [*range(write_count + 1)]
+    assert stream.try_next() is None
+
+
+def test_report_each_restore_from_the_archive(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    admin = database.client.admin
+    database.entries.insert_one({"_id": 1})
+    at_time = mark_time()
+    database.entries.insert_one({"_id": 2})
+    feed = Feed(cluster.connect_client(front_index=0))
+
+    def read_kinds(name: str) -> dict[str, bool]:
+        """Returns by kind of event whether its incarnation is the one that has `name` now."""
+        incarnation = admin.command("describeDatabase", name)["incarnation"]
+        events = (event for event in feed.read_events() if event["ns"]["db"] == name)
+        return {event["operationType"]: event["incarnation"] == incarnation for event in events}
+
+    assert read_kinds(restore_copy(database, at_time).name) == {"historyLost": True}
+    admin.command("restoreDatabase", database.name, atTime=at_time, replace=True)
+    assert read_kinds(database.name) == {"historyLost": True, "dropDatabase": False}
+    database.client.drop_database(database)
+    admin.command("undropDatabase", database.name)
+    database.entries.insert_one({"_id": 3})
+    assert read_kinds(database.name) == {"dropDatabase": False, "historyLost": True, "insert": True}
 
 
 def test_partition_the_readable_databases_and_end_at_a_revocation(cluster: Cluster) -> None:
