@@ -20,6 +20,8 @@ class ReminderQueue:
         self._client, self._region = client, region
         # By database name and habit.
         self._due_times: dict[str, dict[str, datetime.datetime]] = {}
+        # Names and incarnations. A restore is reported before its database has the name.
+        self._awaited_databases: set[tuple[str, int]] = set()
         self._resume_token: Mapping[str, Any] | None = None
 
     def list_due_reminders(self, now: datetime.datetime) -> list[tuple[str, str]]:
@@ -49,28 +51,40 @@ class ReminderQueue:
                 # The feed opens first, so that it has every change which these reads miss.
                 self._due_times = {}
                 for name in self._client.list_database_names():
-                    self._load_database(name)
+                    if name.startswith(USER_PREFIX):
+                        self._load_database(name)
             while True:
                 yield
                 if event := feed.try_next():
                     self._apply_event(event)
                     self._resume_token = event["_id"]
+                for name, incarnation in list(self._awaited_databases):
+                    if self._load_database(name) == incarnation:
+                        self._awaited_databases.remove((name, incarnation))
 
     def _apply_event(self, event: Document) -> None:
         """An event sets the state and never adds to it, so a repeated one does no harm."""
         name = event["ns"]["db"]
+        if not name.startswith(USER_PREFIX):
+            return
         if reminder := event.get("fullDocument"):
             self._due_times.setdefault(name, {})[reminder["_id"]] = reminder["due_at"]
         elif event["operationType"] == "delete":
             self._due_times.get(name, {}).pop(event["documentKey"]["_id"], None)
+        elif event["operationType"] == "historyLost":
+            self._awaited_databases.add((name, event["incarnation"]))
         else:
+            if event["operationType"] in ("dropDatabase", "moveOut"):
+                self._awaited_databases.discard((name, event["incarnation"]))
             self._load_database(name)
 
-    def _load_database(self, name: str) -> None:
-        """Forgets a database that is dropped or in another region."""
+    def _load_database(self, name: str) -> int | None:
+        """Returns its incarnation. Forgets a database that is dropped or in another region."""
         self._due_times.pop(name, None)
         with ignore_missing_database():
-            is_user = name.startswith(USER_PREFIX)
-            if is_user and self._client.admin.command("describeDatabase", name)["region"] == self._region:
+            description = self._client.admin.command("describeDatabase", name)
+            if description["region"] == self._region:
                 reminders = self._client[name].reminders.find()
                 self._due_times[name] = {reminder["_id"]: reminder["due_at"] for reminder in reminders}
+            return int(description["incarnation"])
+        return None
