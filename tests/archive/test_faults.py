@@ -98,6 +98,42 @@ def test_bridge_a_short_outage_and_refuse_the_gap_of_a_long_one(tmp_path: Path) 
             restore_copy(database, gap_time)
 
 
+def test_start_a_new_log_after_the_loss_of_its_objects(tmp_path: Path) -> None:
+    with run_cluster([REGION], ["--set", "archive.upload_interval_ms=50"]) as cluster:
+        start_archive(cluster, tmp_path)
+        database = cluster.create_database()
+        database.entries.insert_one({})
+        wait_for_archive(database, mark_time())
+        for path in list_objects(tmp_path, "0/*"):
+            path.unlink()
+
+        def write_and_check_gap() -> bool:
+            database.entries.insert_one({})
+            return cluster.sum_metric("hearthdb_archive_gaps_total", "store") > 0
+
+        wait_until(write_and_check_gap, "a shard has noticed the loss", interval_s=0.05)
+        wait_for_archive(database, mark_time())
+        assert read_state(restore_copy(database, mark_time())) == read_state(database)
+
+
+def test_restore_many_batches_of_changes(tmp_path: Path) -> None:
+    # Without uploads, no base image has the changes.
+    with run_cluster([REGION], ["--set", "archive.upload_interval_ms=600000"]) as cluster:
+        database = cluster.create_database()
+        database.entries.create_index("round")
+        database.entries.insert_many({"_id": index, "round": 0} for index in range(3000))
+        start_archive(cluster, tmp_path)
+        for number in range(1, 5):
+            database.entries.update_many({}, {"$set": {"round": number, "data": os.urandom(4000)}})
+            database.entries.delete_many({"_id": {"$mod": [10, number]}})
+            database.entries.insert_one({"_id": number - 1 + 10_000, "round": number})
+        at_time, state = mark_time(), read_state(database)
+        database.entries.delete_many({})
+        copy = restore_copy(database, at_time)
+        assert read_state(copy) == state
+        assert copy.entries.count_documents({"round": {"$gte": 0}}, hint="round_1") == len(state["entries"][2])
+
+
 def test_refuse_the_times_while_the_archive_was_stopped(tmp_path: Path) -> None:
     with run_cluster([REGION], FAST_UPLOADS) as cluster:
         kept, dropped = cluster.create_database(), cluster.create_database()

@@ -145,7 +145,8 @@ impl Archiver {
         match request {
             ArchiveRequest::GetStatus => {
                 self.configuration.start_lookup(context, &self.spool);
-                let status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
+                let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
+                status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
                 send_response(context, caller, ArchiveResponse::Status(status.into()));
             }
             ArchiveRequest::Flush => self.rounds.add_flush(context, clock, &mut self.spool, caller),

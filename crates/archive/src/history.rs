@@ -78,6 +78,16 @@ impl Stream {
         (first <= last).then_some((first, last))
     }
 
+    /// Returns whether the copy may have had the name at `cutoff`, which precedes the stream's start.
+    fn may_have_served_early(&self, cutoff: CommitTime) -> bool {
+        match self.descriptor.origin {
+            Origin::Existing => true,
+            // The start is the time at which the archiver has learned of the switch, which an outage delays.
+            Origin::Switched => self.objects.find_base(cutoff).is_some(),
+            Origin::Created | Origin::Moved => false,
+        }
+    }
+
     fn is_predecessor_of(&self, other: &Self) -> bool {
         self.descriptor.database == other.descriptor.database
             && self.path.stream.epoch + 1 == other.path.stream.epoch
@@ -174,6 +184,13 @@ impl History {
         self.streams.iter().any(|stream| matches!(stream.end, Some((time, EndReason::Moved)) if is_near(time)))
     }
 
+    /// Returns whether `plan` restores the source of a move, although the target should have uploaded the database by
+    /// `time_ms`.
+    pub fn has_stale_move(&self, plan: &RestorePlan, time_ms: i64) -> bool {
+        let is_source = self.streams.last().is_some_and(|last| last.end.is_some() || last.path.stream != plan.stream);
+        is_source && plan.cutoff.to_unix_ms().saturating_add_unsigned(MOVE_MARGIN_MS) < time_ms
+    }
+
     pub fn build_plan(&self, point: RestorePoint, now_ms: i64) -> Result<RestorePlan> {
         let selection = self.select_stream(point, now_ms);
         // Only a time within a known stream is independent of the archives that could not be read.
@@ -218,13 +235,23 @@ impl History {
             (RestorePoint::Latest, Some((time, EndReason::Moved))) => {
                 return refuse(format!("database '{name}' has moved away at {}", format_time(time.to_unix_ms())));
             }
-            (RestorePoint::Latest, None) => (latest, latest.head.map_or(CommitTime::default(), |head| head.watermark)),
+            (RestorePoint::Latest, None | Some((_, EndReason::MovedWithinRegion))) => {
+                self.select_latest(latest, now_ms)
+            }
         };
         if stream.find_cutoff_range(now_ms).is_some_and(|(first, last)| (first..=last).contains(&cutoff)) {
             return Ok((stream, cutoff));
         }
         let requested_ms = if let RestorePoint::Time(time_ms) = point { time_ms } else { cutoff.to_unix_ms() };
         Err(self.build_coverage_error(requested_ms, now_ms))
+    }
+
+    /// The source of a move has the last archived commit until the target has uploaded its first base image.
+    fn select_latest<'a>(&'a self, latest: &'a Stream, now_ms: i64) -> (&'a Stream, CommitTime) {
+        let find_source = |target: &&Stream| self.streams.iter().rfind(|source| source.is_predecessor_of(target));
+        std::iter::successors(Some(latest), find_source)
+            .find_map(|stream| Some((stream, stream.find_cutoff_range(now_ms)?.1)))
+            .unwrap_or((latest, latest.descriptor.start))
     }
 
     fn select_stream_at(&self, time_ms: i64) -> Result<(&Stream, CommitTime)> {
@@ -238,13 +265,17 @@ impl History {
         match (stream, stream.and_then(|stream| stream.end).filter(|(time, _)| *time < cutoff), next) {
             (Some(stream), None, _) => Ok((stream, cutoff)),
             // Nothing commits between the end at the source and the start at the target.
-            (Some(stream), Some((time, EndReason::Moved)), Some(next)) if stream.is_predecessor_of(next) => {
+            (Some(stream), Some((time, EndReason::Moved | EndReason::MovedWithinRegion)), Some(next))
+                if stream.is_predecessor_of(next) =>
+            {
                 Ok((stream, time))
             }
-            (_, _, Some(next)) if next.descriptor.origin == Origin::Existing => Ok((next, cutoff)),
+            // The next two arms select a stream that does not cover the time, because the database may have existed.
+            (_, _, Some(next)) if next.may_have_served_early(cutoff) => Ok((next, cutoff)),
+            (Some(stream), Some((_, EndReason::MovedWithinRegion)), _) => Ok((stream, cutoff)),
             (_, Some((_, EndReason::Moved)), _) => describe_absence("was in a region whose archive does not have it"),
             (_, Some((_, EndReason::Dropped)), _) => describe_absence("had been dropped"),
-            (None, None, _) => describe_absence("did not exist in an archived region, or was older than the retention"),
+            (None, ..) => describe_absence("did not exist in an archived region, or was older than the retention"),
         }
     }
 
@@ -260,5 +291,73 @@ impl History {
             self.name,
             format_time(time_ms)
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hearthdb_base::DatabaseId;
+    use hearthdb_protocol::archive::{SecretKey, StreamId};
+
+    const WATERMARK_MS: i64 = 100_000;
+
+    fn build_stream(
+        epoch: u64,
+        origin: Origin,
+        start_ms: i64,
+        base_ms: Option<i64>,
+        end: Option<(i64, EndReason)>,
+    ) -> Stream {
+        let (start, watermark) = (CommitTime::from_unix_ms(start_ms), CommitTime::from_unix_ms(WATERMARK_MS));
+        let base = base_ms.map(|time_ms| StreamObject::Base(CommitTime::from_unix_ms(time_ms), 0));
+        Stream {
+            archive: RegionArchive { region: "east".into(), url: "s3://bucket".into(), retention_seconds: u64::MAX },
+            path: StreamPath { directory: String::new(), log: LogId(epoch), stream: StreamId { keyspace: 1, epoch } },
+            objects: StreamObjects(Vec::from_iter(base)),
+            descriptor: Descriptor {
+                name: "a".into(),
+                database: DatabaseId(1),
+                key: SecretKey([0; 32]),
+                origin,
+                start,
+                schema: None,
+            },
+            end: end.map(|(time_ms, reason)| (CommitTime::from_unix_ms(time_ms), reason)),
+            head: Some(LogHead {
+                watermark,
+                horizon: CommitTime::default(),
+                first_sequence: 0,
+                next_sequence: 0,
+                has_all_databases: true,
+            }),
+        }
+    }
+
+    #[test]
+    fn restore_the_source_of_a_move_until_the_target_has_a_base_image() {
+        let build_source =
+            || build_stream(1, Origin::Created, 1000, Some(1000), Some((99_000, EndReason::MovedWithinRegion)));
+        let build_target = |base_ms| build_stream(2, Origin::Moved, 99_100, base_ms, None);
+        for streams in [vec![build_source()], vec![build_source(), build_target(None)]] {
+            let history = History::new("a".into(), streams);
+            let plan = history.build_plan(RestorePoint::Latest, 0).unwrap();
+            assert_eq!((plan.stream.epoch, plan.cutoff.to_unix_ms()), (1, 99_000));
+            assert!(!history.has_stale_move(&plan, WATERMARK_MS));
+            assert!(history.has_stale_move(&plan, 2 * WATERMARK_MS));
+            assert!(matches!(history.build_plan(RestorePoint::Time(99_500), 0), Err(ArchiveError::NotCovered(_))));
+        }
+        let history = History::new("a".into(), vec![build_source(), build_target(Some(99_100))]);
+        let plan = history.build_plan(RestorePoint::Latest, 0).unwrap();
+        assert_eq!((plan.stream.epoch, plan.cutoff.to_unix_ms()), (2, WATERMARK_MS));
+        assert!(!history.has_stale_move(&plan, 2 * WATERMARK_MS));
+    }
+
+    #[test]
+    fn refuse_the_times_at_which_a_staged_database_may_have_had_its_name() {
+        let history = History::new("a".into(), vec![build_stream(1, Origin::Switched, 50_000, Some(2000), None)]);
+        assert!(matches!(history.build_plan(RestorePoint::Time(1000), 0), Err(ArchiveError::NotFound(_))));
+        assert!(matches!(history.build_plan(RestorePoint::Time(3000), 0), Err(ArchiveError::NotCovered(_))));
+        assert!(history.build_plan(RestorePoint::Time(50_000), 0).is_ok());
     }
 }

@@ -4,7 +4,7 @@
 //! manifest                                 empty; proves the master key
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
-//! logs/LOG/catalog                         `CatalogBackup`; in the log of the region's first data shard
+//! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure
 //! databases/HA/HASH/STREAM.end-TIME        `EndReason`
@@ -60,9 +60,12 @@ pub(crate) struct Descriptor {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum EndReason {
+pub enum EndReason {
     Dropped,
+    /// To another region.
     Moved,
+    /// To another shard of the region, so this archive must have a successor of the stream.
+    MovedWithinRegion,
 }
 
 pub(crate) fn build_log_path(log: LogId, name: &str) -> String {

@@ -35,6 +35,7 @@ pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, S
 pub use catalog_backup::CatalogBackup;
 pub use crypto::derive_master_key;
 pub use error::ArchiveError;
+pub use layout::EndReason;
 pub use memory_store::MemoryObjectStore;
 pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PutMode, ReadRequest};
 pub use region_reader::{ArchivedDatabase, RegionReader};

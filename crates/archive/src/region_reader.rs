@@ -36,21 +36,18 @@ impl RegionReader {
         Ok(Self { bucket, archive, heads, closed_logs })
     }
 
-    fn list_open_logs(&self) -> Vec<(LogId, LogHead)> {
-        self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log)).map(|(log, head)| (*log, *head)).collect()
-    }
-
     /// Returns false if a shard has databases that the archive does not know yet.
     pub fn has_all_databases(&self) -> bool {
-        self.list_open_logs().iter().all(|(_, head)| head.has_all_databases)
+        self.heads.iter().all(|(log, head)| head.has_all_databases || self.closed_logs.contains(log))
     }
 
     /// Returns the copies that the clusters which have used the archive have left, the newest first.
     pub fn read_catalogs(&self) -> Result<Vec<CatalogBackup>> {
-        let mut logs = self.list_open_logs();
-        logs.sort_by_key(|(_, head)| std::cmp::Reverse(head.watermark));
-        let paths = logs.iter().map(|(log, _)| build_log_path(*log, "catalog"));
-        Ok(self.bucket.read_values(paths.collect())?.into_iter().flatten().collect())
+        let paths = self.heads.keys().map(|log| build_log_path(*log, "catalog"));
+        let copies = self.bucket.read_values::<(i64, CatalogBackup)>(paths.collect())?;
+        let mut copies = Vec::from_iter(copies.into_iter().flatten());
+        copies.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
+        Ok(copies.into_iter().map(|(_, backup)| backup).collect())
     }
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.
@@ -87,6 +84,10 @@ impl RegionReader {
                 Ok(plan) if matches!(point, RestorePoint::Latest) && self.closed_logs.contains(&plan.log) => {
                     let message = "its archive ends at a gap, after which it may have changed or been dropped; \
                                    an earlier time can be restored";
+                    databases.push(ArchivedDatabase { name, plan: Err(ArchiveError::NotCovered(message.to_owned())) });
+                }
+                Ok(plan) if matches!(point, RestorePoint::Latest) && history.has_stale_move(&plan, time_ms) => {
+                    let message = "it has moved to a shard whose uploads lack it; an earlier time can be restored";
                     databases.push(ArchivedDatabase { name, plan: Err(ArchiveError::NotCovered(message.to_owned())) });
                 }
                 plan => databases.push(ArchivedDatabase { name, plan }),

@@ -1,4 +1,7 @@
-//! Rebuilds the rows of a database from a base image and the later commits, in ascending chunks.
+//! Rebuilds the rows of a database from a base image and the later commits, as a sequence of chunks of writes.
+//!
+//! The commits are merged in batches of bounded size. The first batch is merged with the base image too, so most restores
+//! write each row once. The chunks of a later batch overwrite and delete the rows of earlier ones.
 
 use crate::base_image::{BasePart, PART_BYTES};
 use crate::crypto::{Cipher, build_decoding_error};
@@ -7,7 +10,7 @@ use crate::history::read_streams;
 use crate::layout::{StreamObject, StreamPath};
 use crate::object_store::Bucket;
 use crate::record::{Record, Row, decode_group, is_archived_key};
-use crate::segment::find_groups;
+use crate::segment::{IndexEntry, find_groups};
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::RestorePlan;
@@ -15,21 +18,107 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 /// The groups that are read together.
-const MAX_BATCH_GROUP_COUNT: usize = 256;
-const MAX_BATCH_BYTES: u64 = 32 << 20;
+const MAX_READ_GROUP_COUNT: usize = 256;
+const MAX_READ_BYTES: u64 = 4 << 20;
+/// A batch ends with the group with which it reaches this size.
+const BATCH_BYTES: usize = 8 << 20;
+/// The memory of an entry of `Changes`, apart from its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// The newest write to each key.
 type Changes = BTreeMap<Bytes, Option<Bytes>>;
+
+/// Reads the commits of one stream in log order.
+struct CommitReader {
+    times: Range<CommitTime>,
+    unread_entries: VecDeque<IndexEntry>,
+    /// Each with the path of its segment.
+    sealed_groups: VecDeque<(Bytes, String)>,
+    /// Those of the next large commit.
+    parts: Vec<Bytes>,
+}
+
+impl CommitReader {
+    fn is_finished(&self) -> bool {
+        self.unread_entries.is_empty() && self.sealed_groups.is_empty()
+    }
+
+    fn take_sealed_group(&mut self, bucket: &Bucket, path: &StreamPath) -> Result<Option<(Bytes, String)>> {
+        if self.sealed_groups.is_empty() {
+            let (mut requests, mut size_bytes) = (Vec::new(), 0);
+            while let Some(entry) = self
+                .unread_entries
+                .pop_front_if(|_| requests.len() < MAX_READ_GROUP_COUNT && size_bytes < MAX_READ_BYTES)
+            {
+                size_bytes += u64::from(entry.length);
+                requests.push(entry.build_request(path.log));
+            }
+            let groups = bucket.read_required(&requests)?;
+            self.sealed_groups.extend(groups.into_iter().zip(requests.into_iter().map(|request| request.path)));
+        }
+        Ok(self.sealed_groups.pop_front())
+    }
+
+    /// Returns `None` if a commit lacks its first parts.
+    fn read_batch(&mut self, bucket: &Bucket, cipher: &Cipher, path: &StreamPath) -> Result<Option<Changes>> {
+        let (mut changes, mut size_bytes) = (Changes::new(), 0);
+        while size_bytes < BATCH_BYTES
+            && let Some((sealed, segment_path)) = self.take_sealed_group(bucket, path)?
+        {
+            let group = Bytes::from(cipher.open_compressed(&segment_path, &sealed)?);
+            // The rows are slices, which keep their whole group in memory.
+            size_bytes += group.len();
+            for record in decode_group(group).ok_or_else(|| build_decoding_error(&segment_path))? {
+                match record {
+                    Record::Part { part_index, part } => {
+                        self.parts.truncate(if part_index == self.parts.len() { part_index } else { 0 });
+                        self.parts.extend((part_index == self.parts.len()).then_some(part));
+                    }
+                    Record::Commit { time, .. } if time >= self.times.end => {
+                        (self.unread_entries, self.sealed_groups, self.parts) = Default::default();
+                        break;
+                    }
+                    Record::Commit { time, .. } if time < self.times.start => {}
+                    Record::Commit { staged_part_count, rows, .. } => {
+                        let previous_row_count = changes.len();
+                        if staged_part_count > 0 {
+                            if staged_part_count != self.parts.len() {
+                                return Ok(None);
+                            }
+                            let staged_rows = hearthdb_storage::decode_staged_parts(std::mem::take(&mut self.parts));
+                            let staged_rows = staged_rows.map_err(|_| build_decoding_error(&segment_path))?;
+                            changes.extend(staged_rows.into_iter().filter(|(key, _)| is_archived_key(key)));
+                        }
+                        changes.extend(rows);
+                        size_bytes += (changes.len() - previous_row_count) * ENTRY_OVERHEAD_BYTES;
+                    }
+                }
+            }
+            // The first batch must have the first commit, because only its parts can precede the base image.
+            if changes.is_empty() {
+                size_bytes = 0;
+            }
+        }
+        Ok(Some(changes))
+    }
+}
+
+fn build_missing_parts_error() -> ArchiveError {
+    let message = "the archive lacks the first parts of a large commit before that time; a later time can be restored";
+    ArchiveError::NotCovered(message.to_owned())
+}
 
 pub(crate) struct RestoreReader {
     bucket: Bucket,
     cipher: Cipher,
     path: StreamPath,
-    base_time: CommitTime,
     unread_parts: Range<u64>,
     /// The unreturned rows of the latest part that has been read.
     base_rows: VecDeque<Row>,
+    commits: CommitReader,
+    /// The unreturned rows of the latest batch.
     changes: Changes,
+    is_first_batch: bool,
 }
 
 impl RestoreReader {
@@ -48,72 +137,44 @@ impl RestoreReader {
         let (cipher, path) = (Cipher::new(&stream.descriptor.key), stream.path);
         let base_path = path.build_path(StreamObject::Base(base_time, 0));
         let BasePart { rows, first_sequence, part_count } = BasePart::read_part(&bucket, &cipher, &base_path)?;
-        let (unread_parts, base_rows, changes) = (1..part_count, rows.into(), Changes::new());
-        let mut reader = Self { bucket, cipher, path, base_time, unread_parts, base_rows, changes };
         // A large commit that follows the base image can have parts that precede it.
         for first_sequence in [first_sequence.max(head.first_sequence), head.first_sequence] {
-            if let Some(changes) = reader.read_changes(first_sequence..head.next_sequence, plan.cutoff)? {
-                reader.changes = changes;
-                return Ok(reader);
+            let entries = find_groups(&bucket, path.log, path.stream, first_sequence..head.next_sequence, plan.cutoff)?;
+            let mut commits = CommitReader {
+                times: base_time..plan.cutoff,
+                unread_entries: entries.into(),
+                sealed_groups: VecDeque::new(),
+                parts: Vec::new(),
+            };
+            if let Some(changes) = commits.read_batch(&bucket, &cipher, &path)? {
+                let (unread_parts, base_rows) = (1..part_count, rows.into());
+                return Ok(Self {
+                    bucket,
+                    cipher,
+                    path,
+                    unread_parts,
+                    base_rows,
+                    commits,
+                    changes,
+                    is_first_batch: true,
+                });
             }
         }
-        Err(ArchiveError::NotCovered(format!(
-            "the first parts of a large commit of database '{}' have expired",
-            plan.name
-        )))
+        Err(build_missing_parts_error())
     }
 
-    /// Returns `None` if a commit has parts that precede `sequences`.
-    fn read_changes(&self, sequences: Range<u64>, cutoff: CommitTime) -> Result<Option<Changes>> {
-        let entries = find_groups(&self.bucket, self.path.log, self.path.stream, sequences, cutoff)?;
-        let (mut entries, mut changes, mut parts) = (entries.iter().peekable(), Changes::new(), Vec::new());
-        while entries.peek().is_some() {
-            let (mut requests, mut size_bytes) = (Vec::new(), 0);
-            while let Some(entry) =
-                entries.next_if(|_| requests.len() < MAX_BATCH_GROUP_COUNT && size_bytes < MAX_BATCH_BYTES)
-            {
-                size_bytes += u64::from(entry.length);
-                requests.push(entry.build_request(self.path.log));
-            }
-            for (sealed, request) in self.bucket.read_required(&requests)?.into_iter().zip(&requests) {
-                let group = decode_group(self.cipher.open_compressed(&request.path, &sealed)?.into());
-                for record in group.ok_or_else(|| build_decoding_error(&request.path))? {
-                    match record {
-                        Record::Part { part_index, part } => {
-                            parts.truncate(if part_index == parts.len() { part_index } else { 0 });
-                            parts.extend((part_index == parts.len()).then_some(part));
-                        }
-                        Record::Commit { time, .. } if time >= cutoff => return Ok(Some(changes)),
-                        Record::Commit { time, .. } if time < self.base_time => {}
-                        Record::Commit { staged_part_count, rows, .. } => {
-                            if staged_part_count > 0 {
-                                if staged_part_count != parts.len() {
-                                    return Ok(None);
-                                }
-                                let staged_rows = hearthdb_storage::decode_staged_parts(std::mem::take(&mut parts));
-                                let staged_rows = staged_rows.map_err(|_| build_decoding_error(&request.path))?;
-                                changes.extend(staged_rows.into_iter().filter(|(key, _)| is_archived_key(key)));
-                            }
-                            // A slice would keep its whole group in memory.
-                            let copy_bytes = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
-                            changes
-                                .extend(rows.into_iter().map(|(key, value)| (copy_bytes(key), value.map(copy_bytes))));
-                        }
-                    }
-                }
-            }
+    /// Returns the next writes, with ascending keys.
+    pub fn read_chunk(&mut self) -> Result<Vec<Row>> {
+        if self.has_returned_batch() {
+            let changes = self.commits.read_batch(&self.bucket, &self.cipher, &self.path)?;
+            (self.changes, self.is_first_batch) = (changes.ok_or_else(build_missing_parts_error)?, false);
         }
-        Ok(Some(changes))
-    }
-
-    /// Returns the next live rows, and none after the last.
-    pub fn read_chunk(&mut self) -> Result<Vec<(Bytes, Bytes)>> {
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < PART_BYTES {
             if self.base_rows.is_empty()
                 && let Some(part_index) = self.unread_parts.next()
             {
-                let path = self.path.build_path(StreamObject::Base(self.base_time, part_index));
+                let path = self.path.build_path(StreamObject::Base(self.commits.times.start, part_index));
                 self.base_rows = BasePart::read_part(&self.bucket, &self.cipher, &path)?.rows.into();
                 continue;
             }
@@ -126,18 +187,22 @@ impl RestoreReader {
                 _ => self.changes.pop_first(),
             };
             match row {
-                Some((key, Some(value))) => {
-                    size_bytes += key.len() + value.len();
+                Some((_, None)) if self.is_first_batch => {}
+                Some((key, value)) => {
+                    size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
                     rows.push((key, value));
                 }
-                Some((_, None)) => {}
                 None => break,
             }
         }
         Ok(rows)
     }
 
-    pub fn is_finished(&self) -> bool {
+    fn has_returned_batch(&self) -> bool {
         self.base_rows.is_empty() && self.unread_parts.is_empty() && self.changes.is_empty()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.has_returned_batch() && self.commits.is_finished()
     }
 }

@@ -7,6 +7,7 @@
 //!                 'u', stream             its first sequence number; the descriptor is not uploaded yet
 //!                 'e', stream             `(CommitTime, EndReason)`, until it is uploaded
 //!                 'q', period, stream     the changed bytes, or 0; the stream needs a base image
+//!                 'q', 0, time, stream    0; it needs one after the commit at that time
 //! a spool         term, serial            the stream, and a `record`
 //! ```
 
@@ -152,7 +153,12 @@ pub(crate) fn build_queue_key(period: u64, stream: StreamId) -> Vec<u8> {
     [&build_queue_prefix(period)[..], &encode_stream_id(stream)].concat()
 }
 
-/// `key` is a result of `build_stream_key` or `build_queue_key`.
+/// Queues a base image that has the commit at `time`. The end of an earlier image's upload does not delete this key.
+pub(crate) fn build_commit_queue_key(time: CommitTime, stream: StreamId) -> Vec<u8> {
+    [&build_queue_prefix(FIRST_BASE_PERIOD)[..], &time.0.to_be_bytes(), &encode_stream_id(stream)].concat()
+}
+
+/// `key` is a result of `build_stream_key`, or a key of the queue.
 pub(crate) fn get_key_stream(key: &[u8]) -> StreamId {
     decode_stream_id(&key[key.len() - STREAM_ID_BYTES..])
 }

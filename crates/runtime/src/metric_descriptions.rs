@@ -29,7 +29,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("active_databases", "The databases that have state in the memory of this store's leaders."),
     ("archive_base_bytes_total", "Compressed bytes of base images uploaded to the archive."),
     ("archive_commit_bytes_total", "Uncompressed bytes of commits uploaded to the archive."),
-    ("archive_gaps_total", "Spools that were discarded because they were full. Each leaves a gap in the archive."),
+    (
+        "archive_gaps_total",
+        "Spools that were discarded because they were full, or their log was damaged. Each leaves a gap in the archive.",
+    ),
     ("archive_lag_seconds", "How far a shard's archive is behind the present. Only the leader reports it."),
     ("archive_spool_bytes", "A shard's commits that wait for their upload. Only the leader reports them."),
     ("archive_upload_failures_total", "Uploads to the archive that have failed."),

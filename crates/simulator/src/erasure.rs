@@ -56,11 +56,11 @@ async fn erase_new_marker(driver: &Driver, database_name: &str) {
         if driver.run_command(database_name, &command).await.is_err() {
             return;
         }
-    }
-    // With an archive, the deadline starts once the shard has uploaded the insert, for which it needs a quorum.
-    let upload_interval = simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
-    if let Some(interval) = upload_interval {
-        simulation.sleep_for(interval.as_micros() as u64 + 2 * SECOND).await;
+        // No deadline starts before the shard has uploaded the insert, for which it needs a quorum.
+        let upload_interval = simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
+        if let Some(interval) = upload_interval.filter(|_| command.contains_key("insert")) {
+            simulation.sleep_for(interval.as_micros() as u64 + 2 * SECOND).await;
+        }
     }
     let cause = format!("the last compaction of {database_name}");
     simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region: None });

@@ -9,7 +9,8 @@ use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_archive::{
-    Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ROOT_KEYSPACE, ShardClock, ShardFormat, ShardRoot,
+    Archiver, CopyChange, CopyChangeRows, CopyPage, EndReason, ListedCopy, ROOT_KEYSPACE, ShardClock, ShardFormat,
+    ShardRoot,
 };
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::StreamId;
@@ -130,10 +131,16 @@ impl Shard<'_> {
         let Some(archiver) = archiver.filter(|_| previous.get_serving_copy() != record.get_serving_copy()) else {
             return CopyChangeRows::default();
         };
+        let end_reason = match record.residence {
+            Residence::Dropped => EndReason::Dropped,
+            Residence::Moved(home) if home.shard.region == self.context.get_shard().region => {
+                EndReason::MovedWithinRegion
+            }
+            _ => EndReason::Moved,
+        };
         let change = CopyChange {
             time,
-            ended: previous.get_serving_copy().map(get_stream),
-            has_moved_away: record.residence != Residence::Dropped,
+            ended: previous.get_serving_copy().map(|copy| (get_stream(copy), end_reason)),
             started: list_copy(self.database, record),
             is_created: *previous == DatabaseRecord::default() && !is_staged,
         };

@@ -7,7 +7,7 @@ use super::spool::Spool;
 use super::{ShardClock, take_output};
 use crate::base_image::{BasePosition, BaseWriter};
 use crate::crypto::Nonces;
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::layout::Descriptor;
 use crate::object_store::Bucket;
 use crate::state::{
@@ -91,6 +91,9 @@ pub(super) struct BaseUploader {
     paused_until: Instant,
     /// The latest check has omitted the past periods.
     is_resume_pending: bool,
+    has_failed: bool,
+    /// That of the latest upload, until one succeeds or the queue is empty.
+    error: Option<ArchiveError>,
 }
 
 impl BaseUploader {
@@ -106,6 +109,10 @@ impl BaseUploader {
     /// Returns whether streams wait for their first image.
     pub fn has_first_bases(&self) -> bool {
         self.has_first_bases
+    }
+
+    pub fn get_error(&self) -> Option<&ArchiveError> {
+        self.error.as_ref()
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
@@ -162,7 +169,7 @@ impl BaseUploader {
             Step::Uploading { queue_keys, started_at } => {
                 take_output::<Result<Vec<DatabaseSize>>>(output).inspect(|_| {
                     spool.propose(context, |batch| queue_keys.iter().for_each(|key| batch.delete(rows, key)));
-                    self.should_check_queue = true;
+                    (self.should_check_queue, self.has_failed, self.error) = (true, false, None);
                     if queue_keys[0] >= build_queue_prefix(LARGE_CHANGE_PERIOD + 1) {
                         let now = context.get_time();
                         self.paused_until = now + (now - started_at) * PERIOD_PAUSE_FACTOR;
@@ -174,6 +181,8 @@ impl BaseUploader {
         result.unwrap_or_else(|error| {
             metrics::counter!("hearthdb_archive_upload_failures_total").increment(1);
             tracing::warn!(shard = %context.get_shard(), %error, "cannot upload base images");
+            // The drop or move of a database also fails its upload, so only a repeated failure is reported.
+            self.error = std::mem::replace(&mut self.has_failed, true).then_some(error);
             Vec::new()
         })
     }
@@ -192,6 +201,7 @@ impl BaseUploader {
         let (time, log) =
             (clock.get_applied_time(context), spool.root.log.as_mut().expect("the caller has found the log"));
         if page.is_empty() {
+            (self.has_failed, self.error) = (false, None);
             if period_sequence > log.checkpoints.back().unwrap_or(&log.horizon).sequence {
                 log.checkpoints.push_back(Checkpoint { time, sequence: period_sequence });
                 spool.propose_root(context, |_| {});

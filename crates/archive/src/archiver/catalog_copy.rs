@@ -1,4 +1,4 @@
-//! Keeps a copy of the cluster's schemas and users in the archive, at the region's first data shard.
+//! Keeps a copy of the cluster's schemas and users in the archive, at the region's first data shard that has formed.
 
 use super::spool::Spool;
 use super::take_output;
@@ -32,7 +32,7 @@ pub(super) struct CatalogCopy {
 impl CatalogCopy {
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
         let is_due = self.call.is_none() && self.job.is_none() && context.get_time() >= self.next_listing_at;
-        if is_due && spool.get_log().is_some() && context.get_shard().index == ShardId::FIRST_DATA_INDEX {
+        if is_due && spool.get_log().is_some() && context.find_older_shard().is_none() {
             self.backup = CatalogBackup::default();
             self.request_page(context, Query::ListSchemas, None);
         }
@@ -83,11 +83,13 @@ impl CatalogCopy {
         let Some(log) = spool.get_log() else { return };
         let (backup, uploaded_digest) = (std::mem::take(&mut self.backup), self.uploaded_digest);
         let (path, mut nonces) = (build_log_path(log.id, "catalog"), Nonces::generate(context));
+        let time_ms = context.get_unix_time_ms();
         self.job = Some(spool.spawn_job(context, log, move |bucket| -> Result<Digest> {
             let (bucket, digest) = (bucket?, compute_mac(path.as_bytes(), &encode_value(&backup)));
             if uploaded_digest != Some(digest) {
                 bucket.prepare_manifest(&mut nonces)?;
-                bucket.store.put_objects(vec![bucket.seal_value(&mut nonces, path, &backup)], PutMode::Overwrite)?;
+                let object = bucket.seal_value(&mut nonces, path, &(time_ms, backup));
+                bucket.store.put_objects(vec![object], PutMode::Overwrite)?;
             }
             Ok(digest)
         }));

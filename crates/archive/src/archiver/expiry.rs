@@ -1,12 +1,12 @@
-//! Schedules the deletion of a region's expired objects, at its first data shard. The wall clock selects the partition,
-//! so a new leader continues the pass without stored state.
+//! Schedules the deletion of a region's expired objects, at its first data shard that has formed. The wall clock selects
+//! the partition, so a new leader continues the pass without stored state.
 
 use super::spool::Spool;
 use super::take_output;
 use crate::error::Result;
 use crate::layout::PARTITION_COUNT;
 use crate::retention::delete_expired_objects;
-use hearthdb_base::{Instant, JobId, JobOutput, ShardId};
+use hearthdb_base::{Instant, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
 
 const PASSES_PER_RETENTION: u64 = 14;
@@ -23,10 +23,7 @@ pub(super) struct Expiry {
 impl Expiry {
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, spool: &Spool) {
         let is_due = self.job.is_none() && context.get_time() >= self.next_job_at;
-        let Some(log) = spool.get_log().filter(|_| is_due && context.get_shard().index == ShardId::FIRST_DATA_INDEX)
-        else {
-            return;
-        };
+        let Some(log) = spool.get_log().filter(|_| is_due && context.find_older_shard().is_none()) else { return };
         let now_ms = context.get_expiry_time_ms();
         let step_ms =
             (log.archive.retention_seconds.saturating_mul(1000) / PASSES_PER_RETENTION / PARTITION_COUNT).max(1);

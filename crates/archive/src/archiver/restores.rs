@@ -21,7 +21,7 @@ use hearthdb_storage::{KeyspaceId, ReadMode, encode_staged_parts};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Per shard. Each holds its database's changes since the base image in memory.
+/// Per shard. Each holds about 30 MiB, and the largest of its commits.
 const MAX_RUNNING_COUNT: usize = 8;
 /// The caller then renews the lease of the staged database, and asks again.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
@@ -35,10 +35,12 @@ struct Chunk {
 
 fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Option<Chunk>> {
     let mut rows = reader.read_chunk()?;
-    rows.iter_mut().for_each(|(key, value)| (format.adapt_row)(key, value));
+    for (key, value) in &mut rows {
+        value.iter_mut().for_each(|value| (format.adapt_row)(key, value));
+    }
     let parts = match rows.is_empty() {
         true => Vec::new(),
-        false => encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], Some(&value[..])))),
+        false => encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], value.as_deref()))),
     };
     Ok(Some(Chunk { parts, reader: (!reader.is_finished()).then_some(reader) }))
 }

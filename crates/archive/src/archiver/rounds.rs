@@ -270,6 +270,11 @@ impl Rounds {
             }
             // The tracker has recorded writes that are not proposed.
             Err(error) => {
+                // A damaged segment cannot be merged into an index, so the log could never continue.
+                if matches!(error, ArchiveError::Damaged { .. }) {
+                    tracing::error!(shard = %context.get_shard(), %error, "the archive has a gap, because its log is damaged");
+                    spool.abandon_log(context);
+                }
                 self.fail_round(context, error);
                 false
             }
@@ -379,9 +384,9 @@ impl Rounds {
             log.horizon = checkpoint;
         }
         let period_ms = log.archive.retention_seconds.saturating_mul(1000) / 2;
-        if watermark.to_unix_ms().abs_diff(log.period.time.to_unix_ms()) >= period_ms
-            && log.next_sequence > log.period.sequence
-        {
+        let has_period_ended = watermark.to_unix_ms().abs_diff(log.period.time.to_unix_ms()) >= period_ms
+            && log.next_sequence > log.period.sequence;
+        if has_period_ended {
             log.period = Checkpoint { time: watermark, sequence: log.next_sequence };
         }
         let mut new_rows = CopyChangeRows::default();
@@ -396,6 +401,9 @@ impl Rounds {
         (self.next_unpublished_key, self.has_scanned_streams) = (survey.next_key, !new_rows.0.is_empty());
         let has_backlog = !log.sealed_spools.is_empty() || log.scan_position.is_some() || self.has_scanned_streams;
         let rows = log.rows;
+        if has_period_ended {
+            spool.streams_with_parts.clear();
+        }
         spool.propose_root(context, |batch| {
             uploaded_spools.iter().for_each(|spool| batch.drop_keyspace(spool.keyspace));
             for (key, value) in &writes {

@@ -10,13 +10,14 @@ use crate::object_store::{ArchiveSettings, Bucket};
 use crate::record::{is_archived_key, put_commit_header, put_part, put_row};
 use crate::state::{
     Checkpoint, END_TAG, FIRST_BASE_PERIOD, Log, ROOT_KEY, ROOT_KEYSPACE, STREAM_TAG, SealedSpool, ShardRoot,
-    UNPUBLISHED_TAG, build_queue_key, build_stream_key, encode_stream_id, encode_value,
+    UNPUBLISHED_TAG, build_commit_queue_key, build_queue_key, build_stream_key, encode_stream_id, encode_value,
 };
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Job, JobClass, JobId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, StreamId};
 use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A spool of this size is sealed before its round.
@@ -32,8 +33,7 @@ const DEFAULT_UPLOAD_INTERVAL: Duration = Duration::from_secs(3);
 pub struct CopyChange {
     /// That of the proposal.
     pub time: CommitTime,
-    pub ended: Option<StreamId>,
-    pub has_moved_away: bool,
+    pub ended: Option<(StreamId, EndReason)>,
     pub started: Option<ListedCopy>,
     /// `started` is empty, and has its name from now on.
     pub is_created: bool,
@@ -49,31 +49,39 @@ pub(super) struct Spool {
     open_bytes: u64,
     /// The open spool may have the records of an earlier term.
     is_inherited: bool,
+    /// The streams whose staged parts a restore is sure to find: all were recorded after the stream's start, and in the
+    /// current period.
+    pub streams_with_parts: BTreeSet<StreamId>,
     buffer: Vec<u8>,
     last_proposal: ProposalId,
     applied_proposal: ProposalId,
 }
 
 impl Spool {
+    fn new(term: u64, settings: Option<ArchiveSettings>, format: ShardFormat, root: ShardRoot) -> Self {
+        Self {
+            settings,
+            format,
+            root,
+            term,
+            keyspace_count: 0,
+            record_count: 0,
+            open_bytes: 0,
+            is_inherited: true,
+            streams_with_parts: BTreeSet::new(),
+            buffer: Vec::new(),
+            last_proposal: ProposalId::default(),
+            applied_proposal: ProposalId::default(),
+        }
+    }
+
     pub fn start(
         context: &mut dyn LeaderContext,
         settings: Option<ArchiveSettings>,
         format: ShardFormat,
         root: ShardRoot,
     ) -> Self {
-        let mut spool = Self {
-            settings,
-            format,
-            root,
-            term: context.get_term(),
-            keyspace_count: 0,
-            record_count: 0,
-            open_bytes: 0,
-            is_inherited: true,
-            buffer: Vec::new(),
-            last_proposal: ProposalId::default(),
-            applied_proposal: ProposalId::default(),
-        };
+        let mut spool = Self::new(context.get_term(), settings, format, root);
         let partial_copies = std::mem::take(&mut spool.root.partial_copies);
         if !partial_copies.is_empty() {
             spool.propose_root(context, |batch| {
@@ -182,6 +190,7 @@ impl Spool {
             deleted_sequence: 0,
         });
         (self.open_bytes, self.is_inherited) = (0, false);
+        self.streams_with_parts.clear();
         self.propose_root(context, |batch| {
             previous.iter().flat_map(Log::list_keyspaces).for_each(|keyspace| batch.drop_keyspace(keyspace))
         });
@@ -193,11 +202,16 @@ impl Spool {
             (self.compute_size_bytes(), self.settings.as_ref().map_or(0, |settings| settings.max_spool_bytes));
         let blocks_commits =
             is_upload_failing && size_bytes >= SEGMENT_BYTES && context.get_write_pressure() == WritePressure::DiskFull;
-        if let Some(log) = self.get_log().filter(|_| size_bytes > max_bytes || blocks_commits) {
+        if size_bytes > max_bytes || blocks_commits {
             tracing::error!(shard = %context.get_shard(), size_bytes, max_bytes, "the archive has a gap, because its spool is full");
-            metrics::counter!("hearthdb_archive_gaps_total").increment(1);
-            self.replace_log(context, Some(log.archive.clone()), false);
+            self.abandon_log(context);
         }
+    }
+
+    /// Starts a gap, which lasts until an upload succeeds.
+    pub fn abandon_log(&mut self, context: &mut dyn LeaderContext) {
+        metrics::counter!("hearthdb_archive_gaps_total").increment(1);
+        self.replace_log(context, self.get_log().map(|log| log.archive.clone()), false);
     }
 
     pub fn seal_if_full(&mut self, context: &mut dyn LeaderContext, clock: &mut dyn ShardClock) {
@@ -239,6 +253,13 @@ impl Spool {
         staged_part_count: usize,
         rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
     ) {
+        // Without its first parts, the commit can only be restored from a later base image.
+        if staged_part_count > 0
+            && !self.streams_with_parts.remove(&stream)
+            && let Some(log) = self.get_log()
+        {
+            batch.put(log.rows, &build_commit_queue_key(time, stream), &encode_value(&0_u64));
+        }
         let mut rows = rows.filter(|(key, _)| is_archived_key(key)).peekable();
         if staged_part_count > 0 || rows.peek().is_some() {
             self.append_record(batch, stream, |buffer| {
@@ -249,6 +270,10 @@ impl Spool {
     }
 
     pub fn append_part(&mut self, batch: &mut WriteBatch, stream: StreamId, part_index: usize, part: &[u8]) {
+        // Until the scan has ended, the stream may not have started, and an upload would then omit the part.
+        if part_index == 0 && self.get_log().is_some_and(|log| log.scan_position.is_none()) {
+            self.streams_with_parts.insert(stream);
+        }
         self.append_record(batch, stream, |buffer| put_part(buffer, part_index, part));
     }
 
@@ -260,8 +285,7 @@ impl Spool {
     ) -> (CopyChangeRows, Option<PendingBase>) {
         let (mut rows, mut base) = (CopyChangeRows::default(), None);
         let Some(log) = self.get_log().filter(|log| log.is_recording) else { return (rows, base) };
-        if let Some(stream) = change.ended {
-            let reason = if change.has_moved_away { EndReason::Moved } else { EndReason::Dropped };
+        if let Some((stream, reason)) = change.ended {
             rows.0.push((log.rows, build_stream_key(END_TAG, stream), encode_value(&(change.time, reason))));
         }
         if let Some(copy) = change.started {
@@ -306,4 +330,51 @@ pub(super) fn start_stream(
         rows.0.push((log.rows, build_queue_key(FIRST_BASE_PERIOD, stream), encode_value(&0_u64)));
     }
     descriptor
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STREAM: StreamId = StreamId { keyspace: 7, epoch: 1 };
+
+    fn build_spool(scan_position: Option<DatabaseId>) -> Spool {
+        let log = Log {
+            id: LogId(1),
+            archive: RegionArchive { region: "east".into(), url: "s3://bucket".into(), retention_seconds: 1 },
+            override_count: 0,
+            is_recording: true,
+            closed_logs: Vec::new(),
+            rows: KeyspaceId(100),
+            open_spool: KeyspaceId(101),
+            sealed_spools: Default::default(),
+            next_sequence: 0,
+            watermark: CommitTime::default(),
+            scan_position,
+            period: Checkpoint::default(),
+            checkpoints: Default::default(),
+            horizon: Checkpoint::default(),
+            deleted_sequence: 0,
+        };
+        let format = ShardFormat {
+            record_keyspace: KeyspaceId(0),
+            list_copies: |_, _, _| Ok(Default::default()),
+            adapt_row: |_, _| {},
+        };
+        Spool::new(1, None, format, ShardRoot { log: Some(log), ..ShardRoot::default() })
+    }
+
+    #[test]
+    fn queue_a_base_image_after_a_large_commit_whose_parts_may_be_missing() {
+        for (scan_position, first_part_index, is_expected) in
+            [(None, 0, false), (None, 1, true), (Some(DatabaseId(0)), 0, true)]
+        {
+            let (mut spool, mut batch) = (build_spool(scan_position), WriteBatch::default());
+            (first_part_index..2).for_each(|part_index| spool.append_part(&mut batch, STREAM, part_index, b"part"));
+            spool.append_commit(&mut batch, STREAM, CommitTime(5), 2, std::iter::empty());
+            let key = build_commit_queue_key(CommitTime(5), STREAM);
+            let is_queued = batch.into_bytes().windows(key.len()).any(|window| window == key);
+            assert_eq!(is_queued, is_expected, "scan_position={scan_position:?} first_part_index={first_part_index}");
+        }
+    }
 }
