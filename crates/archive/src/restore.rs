@@ -20,7 +20,7 @@ use std::ops::Range;
 /// The groups that are read together.
 const MAX_READ_GROUP_COUNT: usize = 256;
 const MAX_READ_BYTES: u64 = 4 << 20;
-/// A batch ends with the group with which it reaches this size.
+/// A batch ends with the commit with which it reaches this size.
 const BATCH_BYTES: usize = 8 << 20;
 /// The memory of an entry of `Changes`, apart from its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
@@ -29,18 +29,22 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
 /// Reads the commits of one stream in log order.
+#[derive(Default)]
 struct CommitReader {
     times: Range<CommitTime>,
     unread_entries: VecDeque<IndexEntry>,
     /// Each with the path of its segment.
     sealed_groups: VecDeque<(Bytes, String)>,
+    /// The rest of the group from `segment_path`.
+    records: VecDeque<Record>,
+    segment_path: String,
     /// Those of the next large commit.
     parts: Vec<Bytes>,
 }
 
 impl CommitReader {
     fn is_finished(&self) -> bool {
-        self.unread_entries.is_empty() && self.sealed_groups.is_empty()
+        self.unread_entries.is_empty() && self.sealed_groups.is_empty() && self.records.is_empty()
     }
 
     fn take_sealed_group(&mut self, bucket: &Bucket, path: &StreamPath) -> Result<Option<(Bytes, String)>> {
@@ -59,48 +63,53 @@ impl CommitReader {
         Ok(self.sealed_groups.pop_front())
     }
 
-    /// Returns `None` if a commit lacks its first parts.
+    fn take_record(&mut self, bucket: &Bucket, cipher: &Cipher, path: &StreamPath) -> Result<Option<Record>> {
+        while self.records.is_empty()
+            && let Some((sealed, segment_path)) = self.take_sealed_group(bucket, path)?
+        {
+            let group = decode_group(cipher.open_compressed(&segment_path, &sealed)?.into());
+            self.records = group.ok_or_else(|| build_decoding_error(&segment_path))?.into();
+            self.segment_path = segment_path;
+        }
+        Ok(self.records.pop_front())
+    }
+
+    /// Returns `None` if a commit lacks its first parts. Only those of the first commit can precede the base image.
     fn read_batch(&mut self, bucket: &Bucket, cipher: &Cipher, path: &StreamPath) -> Result<Option<Changes>> {
         let (mut changes, mut size_bytes) = (Changes::new(), 0);
         while size_bytes < BATCH_BYTES
-            && let Some((sealed, segment_path)) = self.take_sealed_group(bucket, path)?
+            && let Some(record) = self.take_record(bucket, cipher, path)?
         {
-            let group = Bytes::from(cipher.open_compressed(&segment_path, &sealed)?);
-            // The rows are slices, which keep their whole group in memory.
-            size_bytes += group.len();
-            for record in decode_group(group).ok_or_else(|| build_decoding_error(&segment_path))? {
-                match record {
-                    Record::Part { part_index, part } => {
-                        self.parts.truncate(if part_index == self.parts.len() { part_index } else { 0 });
-                        self.parts.extend((part_index == self.parts.len()).then_some(part));
-                    }
-                    Record::Commit { time, .. } if time >= self.times.end => {
-                        (self.unread_entries, self.sealed_groups, self.parts) = Default::default();
-                        break;
-                    }
-                    Record::Commit { time, .. } if time < self.times.start => {}
-                    Record::Commit { staged_part_count, rows, .. } => {
-                        let previous_row_count = changes.len();
-                        if staged_part_count > 0 {
-                            if staged_part_count != self.parts.len() {
-                                return Ok(None);
-                            }
-                            let staged_rows = hearthdb_storage::decode_staged_parts(std::mem::take(&mut self.parts));
-                            let staged_rows = staged_rows.map_err(|_| build_decoding_error(&segment_path))?;
-                            changes.extend(staged_rows.into_iter().filter(|(key, _)| is_archived_key(key)));
-                        }
-                        changes.extend(rows);
-                        size_bytes += (changes.len() - previous_row_count) * ENTRY_OVERHEAD_BYTES;
+            match record {
+                Record::Part { part_index, part } => {
+                    self.parts.truncate(if part_index == self.parts.len() { part_index } else { 0 });
+                    self.parts.extend((part_index == self.parts.len()).then_some(part));
+                }
+                Record::Commit { time, .. } if time >= self.times.end => {
+                    *self = Self { times: self.times.clone(), ..Self::default() };
+                }
+                Record::Commit { time, .. } if time < self.times.start => {}
+                Record::Commit { staged_part_count, rows, .. } => {
+                    let staged_rows = match staged_part_count {
+                        0 => Vec::new(),
+                        count if count != self.parts.len() => return Ok(None),
+                        _ => hearthdb_storage::decode_staged_parts(std::mem::take(&mut self.parts))
+                            .map_err(|_| build_decoding_error(&self.segment_path))?,
+                    };
+                    for row in staged_rows.into_iter().filter(|(key, _)| is_archived_key(key)).chain(rows) {
+                        // An overwritten row counts too, because the rows are slices that keep their group in memory.
+                        size_bytes += compute_row_bytes(&row) + ENTRY_OVERHEAD_BYTES;
+                        changes.insert(row.0, row.1);
                     }
                 }
-            }
-            // The first batch must have the first commit, because only its parts can precede the base image.
-            if changes.is_empty() {
-                size_bytes = 0;
             }
         }
         Ok(Some(changes))
     }
+}
+
+fn compute_row_bytes((key, value): &Row) -> usize {
+    key.len() + value.as_ref().map_or(0, Bytes::len)
 }
 
 fn build_missing_parts_error() -> ArchiveError {
@@ -143,8 +152,7 @@ impl RestoreReader {
             let mut commits = CommitReader {
                 times: base_time..plan.cutoff,
                 unread_entries: entries.into(),
-                sealed_groups: VecDeque::new(),
-                parts: Vec::new(),
+                ..CommitReader::default()
             };
             if let Some(changes) = commits.read_batch(&bucket, &cipher, &path)? {
                 let (unread_parts, base_rows) = (1..part_count, rows.into());
@@ -188,9 +196,9 @@ impl RestoreReader {
             };
             match row {
                 Some((_, None)) if self.is_first_batch => {}
-                Some((key, value)) => {
-                    size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-                    rows.push((key, value));
+                Some(row) => {
+                    size_bytes += compute_row_bytes(&row);
+                    rows.push(row);
                 }
                 None => break,
             }
