@@ -134,6 +134,34 @@ class Pulsewell:
         entries = self.get_family_database(family_id).entries.find().sort("created_at", -1).limit(limit)
         return [entry["text"] for entry in entries]
 
+    def recover_entries(self, family_id: str, age: datetime.timedelta = datetime.timedelta(days=1)) -> int:
+        """Brings back the entries that the journal had `age` ago and has lost since, and returns their number.
+
+        It needs continuous backup. Replacing the whole database would also undo the newer entries, and bring back those
+        of deleted accounts. So it restores a copy beside the live journal, and takes only the members' missing entries.
+        """
+        database = self.get_family_database(family_id)
+        copy = self.get_family_database(f"{family_id}_restored_{uuid.uuid4().hex[:8]}")
+        at_time = datetime.datetime.now(datetime.timezone.utc) - age
+        self.client.admin.command({"restoreDatabase": database.name, "atTime": at_time, "as": copy.name})
+        try:
+            old_entries = list(copy.entries.find())
+        finally:
+            self.client.admin.command("eraseDatabase", copy.name)
+
+        def run_statements(session: ClientSession) -> int:
+            members = database.journal.distinct("members", session=session)
+            live_ids = set(database.entries.distinct("_id", session=session))
+            entries = [entry for entry in old_entries if entry["author"] in members and entry["_id"] not in live_ids]
+            if entries:
+                database.entries.insert_many(entries, session=session)
+                update = {"$set": {"entry_count": len(live_ids) + len(entries)}}
+                database.journal.update_one({"_id": family_id}, update, session=session)
+            return len(entries)
+
+        with self.client.start_session() as session:
+            return session.with_transaction(run_statements)
+
     def relocate_user(self, user_id: str, region: str) -> None:
         """Returns once `region` serves the database. The user's requests keep succeeding meanwhile."""
         self.client.admin.command("moveDatabase", self.get_user_database(user_id).name, toRegion=region)

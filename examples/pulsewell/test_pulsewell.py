@@ -3,6 +3,7 @@
 import datetime
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,20 +13,25 @@ from pymongo.database import Database
 from pymongo.errors import OperationFailure
 from reminder_queue import ReminderQueue
 
-from harness import Cluster, wait_until
+from archives import mark_time
+from harness import Cluster, run_cluster, wait_until
 
 
 def get_day(day_of_month: int) -> datetime.date:
     return datetime.date(2027, 1, day_of_month)
 
 
-@pytest.fixture(scope="module")
-def application(cluster: Cluster) -> Pulsewell:
+def deploy_application(cluster: Cluster) -> Pulsewell:
     root_client = cluster.connect_client()
     Pulsewell(root_client).apply_schemas()
     roles = [{"role": "dbOwner", "db": pattern} for pattern in ("user_*", "family_*")]
     root_client.admin.command("createUser", "pulsewell", pwd="password", roles=roles)
     return Pulsewell(cluster.connect_client(username="pulsewell", password="password"))
+
+
+@pytest.fixture(scope="module")
+def application(cluster: Cluster) -> Pulsewell:
+    return deploy_application(cluster)
 
 
 def test_count_streaks(application: Pulsewell) -> None:
@@ -129,6 +135,27 @@ def test_sync_a_journal_across_a_move_and_a_lost_history(application: Pulsewell)
     assert replica.entries == {}
     application.client.drop_database(database)
     assert list(changes) == []
+
+
+def test_recover_the_lost_entries_of_members() -> None:
+    with run_cluster(["us-east"], ["--archive"]) as cluster:
+        application = deploy_application(cluster)
+        application.create_family("ono", "us-east")
+        for user_id in ("max", "noa"):
+            application.create_account(user_id, user_id, "us-east")
+            application.join_family(user_id, "ono")
+            application.append_entry(user_id, "ono", f"by {user_id}")
+        earlier_time, database = mark_time(), application.get_family_database("ono")
+        time.sleep(0.5)
+        database.entries.delete_many({})
+        application.delete_account("noa")
+        application.append_entry("max", "ono", "newer")
+        for expected_count in (1, 0):
+            age = datetime.datetime.now(datetime.UTC) - earlier_time
+            assert application.recover_entries("ono", age) == expected_count
+        assert application.list_entries("ono") == ["newer", "by max"]
+        assert database.journal.distinct("entry_count") == [2]
+        assert sorted(application.client.list_database_names()) == ["family_ono", "user_max"]
 
 
 def test_repeat_account_deletion_with_a_dropped_family(application: Pulsewell) -> None:
