@@ -53,3 +53,7 @@ Never writing early is also the least code.
 A relayed message waits for the worker that reads it, and then for its own. A stalled worker delays all messages of some remote threads
 in place of some messages of all. A message can overtake a relayed one of the same link, so replication is never relayed. A cancellation
 that overtakes its statement is ignored, as a lost one would be.
+
+A review found two more ways to lose messages. The end of a connection could overtake the relayed last messages of a stopping worker, so
+such a worker no longer relays. And a connection whose output was always relayed did not notice that its peer had closed it during a
+partition, until the keepalive after 60 s, while the peer dropped those messages. So every 64th output of a connection is now written directly.

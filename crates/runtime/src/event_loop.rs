@@ -91,7 +91,7 @@ impl EventLoop {
             self.profile.start_step(Step::Flush);
             let deadline = self.worker.flush(&mut self.context);
             self.profile.start_step(Step::SocketWrite);
-            self.context.peers.write_connections(&self.poller);
+            self.context.peers.write_connections(&self.poller, self.is_shutting_down);
             self.context.clients.write_clients(&self.poller);
 
             if self.is_shutting_down || start_time >= next_status_time {

@@ -75,18 +75,25 @@ impl Inbox {
     }
 
     pub fn send_command(&self, command: Command) {
-        let was_waiting = {
-            let mut state = self.lock_state();
-            if let Command::DeliverFrames(relayed) = &command {
-                if state.relayed_bytes > MAX_RELAYED_BYTES {
-                    return;
-                }
-                state.relayed_bytes += relayed.frames.len() + size_of::<Command>();
-            }
-            state.commands.push(command);
-            self.has_commands.store(true, Ordering::Relaxed);
-            mem::take(&mut state.is_waiting)
-        };
+        self.push_command(self.lock_state(), command);
+    }
+
+    /// Returns false if it drops `relayed`, because more than `MAX_RELAYED_BYTES` are queued.
+    pub fn send_relayed_frames(&self, relayed: RelayedFrames) -> bool {
+        let mut state = self.lock_state();
+        if state.relayed_bytes > MAX_RELAYED_BYTES {
+            return false;
+        }
+        state.relayed_bytes += relayed.frames.len() + size_of::<Command>();
+        self.push_command(state, Command::DeliverFrames(relayed));
+        true
+    }
+
+    fn push_command(&self, mut state: MutexGuard<'_, State>, command: Command) {
+        state.commands.push(command);
+        self.has_commands.store(true, Ordering::Relaxed);
+        let was_waiting = mem::take(&mut state.is_waiting);
+        drop(state);
         if was_waiting {
             rustix::io::write(&self.event_descriptor, &1u64.to_ne_bytes()).expect("the eventfd counter has 64 bits");
         }
@@ -119,5 +126,28 @@ impl Inbox {
 impl AsFd for Inbox {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.event_descriptor.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drop_only_relayed_frames_above_the_limit_until_the_commands_are_taken() {
+        let inbox = Inbox::new().unwrap();
+        let send_frames = |length| {
+            let from = Address { node: NodeId::from_name("front"), worker: 0 };
+            inbox.send_relayed_frames(RelayedFrames { from, start_id: 1, frames: vec![0; length] })
+        };
+        for length in [0, 32 << 10] {
+            let expected_count = MAX_RELAYED_BYTES / (length + size_of::<Command>()) + 1;
+            assert_eq!((0..expected_count + 10).filter(|_| send_frames(length)).count(), expected_count);
+            inbox.send_command(Command::StartShutdown);
+            let mut commands = Vec::new();
+            inbox.take_commands(&mut commands);
+            assert_eq!(commands.len(), expected_count + 1, "length={length}");
+            assert!(matches!(commands.last(), Some(Command::StartShutdown)));
+        }
     }
 }

@@ -20,7 +20,6 @@ use crate::connector::{Connector, PEER_STALL_TIMEOUT};
 use crate::delivery_queue::DeliveryQueue;
 use crate::frame::{Frame, decode_frame, encode_frame};
 use crate::handshake::{Hello, NodeIdentity};
-use crate::inbox::Command;
 use crate::node_state::NodeState;
 use crate::segmentation::{Reassembly, SendQueue};
 use crate::stream::{Stream, Token};
@@ -99,6 +98,8 @@ struct Connection {
     stream: Stream,
     /// The bytes of `Frame::Message`s that the stream's buffer has received since the last write.
     message_bytes: usize,
+    /// How often another connection has carried this one's output since its last write.
+    relay_count: u8,
     /// The received part of an incomplete frame.
     partial_frame: Vec<u8>,
     large_messages: SendQueue,
@@ -310,6 +311,7 @@ impl Peers {
             is_front: remote.peer_address.is_empty(),
             stream,
             message_bytes: 0,
+            relay_count: 0,
             partial_frame: Vec::new(),
             large_messages: mem::take(&mut link.queued_large_messages),
             window_bytes: if is_latency_critical { SMALL_WINDOW_BYTES } else { LARGE_WINDOW_BYTES },
@@ -419,12 +421,13 @@ impl Peers {
                     None
                 }
                 Frame::Relay { worker, frames } => {
-                    let inbox = self.connector.inboxes.get(usize::from(worker));
+                    let inbox = (self.connector.inboxes.get(usize::from(worker)))
+                        .with_context(|| format!("a relayed frame names worker {worker}, which does not exist"))?;
                     let relayed =
                         RelayedFrames { from: link.address, start_id: remote.start_id, frames: frames.into() };
-                    inbox
-                        .with_context(|| format!("a relayed frame names worker {worker}, which does not exist"))?
-                        .send_command(Command::DeliverFrames(relayed));
+                    if !inbox.send_relayed_frames(relayed) {
+                        self.metrics.dropped_messages.increment(1);
+                    }
                     None
                 }
                 Frame::Acknowledgement { byte_count } => {
@@ -463,9 +466,11 @@ impl Peers {
     }
 
     /// Writes once to each connection that has new output or has become writable.
-    pub fn write_connections(&mut self, poller: &OwnedFd) {
+    pub fn write_connections(&mut self, poller: &OwnedFd, is_shutting_down: bool) {
         self.send_changed_report();
-        self.combine_output();
+        if !is_shutting_down {
+            self.combine_output();
+        }
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
             self.write_connection(index, poller);
@@ -479,6 +484,7 @@ impl Peers {
         let Some(Connection {
             stream,
             message_bytes,
+            relay_count,
             is_pending: is_pending @ true,
             is_blocked,
             large_messages,
@@ -501,7 +507,7 @@ impl Peers {
             unanswered_write_time.get_or_insert_with(clock::get_time);
         }
         let result = stream.write_output(RETAINED_OUTPUT_BYTES);
-        (*is_pending, *is_blocked, *message_bytes) = (false, stream.has_unsent_output(), 0);
+        (*is_pending, *is_blocked, *message_bytes, *relay_count) = (false, stream.has_unsent_output(), 0, 0);
         self.metrics.writes.increment(1);
         self.metrics.sent_bytes.increment((unsent_length - stream.get_unsent_length()) as u64);
         if let Err(error) =

@@ -88,7 +88,11 @@ impl Stream {
     }
 
     pub fn has_unsent_output(&self) -> bool {
-        self.get_unsent_length() > 0 || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.get_unsent_length() > 0 || self.has_unsent_ciphertext()
+    }
+
+    pub fn has_unsent_ciphertext(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 
     /// Requests level-triggered events: for input if `should_read`, and for buffer space while output is unsent or

@@ -10,6 +10,9 @@
 //!   the protocol allows, but which would make a follower reject appends.
 //! - A relayed message is delivered only while its own link has a connection to the process that sent it. If that
 //!   connection or the carrier has closed, the sender sees that as it would for a direct message.
+//! - So a worker that is shutting down relays nothing: the end of each connection could overtake its last messages.
+//! - A node report precedes the messages that depend on it, because a connection with an unsent one takes no part.
+//! - The inbox of a stalled worker drops relayed frames above a limit, without a `PeerDisconnected`.
 
 use super::{Connection, Link, LinkKey, Peers};
 use crate::frame::{Frame, decode_frame, encode_frame};
@@ -23,6 +26,8 @@ use std::hash::BuildHasher;
 const MAX_DIRECT_WRITE_COUNT: usize = 4;
 /// Above this size, two more copies cost as much as the write that they save.
 const MAX_RELAYED_BYTES: usize = 32 << 10;
+/// Only a write shows that the peer has closed a connection during a partition, and so drops its relayed messages.
+const MAX_CONSECUTIVE_RELAY_COUNT: u8 = 63;
 
 /// Encoded `Frame::Message`s that another worker of this node has received.
 pub struct RelayedFrames {
@@ -37,10 +42,12 @@ impl Connection {
         // The report shows that the remote worker has added the connection.
         self.is_pending
             && self.report.is_some()
+            && self.relay_count < MAX_CONSECUTIVE_RELAY_COUNT
             && self.link.channel == Channel::Interactive
             && self.large_messages.is_empty()
             && (1..=MAX_RELAYED_BYTES).contains(&self.message_bytes)
             && self.message_bytes == self.stream.get_buffered_length()
+            && !self.stream.has_unsent_ciphertext()
     }
 }
 
@@ -81,6 +88,7 @@ impl Peers {
                     .expect("MAX_RELAYED_BYTES is below the limit of a frame");
                 frames.clear();
                 (source.message_bytes, source.is_pending) = (0, false);
+                source.relay_count += 1;
                 relay_count += 1;
             }
         }
@@ -91,7 +99,9 @@ impl Peers {
     pub fn handle_relayed_frames(&mut self, RelayedFrames { from, start_id, frames }: RelayedFrames) {
         let key = LinkKey { address: from, channel: Channel::Interactive };
         let index = self.links.get(&key).and_then(Link::get_sending_index);
-        let Some(index) = index.filter(|index| self.connections[*index].remote.start_id == start_id) else { return };
+        let Some(index) = index.filter(|index| self.connections[*index].remote.start_id == start_id) else {
+            return self.metrics.dropped_messages.increment(1);
+        };
         let connection = &mut self.connections[index];
         connection.unanswered_write_time = None;
         let mut remainder = &frames[..];

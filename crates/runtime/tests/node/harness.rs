@@ -35,6 +35,7 @@ pub enum ReportedEvent {
 struct TestWorker {
     actions: Arc<Mutex<Receiver<Action>>>,
     events: Sender<ReportedEvent>,
+    shutdown_action: Arc<Mutex<Option<Action>>>,
     status: WorkerStatus,
 }
 
@@ -49,7 +50,12 @@ impl Worker for TestWorker {
             Event::ClientConnected(connection) => ReportedEvent::ClientConnected { worker, connection },
             Event::ClientData { data, .. } => ReportedEvent::ClientData(data.to_vec()),
             Event::ClientDisconnected(connection) => ReportedEvent::ClientDisconnected(connection),
-            Event::ShutdownRequested => return self.status = WorkerStatus::Stopped,
+            Event::ShutdownRequested => {
+                if let Some(action) = self.shutdown_action.lock().unwrap().take_if(|_| worker == 0) {
+                    action(context, &mut self.status);
+                }
+                return self.status = WorkerStatus::Stopped;
+            }
         });
     }
 
@@ -92,6 +98,7 @@ pub struct TestNode {
     pub events: Receiver<ReportedEvent>,
     pub thread: JoinHandle<anyhow::Result<()>>,
     actions: Sender<Action>,
+    shutdown_action: Arc<Mutex<Option<Action>>>,
     shutdown_sender: oneshot::Sender<()>,
 }
 
@@ -108,13 +115,16 @@ impl TestNode {
         }
         let ((actions, action_receiver), (event_sender, events)) = (mpsc::channel(), mpsc::channel());
         let action_receiver = Arc::new(Mutex::new(action_receiver));
+        let shutdown_action = Arc::new(Mutex::new(None));
+        let worker_shutdown_action = shutdown_action.clone();
         let factory: WorkerFactory = Arc::new(move |_| {
             let (actions, events) = (action_receiver.clone(), event_sender.clone());
-            Ok(Box::new(TestWorker { actions, events, status: WorkerStatus::Ready }))
+            let shutdown_action = worker_shutdown_action.clone();
+            Ok(Box::new(TestWorker { actions, events, shutdown_action, status: WorkerStatus::Ready }))
         });
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || runtime.block_on(node.run_workers(factory, shutdown_receiver)));
-        Self { descriptor, listen_address, metrics_address, events, thread, actions, shutdown_sender }
+        Self { descriptor, listen_address, metrics_address, events, thread, actions, shutdown_action, shutdown_sender }
     }
 
     pub fn stop_node(self) {
@@ -122,11 +132,22 @@ impl TestNode {
         self.thread.join().unwrap().unwrap();
     }
 
+    /// Runs `action` in the last iteration of worker 0.
+    pub fn stop_node_with_action(self, action: impl FnOnce(&mut dyn Context) + Send + 'static) {
+        *self.shutdown_action.lock().unwrap() = Some(Box::new(|context, _| action(context)));
+        self.stop_node();
+    }
+
     /// Runs `action` on worker 0 and returns its result.
     pub fn run_action<T: Send + 'static>(&self, action: impl FnOnce(&mut dyn Context) -> T + Send + 'static) -> T {
         let (sender, receiver) = mpsc::channel();
-        self.actions.send(Box::new(move |context, _| sender.send(action(context)).unwrap())).unwrap();
+        self.start_action(move |context| sender.send(action(context)).unwrap());
         receiver.recv_timeout(TIMEOUT).unwrap()
+    }
+
+    /// Runs `action` on worker 0 without waiting for it.
+    pub fn start_action(&self, action: impl FnOnce(&mut dyn Context) + Send + 'static) {
+        self.actions.send(Box::new(move |context, _| action(context))).unwrap();
     }
 
     pub fn set_status(&self, new_status: WorkerStatus) {

@@ -1,16 +1,17 @@
 use crate::harness::{ReportedEvent, TIMEOUT, TestNode, build_options};
 use bytes::Bytes;
-use hearthdb_base::Address;
+use hearthdb_base::{Address, NodeId};
 use hearthdb_protocol::data::{DataResponse, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Response};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
+use hearthdb_protocol::worker::Context;
 use hearthdb_runtime::NodeOptions;
 use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions, RoundTrip};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::{TlsContext, TlsFiles, issue_certificate};
 use std::net::{TcpListener, TcpStream};
 use std::num::NonZeroU8;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 fn build_message(payload: impl Into<Bytes>) -> Message {
@@ -122,8 +123,108 @@ fn transfer_to_workers(sender: &TestNode, receiver: &TestNode, payloads: Vec<Vec
     }
 }
 
+/// Held by each test that relays messages, because all nodes of the process share their counters.
+static RELAY_COUNTER_LOCK: Mutex<()> = Mutex::new(());
+const RELAY_WORKER_COUNT: u8 = 10;
+
+fn send_to_all_workers(context: &mut dyn Context, node: NodeId, payload: &'static str) {
+    (0..RELAY_WORKER_COUNT).for_each(|worker| context.send_message(Address { node, worker }, &build_message(payload)));
+}
+
+fn start_relaying_store() -> TestNode {
+    let worker_count = NonZeroU8::new(RELAY_WORKER_COUNT).unwrap();
+    TestNode::start(NodeOptions { worker_count, ..build_announcing_options("store") })
+}
+
+/// Returns a front whose messages to all workers of `store`, which it reaches at `peer_address`, take one write.
+fn start_relaying_front(store: &TestNode, peer_address: String) -> TestNode {
+    let front = TestNode::start(build_options("front", NodeRole::Front));
+    let (descriptor, deadline) =
+        (NodeDescriptor { peer_address, ..store.descriptor.clone() }, Instant::now() + TIMEOUT);
+    front.run_action(move |context| context.register_peer(&descriptor));
+    loop {
+        let initial_count = store.read_counter("hearthdb_peer_relayed_writes_total");
+        transfer_to_workers(&front, store, vec![Vec::new(); RELAY_WORKER_COUNT.into()]);
+        if store.read_counter("hearthdb_peer_relayed_writes_total") - initial_count == u64::from(RELAY_WORKER_COUNT - 1)
+        {
+            return front;
+        }
+        assert!(Instant::now() < deadline, "the messages to one node never took one write");
+    }
+}
+
+/// Returns the sorted indexes of the workers that receive the next `message_count` events, which must be messages.
+fn list_receiving_workers(node: &TestNode, message_count: u8) -> Vec<u8> {
+    let mut workers = Vec::from_iter((0..message_count).map(|_| match node.receive_event() {
+        ReportedEvent::Message { worker, .. } => worker,
+        event => panic!("expected a message, received {event:?}"),
+    }));
+    workers.sort_unstable();
+    workers
+}
+
+#[test]
+fn write_to_each_connection_once_in_64_iterations() {
+    let _guard = RELAY_COUNTER_LOCK.lock();
+    let store = start_relaying_store();
+    let front = start_relaying_front(&store, store.descriptor.peer_address.clone());
+    let initial_count = store.read_counter("hearthdb_peer_relayed_writes_total");
+    (0..64).for_each(|_| transfer_to_workers(&front, &store, vec![Vec::new(); RELAY_WORKER_COUNT.into()]));
+    assert_eq!(store.read_counter("hearthdb_peer_relayed_writes_total") - initial_count, 9 * 63);
+}
+
+#[test]
+fn drop_the_relayed_frames_of_a_replaced_process() {
+    let _guard = RELAY_COUNTER_LOCK.lock();
+    let (store, proxy) = (start_relaying_store(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (proxy_address, store_address) = (proxy.local_addr().unwrap(), store.listen_address);
+    // The proxy does not forward the end of a connection, so the earlier process goes on relaying for worker 0.
+    std::thread::spawn(move || {
+        proxy
+            .incoming()
+            .for_each(|client| forward_connection(client.unwrap(), TcpStream::connect(store_address).unwrap()))
+    });
+    let earlier_process = start_relaying_front(&store, proxy_address.to_string());
+    let later_process = TestNode::start(build_options("front", NodeRole::Front));
+    later_process.send_message(&store.descriptor, 0, build_message("connect"));
+    expect_disconnection(&store, &earlier_process.descriptor);
+    expect_message(&store, &later_process, "connect");
+
+    let (node, initial_count) = (store.descriptor.get_id(), store.read_counter("hearthdb_peer_relayed_writes_total"));
+    earlier_process.run_action(move |context| send_to_all_workers(context, node, "outdated"));
+    assert_eq!(list_receiving_workers(&store, RELAY_WORKER_COUNT - 1), Vec::from_iter(1..RELAY_WORKER_COUNT));
+    assert_eq!(store.read_counter("hearthdb_peer_relayed_writes_total") - initial_count, 9);
+    // Worker 0 has handled its inbox before it reads the second of these.
+    (0..2).for_each(|_| transfer_message(&later_process, &store, "current"));
+}
+
+#[test]
+fn deliver_the_last_messages_of_a_stopping_front_before_its_disconnection() {
+    let _guard = RELAY_COUNTER_LOCK.lock();
+    let store = start_relaying_store();
+    let front = start_relaying_front(&store, store.descriptor.peer_address.clone());
+    // Worker 0 finds its message and the end of its connection in one iteration.
+    let ((pause_sender, pause_receiver), (resume_sender, resume_receiver)) = (mpsc::channel(), mpsc::channel::<()>());
+    store.start_action(move |_| {
+        pause_sender.send(()).unwrap();
+        resume_receiver.recv().unwrap();
+    });
+    pause_receiver.recv().unwrap();
+    let node = store.descriptor.get_id();
+    front.stop_node_with_action(move |context| send_to_all_workers(context, node, "last"));
+    resume_sender.send(()).unwrap();
+    let mut message_count = 0;
+    for _ in 0..RELAY_WORKER_COUNT {
+        while let ReportedEvent::Message { .. } = store.receive_event() {
+            message_count += 1;
+        }
+    }
+    assert_eq!(message_count, RELAY_WORKER_COUNT);
+}
+
 #[test]
 fn combine_small_messages_from_a_front_to_the_workers_of_a_store() {
+    let _guard = RELAY_COUNTER_LOCK.lock();
     let worker_count = NonZeroU8::new(10).unwrap();
     let store = TestNode::start(NodeOptions { worker_count, ..build_announcing_options("store") });
     let count_relayed_writes = || store.read_counter("hearthdb_peer_relayed_writes_total");
