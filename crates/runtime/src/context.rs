@@ -27,7 +27,7 @@ pub struct LoopContext {
     pub last_job_id: JobId,
     pub max_client_count: usize,
     pub random_generator: ThreadRng,
-    /// The busy time of the latest iterations, newest first.
+    /// The work durations of the latest iterations, newest first, from `LoopProfile::finish_iteration`.
     pub iteration_durations: [Duration; 2],
 }
 

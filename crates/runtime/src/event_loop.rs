@@ -103,8 +103,8 @@ impl EventLoop {
                     WorkerStatus::Ready | WorkerStatus::NotReady { .. } => {}
                 }
             }
-            let end_time = self.profile.finish_iteration();
-            self.context.iteration_durations = [end_time - start_time, self.context.iteration_durations[0]];
+            let (end_time, work_duration) = self.profile.finish_iteration();
+            self.context.iteration_durations = [work_duration, self.context.iteration_durations[0]];
             let pause = self.pacer.finish_iteration(start_time, end_time, read_cpu_wait);
             self.wait_for_work(&mut events, pause, end_time, deadline)?;
         }

@@ -145,8 +145,8 @@ impl LoopProfile {
         now
     }
 
-    /// Returns the present time.
-    pub fn finish_iteration(&mut self) -> Instant {
+    /// Returns the present time, and the iteration's result of `compute_work_duration`.
+    pub fn finish_iteration(&mut self) -> (Instant, Duration) {
         let end_time = self.finish_step();
         let duration = end_time - self.start_time;
         self.iteration_counter.increment(1);
@@ -154,14 +154,14 @@ impl LoopProfile {
         for (total, counter) in self.totals.iter().zip(&self.step_time_counters).filter(|(total, _)| total.count > 0) {
             counter.increment(total.duration.as_micros() as u64);
         }
-        if duration >= MIN_LONG_DURATION {
-            self.record_long_iteration(end_time, duration);
-        }
-        end_time
+        let cpu_time =
+            if duration >= MIN_LONG_DURATION { self.record_long_iteration(end_time, duration) } else { duration };
+        (end_time, compute_work_duration(duration, cpu_time))
     }
 
+    /// Returns the iteration's CPU time.
     #[cold]
-    fn record_long_iteration(&mut self, end_time: Instant, duration: Duration) {
+    fn record_long_iteration(&mut self, end_time: Instant, duration: Duration) -> Duration {
         self.long_duration_histogram.record(duration);
         let cpu_time = (clock::get_thread_cpu_time() - self.initial_cpu_time).min(duration);
         if (cpu_time >= MIN_LOGGED_CPU_TIME || duration >= MIN_LOGGED_DURATION)
@@ -176,7 +176,15 @@ impl LoopProfile {
                 "long iteration"
             );
         }
+        cpu_time
     }
+}
+
+/// Excludes the time for which a long iteration was preempted or blocked. Admission control would otherwise shorten the
+/// batches of a thread that shares its CPU, and lower its throughput. Delays up to `MIN_LONG_DURATION`, such as the
+/// fairness target, count in full.
+fn compute_work_duration(duration: Duration, cpu_time: Duration) -> Duration {
+    cpu_time.max(duration.min(MIN_LONG_DURATION))
 }
 
 /// Lists the steps that occurred, longest first.
@@ -199,11 +207,31 @@ mod tests {
         [Step::Request, Step::Request, Step::Flush].into_iter().for_each(|step| profile.start_step(step));
         std::thread::sleep(Duration::from_millis(2));
         profile.start_step(Step::SocketWrite);
-        let duration = profile.finish_iteration() - start_time;
+        let duration = profile.finish_iteration().0 - start_time;
         assert_eq!(profile.totals.iter().map(|total| total.duration).sum::<Duration>(), duration);
         assert!(profile.totals[Step::Flush as usize].duration >= Duration::from_millis(2));
         let text = format_steps(&profile.totals);
         assert!(text.contains("2 request in ") && text.contains("1 flush in ") && !text.contains("response"), "{text}");
+    }
+
+    #[test]
+    fn exclude_the_time_for_which_a_long_iteration_did_not_run() {
+        let mut profile = LoopProfile::new(0);
+        let start_time = profile.start_iteration();
+        let end_cpu_time = clock::get_thread_cpu_time() + 2 * MIN_LONG_DURATION;
+        while clock::get_thread_cpu_time() < end_cpu_time {}
+        let sleep_duration = Duration::from_millis(50);
+        std::thread::sleep(sleep_duration);
+        let (end_time, work_duration) = profile.finish_iteration();
+        assert!(work_duration > MIN_LONG_DURATION, "work_duration={work_duration:?}");
+        assert!(work_duration + sleep_duration / 2 < end_time - start_time, "work_duration={work_duration:?}");
+    }
+
+    #[test]
+    fn count_a_short_delay_in_full() {
+        let short_duration = MIN_LONG_DURATION / 2;
+        assert_eq!(compute_work_duration(short_duration, Duration::ZERO), short_duration);
+        assert_eq!(compute_work_duration(MIN_LONG_DURATION * 4, Duration::ZERO), MIN_LONG_DURATION);
     }
 
     #[test]
