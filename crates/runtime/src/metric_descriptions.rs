@@ -137,6 +137,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("storage_working_sets", "Databases whose working set is in memory."),
     ("storage_written_bytes_total", "Bytes that checkpoints and merges have written."),
     ("store_admission_refusals_total", "Requests that the admission control of this store has refused."),
+    ("store_admission_resends_total", "Requests that were returned to their front after a long wait for admission."),
     ("store_admission_waiters", "Requests that wait in the admission control of this store."),
     ("store_applied_bytes_total", "Bytes of log entries that this store has applied."),
     ("store_damaged_replicas_total", "Replicas that were found damaged."),

@@ -81,6 +81,7 @@ pub(crate) struct StoreAdmission {
     waiters: Gauge,
     published_waiter_count: usize,
     refusals: Counter,
+    grant_counter: Counter,
 }
 
 impl StoreAdmission {
@@ -103,6 +104,7 @@ impl StoreAdmission {
             waiters: gauge!("hearthdb_store_admission_waiters"),
             published_waiter_count: 0,
             refusals: counter!("hearthdb_store_admission_refusals_total"),
+            grant_counter: counter!("hearthdb_store_admission_resends_total"),
         }
     }
 
@@ -162,6 +164,7 @@ impl StoreAdmission {
                     verdicts.push(self.start_request(client))
                 }
                 Some(_) => {
+                    self.grant_counter.increment(1);
                     self.grants.insert(client.get_statement_key(), now);
                     verdicts.push(Verdict::Respond(client.caller, DataResponse::Admitted));
                 }
