@@ -28,6 +28,10 @@ define_planted_bugs! {
     NoRangeCheck,
     /// The source of a move accepts writes after it has sent the last changes.
     NoMoveFence,
+    /// A follower acknowledges the entry that names a move's segment although it lacks that file.
+    AppendWithoutSegment,
+    /// A replica reports a move's segment as stored without syncing its contents.
+    NoSegmentSync,
     /// A commit stores no outcome record.
     NoOutcomeRecord,
     /// A restarted replica votes before it has caught up.

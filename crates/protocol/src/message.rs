@@ -13,7 +13,7 @@ use crate::region_map::RegionMapDelta;
 use crate::replication::ReplicationMessage;
 use crate::route_query::{RouteQuery, RouteReply};
 use crate::session_registry::SessionMessage;
-use crate::store::StoreMessage;
+use crate::store::{SegmentMessage, StoreMessage};
 use crate::transfer::{TransferRequest, TransferResponse};
 use hearthdb_base::{CommitTime, NodeId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,7 @@ impl Message {
             Self::Request { request: Request::Transfer(request), .. } if request.is_bulk() => Channel::Bulk,
             Self::Replication(message) if message.is_bulk => Channel::Bulk,
             Self::Store(StoreMessage::SnapshotChunk(_)) => Channel::Bulk,
+            Self::Store(StoreMessage::Segment { message: SegmentMessage::Contents { .. }, .. }) => Channel::Bulk,
             _ => Channel::Interactive,
         }
     }

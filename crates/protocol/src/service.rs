@@ -11,8 +11,9 @@
 use crate::message::{CallId, Request, Response};
 use crate::topology::Topology;
 use crate::worker::Environment;
+use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, JobOutput, NodeId, ShardId, WorkClock};
-use hearthdb_storage::{Engine, KeyspaceId, Snapshot, WriteBatch};
+use hearthdb_storage::{Engine, KeyspaceId, MoveSizes, Snapshot, WriteBatch};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +49,31 @@ pub enum WritePressure {
     DiskFull,
 }
 
+/// Whether a shard can accept more data of moves and restores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BulkBudget {
+    Available,
+    /// Its replicas have yet to store earlier data. This ends without an event.
+    Exhausted,
+    /// The rest of some replica's disk is for the clients' writes.
+    NoDiskSpace,
+}
+
+/// The entry that ingests a segment, or `None` if a majority of the replicas has not stored it.
+pub type SegmentResult = Option<Bytes>;
+
+/// Stores bulk data on the replicas as files, which the log only names.
+pub trait SegmentContext {
+    fn get_move_sizes(&self) -> MoveSizes;
+
+    /// Sends consecutive chunks of `keyspace` to the replicas. `handle_job` follows, with a `SegmentResult`.
+    fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId;
+
+    /// Proposes the entry of a `SegmentResult`, like `WriteBatch::ingest_chunk` for each of its chunks. Call it in that
+    /// `handle_job` or not at all: the replicas delete a segment that no entry names.
+    fn propose_segment(&mut self, entry: Bytes) -> ProposalId;
+}
+
 /// Its `get_unix_time_ms` returns `ShardTime::unix_time_ms`, so a service never reads one node's wall clock.
 pub trait LeaderContext: Environment {
     fn get_shard(&self) -> ShardId;
@@ -60,18 +86,14 @@ pub trait LeaderContext: Environment {
         self.get_unix_time_ms()
     }
 
-    /// Returns whether the disk is so far from full that incoming moves leave room for the clients' writes.
-    fn has_room_for_moves(&self) -> bool {
-        true
+    fn get_bulk_budget(&self) -> BulkBudget {
+        BulkBudget::Available
     }
 
-    /// Returns whether incoming moves must wait until a follower has acknowledged their earlier parts.
-    fn is_move_window_full(&self) -> bool {
-        false
+    /// Returns `None` where all data must go through the log.
+    fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {
+        None
     }
-
-    /// Records that the open proposal holds `size_bytes` more of an incoming move.
-    fn record_move_part(&mut self, _size_bytes: u64) {}
 
     /// Returns whether the disk is so full that the rest of the log must be kept for drops of databases.
     fn is_log_exhausted(&self) -> bool {

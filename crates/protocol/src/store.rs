@@ -5,6 +5,7 @@ use crate::replication::{LogPosition, SnapshotMetadata};
 use crate::topology::{NodeDescriptor, Topology};
 use bytes::Bytes;
 use hearthdb_base::{NodeId, ShardId};
+use hearthdb_storage::SegmentId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -24,6 +25,10 @@ pub enum StoreMessage {
     ImportNotice {
         shard: ShardId,
         index: u64,
+    },
+    Segment {
+        shard: ShardId,
+        message: SegmentMessage,
     },
     /// The sender asks the leader for permission to discard its replica.
     RebuildRequest {
@@ -66,6 +71,19 @@ pub enum StoreMessage {
     StoreAnnouncement(Box<NodeDescriptor>),
     /// A catalog node answers an announcement with the region's other stores that have announced a new address.
     AddressNotice(Vec<NodeDescriptor>),
+}
+
+/// Replicates a file of an incoming move, which the log only names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SegmentMessage {
+    /// From the leader before it proposes the entry, or in response to `Fetch`.
+    Contents { id: SegmentId, pieces: Vec<Bytes> },
+    /// Tells the leader whether the sender has stored the segment durably.
+    Written { number: u64, is_stored: bool },
+    /// The entry at `log_index` names a segment that the sender lacks.
+    Fetch { id: SegmentId, log_index: u64 },
+    /// A response to `Fetch`.
+    Unavailable { number: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,10 +34,19 @@ pub struct TransferPart {
     pub name: Option<String>,
     /// The next chunk of the source's snapshot.
     pub chunk: Option<Bytes>,
+    /// No chunk follows, so the target stores those that it has buffered. Changes and the seal must come later.
+    pub is_last_chunk: bool,
     /// Keys written since that snapshot; `None` deletes.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
     /// Present in the last part, which the source sends after it has frozen writes.
     pub seal: Option<Box<TransferSeal>>,
+}
+
+impl TransferPart {
+    /// Returns whether the part only shows that its attempt still runs.
+    pub fn is_heartbeat(&self) -> bool {
+        self.name.is_none() && self.chunk.is_none() && self.changes.is_empty() && self.seal.is_none()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,9 +61,10 @@ pub struct TransferSeal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferResponse {
-    /// The part is on a quorum of the target's disks. For the last part this means "prepared".
+    /// The part and all earlier ones are on a quorum of the target's disks, except that chunks before the last may only
+    /// be in its leader's memory. For the last part this means "prepared".
     Stored,
-    /// The target has no capacity now; send the part again later.
+    /// The target has no disk space, or has held the part for long; send the part again later.
     Busy,
     /// The attempt is superseded, cancelled or damaged.
     Rejected,

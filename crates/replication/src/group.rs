@@ -17,6 +17,7 @@ mod outage;
 mod progress;
 mod quorum_override;
 mod registration;
+mod segments;
 mod sender;
 mod status;
 mod suspension;

@@ -221,6 +221,11 @@ impl SharedLog {
         self.appended_bytes
     }
 
+    /// Adds data that uses disk space outside the log to `get_appended_bytes`.
+    pub fn add_appended_bytes(&mut self, size_bytes: u64) {
+        self.appended_bytes += size_bytes;
+    }
+
     /// Returns the recent write rate, from 0 when idle to 1 when busy.
     fn get_load(&self) -> f64 {
         (self.bytes_per_second / FULL_PACING_BYTES_PER_SECOND).min(1.0)

@@ -3,7 +3,6 @@
 use crate::catch_up::CatchUpReader;
 use crate::group::{Group, Groups};
 use crate::host::Host;
-use crate::move_window::MovePart;
 use crate::peer_clocks::{LocalTime, PeerClocks};
 use crate::restore::restore_groups;
 use crate::truncation::truncate_log;
@@ -34,10 +33,6 @@ pub struct Replication {
     last_proposal_time: Instant,
     /// At the last `flush`.
     previous_space: DiskSpace,
-    /// The parts that a follower had not acknowledged at the last `record_move_part`.
-    pub(crate) move_parts: Vec<MovePart>,
-    /// From the last `limit_moves`. The followers are assumed to have the same margin.
-    pub(crate) move_margin_bytes: u64,
 }
 
 impl Replication {
@@ -52,7 +47,7 @@ impl Replication {
         checkpoints: &[(ShardId, SnapshotMetadata)],
     ) -> io::Result<Self> {
         let (host, groups) = restore_groups(context, config, file_system, checkpoints)?;
-        let (catch_up_reader, previous_space, move_parts) = Default::default();
+        let (catch_up_reader, previous_space) = Default::default();
         Ok(Self {
             heartbeat_time: host.now,
             last_proposal_time: host.now,
@@ -61,8 +56,6 @@ impl Replication {
             catch_up_reader,
             peer_clocks: PeerClocks::default(),
             previous_space,
-            move_parts,
-            move_margin_bytes: u64::MAX,
         })
     }
 
@@ -179,7 +172,7 @@ impl Replication {
         self.host.is_space_low = is_space_low;
     }
 
-    /// Returns the entry data that the log has received since it was opened.
+    /// Returns the entry data that the log has received since it was opened, including `record_segment`.
     pub fn get_appended_bytes(&self) -> u64 {
         self.host.log.get_appended_bytes()
     }
@@ -192,7 +185,6 @@ impl Replication {
         let worker_count = u64::from(self.host.config.worker_count);
         // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
         let margin_bytes = margin_bytes.max(self.host.config.max_segment_bytes.saturating_mul(2 * worker_count));
-        self.move_margin_bytes = margin_bytes;
         self.host.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }

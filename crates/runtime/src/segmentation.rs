@@ -18,7 +18,7 @@ use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::replication::{GroupMessage, MessageBody, ReplicationMessage};
-use hearthdb_protocol::store::StoreMessage;
+use hearthdb_protocol::store::{SegmentMessage, StoreMessage};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::mem;
@@ -39,7 +39,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 pub enum Flow {
     /// Statements and replies whose sizes are within a factor of 4, so that none waits for much larger ones.
     SizeClass(u32),
-    /// A shard's log entries or snapshot.
+    /// A shard's log entries, segments or snapshot.
     Shard(ShardId),
     /// The parts of a move.
     Database(DatabaseId),
@@ -91,6 +91,9 @@ fn list_payloads(message: &mut Message) -> Vec<&mut Bytes> {
             appends.flat_map(|append| &mut append.entries).map(|entry| &mut entry.data).collect()
         }
         Message::Store(StoreMessage::SnapshotChunk(chunk)) => vec![&mut chunk.data],
+        Message::Store(StoreMessage::Segment { message: SegmentMessage::Contents { pieces, .. }, .. }) => {
+            pieces.iter_mut().collect()
+        }
         _ => Vec::new(),
     }
 }
@@ -208,6 +211,9 @@ impl SendQueue {
             }
             Message::Store(StoreMessage::SnapshotChunk(chunk)) => {
                 return self.select_ordered_flow(Flow::Shard(chunk.shard), chunk.data.len());
+            }
+            Message::Store(StoreMessage::Segment { shard, message: SegmentMessage::Contents { pieces, .. } }) => {
+                return self.select_ordered_flow(Flow::Shard(*shard), pieces.iter().map(Bytes::len).sum());
             }
             _ => return None,
         };

@@ -7,6 +7,7 @@
 mod quorum_override;
 mod region_removal;
 mod second_instance;
+mod segment_crash;
 mod suspension;
 
 use crate::control::{choose_home_region, create_root_driver};
@@ -75,6 +76,7 @@ pub enum Fault {
     ConfigureRegion,
     AddRegion,
     RemoveRegion,
+    CrashAtSegmentStep,
 }
 
 impl Fault {
@@ -229,6 +231,11 @@ impl Injector {
             Fault::CrashGroup => {
                 self.crash_nodes(if simulation.draw_bool(0.7) { &group.nodes } else { &all_nodes }).await
             }
+            Fault::CrashAtSegmentStep => {
+                if !self.crash_at_segment_step().await {
+                    return;
+                }
+            }
             Fault::GracefulRestart => simulation.get_world().request_shutdown(node),
             Fault::Pause => self.pause_nodes(&[node]).await,
             Fault::IsolateNode => self.partition_nodes(&[node], &all_nodes, true).await,
@@ -279,6 +286,7 @@ impl Injector {
                 self.replace_disk(bad_disk_node, old_disk);
             }
             Fault::FlippedBit => {
+                simulation.get_world().has_flipped_bits = true;
                 let position = self.get_disk(bad_disk_node).flip_random_bit("");
                 tracing::warn!(?position, "flipped a bit");
                 if simulation.draw_bool(0.5) {

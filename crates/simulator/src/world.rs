@@ -1,6 +1,7 @@
 //! Starts and ends the nodes' processes, and delivers events to their workers.
 
 mod instances;
+mod segment_steps;
 
 use crate::Random;
 use crate::counters::Counters;
@@ -15,6 +16,7 @@ use hearthdb_protocol::worker::{ConnectionId, Environment, Event, Worker, Worker
 use hearthdb_store::{MapCache, StoreWorker};
 use rand::Rng;
 use rustc_hash::FxHashMap;
+pub use segment_steps::{SEGMENT_STEP_COUNTERS, SegmentCrash};
 use std::collections::BTreeMap;
 
 /// A process that exits by itself is restarted after this long, as by a service manager.
@@ -36,6 +38,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
     counters: Counters,
+    pub segment_crash: Option<SegmentCrash>,
+    pub has_flipped_bits: bool,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
@@ -56,6 +60,8 @@ impl World {
             node_indexes: layout.nodes.iter().enumerate().map(|(index, node)| (node.get_id(), index)).collect(),
             connections: BTreeMap::new(),
             last_connection_id: 0,
+            segment_crash: None,
+            has_flipped_bits: false,
             counters,
             layout,
             nodes,
@@ -206,6 +212,7 @@ impl World {
             SimulationEvent::Worker { node, start_count, worker, event } => {
                 self.deliver_event(node, start_count, worker, event);
                 self.check_divergence(node);
+                self.check_segment_steps(node);
             }
             SimulationEvent::Restart(node) => self.start_process(node),
             SimulationEvent::PollTask(task) => return Some(task),

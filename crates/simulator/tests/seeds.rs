@@ -69,6 +69,7 @@ fn list_exposing_faults(bug: PlantedBug) -> Vec<Fault> {
         PlantedBug::SingleStepSuspension => vec![Fault::SplitDuringSuspension],
         PlantedBug::NoRangeCheck | PlantedBug::NoMoveFence | PlantedBug::NoOutcomeRecord => vec![Fault::Pause],
         PlantedBug::ReusedCatalogIds | PlantedBug::NoHistoryCheck => vec![Fault::OverrideCatalog],
+        PlantedBug::AppendWithoutSegment | PlantedBug::NoSegmentSync => vec![Fault::CrashAtSegmentStep],
         PlantedBug::NoIncarnationCheck => vec![Fault::ResumeReplacedNode],
         PlantedBug::NoCatalogCheckAfterOverride => vec![Fault::OverrideStores],
         PlantedBug::ExpiryOutsideSerialOrder | PlantedBug::ExpiryByLeaderClock => vec![Fault::ClockJump],

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// Version 2 adds the tags from `PURGE_TAG` on.
 const FORMAT_VERSION: u8 = 2;
+/// Version 3 adds `INGEST_SEGMENT_TAG`, and only the entries with that tag have it.
+const SEGMENT_FORMAT_VERSION: u8 = 3;
 const PUT_TAG: u8 = 0;
 const DELETE_TAG: u8 = 1;
 const INGEST_TAG: u8 = 2;
@@ -19,6 +21,7 @@ const PURGE_TAG: u8 = 4;
 const STAGE_TAG: u8 = 5;
 const COMMIT_STAGED_TAG: u8 = 6;
 const DISCARD_STAGED_TAG: u8 = 7;
+const INGEST_SEGMENT_TAG: u8 = 8;
 const KEYSPACE_FLAG: u8 = 0x80;
 
 /// Names one ordered keyspace within a shard. A keyspace that was never written is empty. `u64::MAX` is reserved.
@@ -108,6 +111,19 @@ impl WriteBatch {
     }
 }
 
+pub(crate) fn encode_segment_entry(keyspace: KeyspaceId, descriptor: &[u8]) -> Bytes {
+    let mut batch = WriteBatch { encoded: vec![SEGMENT_FORMAT_VERSION], last_keyspace: None };
+    batch.append_mutation(INGEST_SEGMENT_TAG, keyspace, &[descriptor]);
+    batch.into_bytes()
+}
+
+/// Returns the keyspace and the descriptor if `batch` is a result of `encode_segment_entry`.
+#[inline]
+pub(crate) fn split_segment_entry(batch: &[u8]) -> Option<(KeyspaceId, &[u8])> {
+    let mut decoder = Decoder::new(batch.strip_prefix(&[SEGMENT_FORMAT_VERSION, INGEST_SEGMENT_TAG | KEYSPACE_FLAG])?);
+    Some((KeyspaceId(decoder.read_varint().ok()?), decoder.read_bytes().ok()?)).filter(|_| decoder.is_empty())
+}
+
 pub(crate) enum Mutation<'a> {
     /// A `value` of `None` deletes.
     Write {
@@ -128,6 +144,8 @@ pub(crate) enum Mutation<'a> {
         part_count: usize,
     },
     DiscardStaged,
+    /// Like `Ingest`, for the tables of a file that `received_segment` specifies. It is alone in its batch.
+    IngestSegment,
 }
 
 /// Passes each mutation of an encoded batch to `visit`, and stops at the first error.
@@ -135,6 +153,9 @@ pub(crate) fn visit_mutations<'a>(
     batch: &'a [u8],
     mut visit: impl FnMut(KeyspaceId, Mutation<'a>) -> Result<(), FormatError>,
 ) -> Result<(), FormatError> {
+    if let Some((keyspace, _)) = split_segment_entry(batch) {
+        return visit(keyspace, Mutation::IngestSegment);
+    }
     let mut decoder = Decoder::new(batch);
     if !decoder.is_empty() {
         decoder.check_version("write batch", FORMAT_VERSION)?;

@@ -7,6 +7,7 @@ mod appended_rows;
 mod arena;
 
 use crate::batch::{Mutation, visit_mutations};
+use crate::image::segment::{Segment, SegmentUsage};
 use crate::layer::Layer;
 use crate::row_map::{ROW_OVERHEAD_BYTES, Row, RowMap};
 use crate::staging::{STAGING_KEYSPACE, StagedParts, StagedRun};
@@ -70,6 +71,8 @@ impl KeyspaceChanges {
 #[derive(Default)]
 pub(crate) struct ChangeSet {
     pub keyspaces: FxHashMap<KeyspaceId, KeyspaceChanges>,
+    /// The files of the `ingested_tables` that are not in memory.
+    pub received_segments: Vec<(Arc<Segment>, SegmentUsage)>,
     arena: Arena,
     /// The rows of `STAGING_KEYSPACE`, which share their memory with `StagedParts`.
     staging_rows: RowMap,
@@ -96,6 +99,7 @@ impl ChangeSet {
             for (keyspace, changes) in &set.keyspaces {
                 merged.keyspaces.entry(*keyspace).or_default().add_newer_changes(changes);
             }
+            merged.received_segments.extend(set.received_segments.iter().cloned());
             set.staging_rows.iterate_from(&[]).for_each(|row| merged.staging_rows.insert(row.clone()));
         }
         merged
@@ -136,6 +140,7 @@ impl ChangeSet {
                 Mutation::Ingest { chunk } => {
                     chunks.push(decode_chunk(&Bytes::copy_from_slice(chunk), cache.allocate_id())?);
                 }
+                Mutation::IngestSegment => return Err(FormatError("an imported batch names a segment".into())),
                 Mutation::Stage { part, term, part_index } => {
                     new_staged.to_mut().add_part(keyspace, term, part_index, part, &mut staging_rows)?;
                 }
@@ -189,7 +194,7 @@ impl ChangeSet {
                     changes.older_layers.push(OlderLayer::Staged(Arc::new(run)));
                     self.max_layer_count = self.max_layer_count.max(changes.older_layers.len());
                 }
-                Mutation::Stage { .. } | Mutation::DiscardStaged => {}
+                Mutation::Stage { .. } | Mutation::DiscardStaged | Mutation::IngestSegment => {}
             }
             Ok(())
         })?;

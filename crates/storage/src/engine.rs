@@ -8,7 +8,7 @@
 //!   than the last one reported. The caller replays its log from there.
 //! - A shard without any checkpoint does not exist after a crash.
 
-use crate::{ExportChunk, KeyspaceId, ReadError, Snapshot};
+use crate::{ExportChunk, KeyspaceId, ReadError, SegmentStore, Snapshot};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ pub trait ShardExport: Send + Sync {
 }
 
 /// Methods that name a shard panic if it does not exist, except those that create, remove or import one.
-pub trait Engine: Send {
+pub trait Engine: SegmentStore + Send {
     /// Returns each shard with its last durable checkpoint, in ascending order. A shard whose checkpoint is unreadable
     /// is listed with the default one, and a `Damaged` event is pending.
     fn list_shards(&self) -> Vec<(ShardId, Checkpoint)>;

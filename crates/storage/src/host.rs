@@ -9,19 +9,21 @@ mod erasure_lag;
 mod export;
 mod health;
 mod pacing;
+mod received;
 mod recovery;
 mod replica;
 mod retention;
 mod scheduler;
 
+use crate::batch::split_segment_entry;
 use crate::codec::verify_checksum;
 use crate::image::erasure::Clock;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
 use crate::working_set::WorkingSets;
 use crate::{
-    Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, ShardExport, Snapshot, SpaceMeasurement,
-    WriteBatch,
+    Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, SegmentWrite, ShardExport, Snapshot,
+    SpaceMeasurement, WriteBatch,
 };
 use bytes::Bytes;
 use cleanup::Cleanup;
@@ -60,6 +62,7 @@ pub(crate) struct Host {
     cleanup: Cleanup,
     health: Health,
     events: VecDeque<EngineEvent>,
+    segment_writes: VecDeque<SegmentWrite>,
     /// Something has happened that may allow a job to start.
     should_schedule: bool,
     next_tick: Instant,
@@ -195,6 +198,10 @@ impl Engine for Host {
     }
 
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError> {
+        if let Some((keyspace, descriptor)) = split_segment_entry(batch) {
+            self.working_sets.apply_batch(shard, batch);
+            return self.apply_segment_entry(shard, log_index, keyspace, descriptor);
+        }
         let replica = find_replica(&mut self.replicas, shard);
         let was_checkpoint_due = replica.is_checkpoint_due();
         let added_bytes = replica.apply_batch(log_index, batch)?;

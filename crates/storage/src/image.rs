@@ -32,7 +32,7 @@ use bytes::Bytes;
 use delta_rotation::DeltaRotation;
 use erasure::{Clock, ErasureState, PassUrgency};
 use keyspace::Image;
-use segment::{Segment, SegmentMap, SegmentUsage};
+use segment::{FIRST_RECEIVED_NUMBER, Segment, SegmentMap, SegmentUsage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -83,9 +83,10 @@ impl ImageShard {
             (!extension.is_empty()).then(|| decode_record(extension)).transpose()?;
         let names = directory.get_file_system().list_directory(&directory.path)?;
         let mut unlisted_numbers: BTreeSet<_> = names.iter().filter_map(|name| Segment::parse_name(name)).collect();
-        let unused_number = unlisted_numbers.last().map_or(0, |number| number.saturating_add(1));
+        let unused_number =
+            unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).last().map_or(0, |number| number.saturating_add(1));
         let next_file_number = extension.as_ref().map_or(0, |(number, _)| *number).max(unused_number);
-        if next_file_number > MAX_STORED_BYTES {
+        if next_file_number > FIRST_RECEIVED_NUMBER / 2 {
             return Err(StorageError::Damaged(format!("impossible next_file_number={next_file_number}")));
         }
         directory.next_file_number.store(next_file_number, Ordering::Relaxed);
@@ -101,7 +102,9 @@ impl ImageShard {
             segments.insert(number, (segment, usage));
         }
         let keyspace_table = Image::decode(&root.keyspace_table, &segments)?;
-        let unlisted_segments = unlisted_numbers.iter().map(|number| Segment::new(&directory, *number));
+        // The log may still name a received segment.
+        let unlisted_segments =
+            unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).map(|number| Segment::new(&directory, *number));
         obsolete_paths.extend(unlisted_segments.map(|segment| segment.get_obsolete_path(&SegmentUsage::default())));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
@@ -144,6 +147,10 @@ impl ImageShard {
             if matches!(result, Ok(None)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result
+    }
+
+    pub fn contains_segment(&self, number: u64) -> bool {
+        self.segments.contains_key(&number)
     }
 
     pub fn get_disk_bytes(&self) -> u64 {

@@ -266,7 +266,9 @@ impl WorkingSets {
             let is_current = match mutation {
                 Mutation::Write { key, value } => slot.working_set.write_row(key, value, slot.version),
                 Mutation::Stage { .. } | Mutation::DiscardStaged | Mutation::Purge => true,
-                Mutation::Ingest { .. } | Mutation::Drop | Mutation::CommitStaged { .. } => false,
+                Mutation::Ingest { .. } | Mutation::IngestSegment | Mutation::Drop | Mutation::CommitStaged { .. } => {
+                    false
+                }
             };
             if !is_current || slot.version == Version::MAX {
                 slots.remove(&keyspace);

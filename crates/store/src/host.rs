@@ -5,6 +5,7 @@
 //! - Every replica belongs to the node's own region.
 //! - Data is deleted only when a committed membership or the shard's leader shows that it is not needed.
 
+use crate::bulk::{BulkJob, BulkWindow};
 use crate::data_directory::WorkerDirectory;
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
@@ -50,6 +51,7 @@ pub(crate) enum JobOwner {
     Engine,
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
+    Bulk(BulkJob),
     RouteServer,
     ViewCache,
     FoundingGuard,
@@ -78,6 +80,7 @@ pub(crate) struct Host {
     /// replaces them or the region's map places the shard elsewhere.
     pub orphaned_shards: BTreeSet<ShardId>,
     pub jobs: FxHashMap<JobId, JobOwner>,
+    pub bulk_window: BulkWindow,
     /// Why the process must exit.
     pub failure: Option<String>,
     empty_map: RegionMap,
@@ -140,6 +143,7 @@ impl Host {
             replicas: BTreeMap::new(),
             orphaned_shards,
             jobs: FxHashMap::default(),
+            bulk_window: BulkWindow::default(),
             failure: None,
             shared_unwritten_bytes: 0,
             shared_progress_bytes: 0,

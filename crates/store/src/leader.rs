@@ -1,12 +1,13 @@
 //! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
 
 use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
 use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
+use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentContext, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::{Context, Environment};
 use hearthdb_routing::CallOptions;
@@ -34,6 +35,7 @@ pub(crate) struct LeaderState {
     pub overrides: Vec<QuorumOverride>,
     /// Placement has answered this worker since its start, so the map is not merely the cached one.
     pub has_placement_response: bool,
+    pub next_segment_serial: Option<u64>,
     last_proposal: ProposalId,
     /// The entry of `last_proposal`, until it is handed to the log.
     open_batch: Option<WriteBatch>,
@@ -50,6 +52,7 @@ impl LeaderState {
             timer: None,
             overrides,
             has_placement_response,
+            next_segment_serial: None,
             last_proposal: ProposalId(0),
             open_batch: None,
             last_batch_bytes: 0,
@@ -70,6 +73,15 @@ impl LeaderState {
             );
             self.unapplied_proposals.push_back((index, self.last_proposal));
         }
+    }
+
+    /// Hands `entry` to the log after the open batch. Also returns its index, unless the term has ended.
+    pub fn propose_separate_entry(&mut self, host: &mut Host, entry: Bytes) -> (ProposalId, Option<u64>) {
+        self.propose_open_batch(host);
+        self.last_proposal.0 += 1;
+        let index = host.replication.propose(self.id.shard, self.id.term, entry).ok();
+        self.unapplied_proposals.extend(index.map(|index| (index, self.last_proposal)));
+        (self.last_proposal, index)
     }
 
     /// Removes the proposals up to `applied_index`, and returns the last of them.
@@ -136,16 +148,12 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.get_write_pressure(self.state.id.shard)
     }
 
-    fn has_room_for_moves(&self) -> bool {
-        self.host.replication.has_room_for_moves(self.state.id.shard)
+    fn get_bulk_budget(&self) -> BulkBudget {
+        self.host.get_bulk_budget(self.state.id.shard)
     }
 
-    fn is_move_window_full(&self) -> bool {
-        self.host.replication.is_move_window_full(self.state.id.shard)
-    }
-
-    fn record_move_part(&mut self, size_bytes: u64) {
-        self.host.replication.record_move_part(self.state.id.shard, size_bytes);
+    fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {
+        Some(self)
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {

@@ -6,6 +6,7 @@ use crate::applier::{Applier, Role};
 use crate::bootstrap::founding_guard::FoundingGuard;
 use crate::bootstrap::member::BootstrapMember;
 use crate::bootstrap::store_registry::StoreRegistry;
+use crate::bulk::SegmentReplication;
 use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::handover::Handover;
@@ -56,6 +57,7 @@ pub struct StoreWorker {
     quorum_override: QuorumOverride,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
+    segments: SegmentReplication,
     view_cache: ViewCache,
     store_registry: StoreRegistry,
     gauges: WorkerGauges,
@@ -101,6 +103,7 @@ impl StoreWorker {
             quorum_override: QuorumOverride::new(&host),
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
+            segments: SegmentReplication::default(),
             view_cache,
             store_registry: StoreRegistry::default(),
             gauges: WorkerGauges::new(worker),
@@ -144,7 +147,7 @@ impl StoreWorker {
                 if !self.placement_client.is_placement_reachable() {
                     host.router.add_connected_store(host.region, from.node);
                 }
-                host.replication.handle_message(context, from.node, message);
+                self.segments.deliver_replication_message(context, host, from.node, message);
                 self.handle_replication_events(context);
             }
             Message::MapQuery { region, known_version } if region == host.region => {
@@ -219,6 +222,10 @@ impl StoreWorker {
             StoreMessage::ImportNotice { shard, index } => {
                 self.snapshot_sender.handle_import_notice(host, shard, from.node, index, now);
             }
+            StoreMessage::Segment { shard, message } => {
+                self.segments.handle_message(context, host, from.node, shard, message);
+                self.handle_replication_events(context);
+            }
             StoreMessage::RebuildRequest { shard, max_size_bytes } => {
                 self.rebuild_arbiter.handle_request(context, host, shard, from.node, max_size_bytes)
             }
@@ -282,6 +289,7 @@ impl StoreWorker {
             Some(JobOwner::SnapshotExport { transfer_id }) => {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
+            Some(JobOwner::Bulk(owner)) => self.segments.handle_job(context, host, owner, job, output),
             Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::RouteServer) => self.route_server.handle_job(context, output),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
@@ -384,6 +392,7 @@ fn names_foreign_replica(message: &Message, own_region: RegionId) -> bool {
     match message {
         Message::Replication(batch) => batch.messages.iter().any(|message| message.shard.region != own_region),
         Message::Store(StoreMessage::SnapshotChunk(chunk)) => chunk.shard.region != own_region,
+        Message::Store(StoreMessage::Segment { shard, .. }) => shard.region != own_region,
         Message::Probe(probe) => probe.shards.iter().any(|shard| shard.region != own_region),
         _ => false,
     }
@@ -404,6 +413,7 @@ impl Worker for StoreWorker {
             Event::PeerDisconnected(node) => {
                 self.host.replication.handle_peer_disconnected(context, node);
                 self.host.router.handle_peer_disconnected(context, node);
+                self.segments.handle_peer_disconnected(node);
                 self.snapshot_sender.handle_peer_disconnected(node, context.get_time());
                 self.snapshot_receiver.handle_peer_disconnected(context, &mut self.host, node);
             }
@@ -416,7 +426,8 @@ impl Worker for StoreWorker {
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         self.leaders.handle_request_batch(context, &mut self.host);
         self.handle_engine_events(context);
-        let mut has_more_work = false;
+        self.segments.handle_writes(context, &mut self.host);
+        let mut has_more_work = self.handle_replication_events(context);
         for role in [Role::Leader, Role::Follower] {
             has_more_work |=
                 self.applier.apply_entries(context, &mut self.host, &mut self.leaders, &self.snapshot_receiver, role);
@@ -429,8 +440,11 @@ impl Worker for StoreWorker {
             self.host.assert_invariants();
             advance_catalog_membership(&mut self.host, &mut self.leaders);
             self.handle_tick(context, now);
+            self.segments.handle_tick(context, &mut self.host, now);
+            has_more_work |= self.handle_replication_events(context);
         }
         let host = &mut self.host;
+        self.segments.advance_uploads(context, host, &mut self.leaders);
         self.leaders.fire_timers(context, host, now);
         self.handover.advance_drains(context, host, &mut self.leaders, now);
         if self.leaders.has_open_batches() && host.replication.is_proposal_due(now) {

@@ -1,6 +1,7 @@
 //! Moves a database between the leaders of two shards, while it serves.
 //!
-//! 1. The source sends a snapshot in chunks, then the changes since.
+//! 1. The source sends a snapshot in chunks, then the changes since. The target replicates large snapshots as
+//!    files, outside its log.
 //! 2. When few changes remain, it freezes writes and sends the rest with a seal.
 //! 3. The target stores that on a quorum and answers "prepared".
 //! 4. The source proposes the record "moved". That log entry is the decision.
@@ -18,6 +19,7 @@
 
 mod attempt;
 mod intake;
+mod queue;
 mod source;
 mod target;
 
@@ -25,6 +27,7 @@ pub(crate) use attempt::create_transfer_window;
 use bytes::Bytes;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
+pub(crate) use queue::CopyQueue;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
 
@@ -34,8 +37,11 @@ fn list_fields(part: &TransferPart) -> impl Iterator<Item = Option<&Bytes>> {
 }
 
 fn extend_checksum(checksum: u32, part: &TransferPart) -> u32 {
-    list_fields(part).fold(checksum, |checksum, field| {
+    list_fields(part).enumerate().fold(checksum, |checksum, (index, field)| {
         let length = field.map_or(u64::MAX, |bytes| bytes.len() as u64);
-        crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), field.map_or(&[], |bytes| bytes))
+        let contents = field.map_or(&[][..], |bytes| bytes);
+        // A chunk ends with its own checksum, which the target verifies.
+        let start = if index == 0 { contents.len().saturating_sub(size_of::<u32>()) } else { 0 };
+        crc32c::crc32c_append(crc32c::crc32c_append(checksum, &length.to_le_bytes()), &contents[start..])
     })
 }

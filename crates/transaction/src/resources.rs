@@ -50,6 +50,7 @@ impl WorkerResources {
             last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
+            buffered_chunk_bytes: Account::new(gauge!("hearthdb_move_buffered_bytes")),
             move_accounts: RefCell::new(vec![MoveAccounts::new()]),
             open_transactions: Account::new(gauge!("hearthdb_open_transactions")),
             open_cursors: Account::new(gauge!("hearthdb_open_cursors")),
@@ -70,6 +71,8 @@ impl WorkerResources {
 pub(crate) struct Resources {
     pub limits: Arc<Limits>,
     pub summary_bytes: Rc<Account>,
+    /// The chunks of incoming moves that wait for the rest of their segments.
+    pub buffered_chunk_bytes: Rc<Account>,
     /// This worker's part of the store's total of summaries, and its limit, at the latest `report_memory`.
     reported_summary_bytes: Cell<usize>,
     max_summary_bytes: Cell<usize>,
@@ -190,6 +193,7 @@ impl Resources {
             &self.open_cursors,
             &self.active_databases,
             &self.summary_bytes,
+            &self.buffered_chunk_bytes,
         ];
         for account in move_accounts.iter().flat_map(|moves| [&moves.transfer_bytes, &moves.attempts]).chain(accounts) {
             // The workers of a node share each gauge, so each adds its own change.
@@ -206,6 +210,7 @@ pub(crate) struct MoveAccounts {
     /// The limit of `transfer_bytes` for the parts of snapshots.
     pub window: Rc<RefCell<AdaptiveWindow>>,
     pub attempts: Rc<Account>,
+    pub copy_queue: crate::moves::CopyQueue,
 }
 
 impl MoveAccounts {
@@ -214,6 +219,7 @@ impl MoveAccounts {
             transfer_bytes: Account::new(gauge!("hearthdb_move_in_flight_bytes")),
             window: Rc::new(RefCell::new(crate::moves::create_transfer_window())),
             attempts: Account::new(gauge!("hearthdb_move_attempts")),
+            copy_queue: Default::default(),
         }
     }
 }

@@ -17,7 +17,6 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{
     CallError, Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ProposalId, ShardService,
 };
-use hearthdb_protocol::transfer::TransferResponse;
 use hearthdb_storage::Engine;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -165,7 +164,7 @@ impl DataService {
     }
 
     fn store_queued_parts(&mut self, context: &mut dyn LeaderContext) {
-        while let Some((caller, request)) = self.intake.take_part(self.state.applied_proposal) {
+        while let Some((caller, request)) = self.intake.take_part(context, self.state.applied_proposal) {
             let (id, task) = (request.database, Task::new(TaskKind::Transfer(caller, request)));
             self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
             self.intake.record_proposal(self.state.last_proposal);
@@ -329,10 +328,8 @@ impl ShardService for DataService {
         let (id, kind) = match request {
             Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
             Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
-            Request::Transfer(request) if request.is_bulk() => {
-                if !self.intake.add_part(caller, request) {
-                    context.send_response(caller, Response::Transfer(TransferResponse::Busy));
-                }
+            Request::Transfer(request) if request.is_bulk() && !request.part.is_heartbeat() => {
+                self.intake.add_part(context, caller, request);
                 return self.store_queued_parts(context);
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
@@ -386,6 +383,7 @@ impl ShardService for DataService {
     fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
         if let Some((id, continuation)) = self.state.jobs.remove(&job) {
             self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
+            self.store_queued_parts(context);
         } else if self.disk_usage_scan.job == Some(job) {
             self.disk_usage_scan.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
@@ -419,6 +417,7 @@ impl ShardService for DataService {
         }
         self.schema_reporter.handle_timer(context);
         self.run_kill_pass(context);
+        self.store_queued_parts(context);
         self.resume_watchers(context);
     }
 

@@ -39,6 +39,7 @@ pub(crate) enum AppliedAction {
 pub(crate) enum JobContinuation {
     Task(TaskId),
     Export(AttemptId),
+    Segment(AttemptId),
 }
 
 #[derive(Default)]
@@ -142,7 +143,7 @@ impl<'a> Shard<'a> {
         self.notify_when_applied(proposal)
     }
 
-    fn notify_when_applied(&mut self, proposal: ProposalId) -> ProposalId {
+    pub fn notify_when_applied(&mut self, proposal: ProposalId) -> ProposalId {
         self.state.last_proposal = proposal;
         self.state.applied_actions.push_back((proposal, AppliedAction::Notify(self.database)));
         proposal

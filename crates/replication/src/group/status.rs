@@ -81,7 +81,7 @@ impl Group {
 
     /// Returns the other voters for which background copies wait. In a data shard only a voter with long syncs is given
     /// up after `MAX_LAG_WAIT`, because copies that have resumed keep it from ever catching up.
-    fn iterate_pacing_voters(&self, host: &Host) -> impl Iterator<Item = &Progress> {
+    pub(super) fn iterate_pacing_voters(&self, host: &Host) -> impl Iterator<Item = &Progress> {
         self.iterate_other_voters().filter(move |progress| {
             let has_timed_out = (progress.disk.has_long_syncs || !self.shard.is_data())
                 && progress.lag_start_time.is_some_and(|time| host.now - time >= MAX_LAG_WAIT);
@@ -92,13 +92,6 @@ impl Group {
                 && !has_timed_out
                 && progress.disk.space < DiskSpace::Reserve
         })
-    }
-
-    /// Returns the nodes of `iterate_pacing_voters` that have not acknowledged `index`.
-    pub fn iterate_pacing_voters_below(&self, host: &Host, index: u64) -> impl Iterator<Item = NodeId> {
-        self.iterate_pacing_voters(host)
-            .filter(move |progress| progress.match_index < index)
-            .map(|progress| progress.node)
     }
 
     pub fn get_unapplied_bytes(&self) -> u64 {

@@ -102,36 +102,27 @@ fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
 }
 
 #[test]
-fn limit_the_unacknowledged_move_parts_of_all_groups() {
-    let (mut cluster, shards) = (Cluster::with_group(3), [2, 3, 4].map(get_shard));
-    for shard in shards {
-        cluster.create_group(shard, &[A, B, C]);
-        cluster.wait_for_convergence(shard);
-    }
-    let set_margin = |cluster: &mut Cluster, margin_bytes| {
-        cluster.update_replication(A, |replication| replication.limit_moves(1 << 40, 0, margin_bytes));
-    };
-    let propose_part = |cluster: &mut Cluster, shard| {
-        cluster.update_replication(A, |replication| replication.record_move_part(shard, 512 << 10));
-        cluster.propose_entry(A, shard, 100).unwrap();
+fn count_segments_toward_the_measured_space() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    let mut cluster = Cluster::with_group(3);
+    cluster.update_replication(B, |replication| {
+        replication.limit_moves(MARGIN_BYTES + 10_000, replication.get_appended_bytes(), MARGIN_BYTES);
+    });
+    for expected in [true, true, false] {
+        cluster.update_replication(B, |replication| replication.record_segment(SHARD, 1000));
+        cluster.propose_entry(A, SHARD, 10).unwrap();
         cluster.advance_time(50);
-    };
-    let is_full = |cluster: &Cluster| cluster.get_process(A).unwrap().replication.is_move_window_full(shards[2]);
-    for should_resume in [true, false] {
-        set_margin(&mut cluster, 16 << 20);
-        cluster.get_node(C).is_paused = true;
-        for (shard, expected) in [(shards[0], false), (shards[1], true)] {
-            propose_part(&mut cluster, shard);
-            assert_eq!(is_full(&cluster), expected, "should_resume={should_resume}");
-        }
-        for (margin_bytes, expected) in [(256 << 20, false), (16 << 20, true)] {
-            set_margin(&mut cluster, margin_bytes);
-            assert_eq!(is_full(&cluster), expected, "margin_bytes={margin_bytes}");
-        }
-        // C either acknowledges the parts or becomes unreachable.
-        cluster.get_node(C).is_paused = !should_resume;
-        cluster.advance_time(if should_resume { 50 } else { 1000 });
-        assert!(!is_full(&cluster), "should_resume={should_resume}");
+        assert_eq!(cluster.get_process(A).unwrap().replication.has_room_for_moves(SHARD), expected);
+    }
+}
+
+#[test]
+fn pace_segments_by_the_reachable_voters() {
+    let mut cluster = Cluster::with_group(3);
+    for (is_paused, duration_ms, expected) in [(true, 50, &[B, C][..]), (true, 1000, &[B]), (false, 1000, &[B, C])] {
+        cluster.get_node(C).is_paused = is_paused;
+        cluster.advance_time(duration_ms);
+        assert_eq!(cluster.get_process(A).unwrap().replication.list_pacing_voters(SHARD), expected);
     }
 }
 

@@ -4,6 +4,7 @@ use super::Host;
 use super::cleanup::Cleanup;
 use super::health::Health;
 use super::pacing::CheckpointPacer;
+use super::received::ReceivedSegments;
 use super::replica::{Replica, Role};
 use crate::EngineOptions;
 use crate::error::{Result, StorageError};
@@ -49,6 +50,7 @@ impl Host {
             cleanup: Cleanup::default(),
             health: Health::new(resources.clone(), file_system.get_available_bytes()?),
             events: VecDeque::new(),
+            segment_writes: VecDeque::new(),
             should_schedule: true,
             next_tick: Instant::default(),
             clock: Default::default(),
@@ -95,6 +97,7 @@ impl Host {
         let stored = Arc::new(ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?);
         let mut replica = Replica::open(directory, stored, manifest.checkpoint);
         replica.staged_parts = StagedParts::load(&replica.stored)?;
+        replica.received = ReceivedSegments::load(&replica.directory, &replica.stored)?;
         self.cleanup.delete_later(obsolete_paths);
         Ok(replica)
     }

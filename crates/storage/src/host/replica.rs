@@ -5,6 +5,7 @@
 
 use super::export::ReplicaExport;
 use super::pacing::MIN_LARGE_CHANGE_BYTES;
+use super::received::ReceivedSegments;
 use super::scheduler::TICK_INTERVAL;
 use crate::changes::ChangeSet;
 use crate::error::{Result, StorageError};
@@ -13,9 +14,12 @@ use crate::image::checkpoint::{WriteOutput, write_checkpoint};
 use crate::image::erasure::Clock;
 use crate::image::lazy_image::LazyImage;
 use crate::image::readers::EvictedKeyspaces;
+use crate::image::segment::Segment;
 use crate::layered_snapshot::LayeredSnapshot;
+use crate::received_segment::SegmentDescriptor;
 use crate::shard_directory::{Manifest, ShardDirectory};
 use crate::staging::StagedParts;
+use crate::table::Table;
 use crate::{Checkpoint, FormatError, KeyspaceId, StorageSettings};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -77,6 +81,7 @@ pub(super) struct Replica {
     writing_set_count: usize,
     active: ChangeSet,
     pub staged_parts: StagedParts,
+    pub received: ReceivedSegments,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
     pub unwritten_tick_count: Option<u32>,
@@ -112,6 +117,7 @@ impl Replica {
             writing_set_count: 0,
             active: ChangeSet::default(),
             staged_parts: StagedParts::default(),
+            received: ReceivedSegments::default(),
             applied: checkpoint,
             unwritten_tick_count: None,
             is_checkpoint_requested: false,
@@ -128,7 +134,9 @@ impl Replica {
     pub fn mark_damaged(&mut self) -> Self {
         let replica =
             Self::open(self.directory.clone(), Arc::new(ImageShard::new(self.directory.clone())), self.written.clone());
-        mem::replace(self, Self { role: Role::Damaged, ..replica })
+        // The log still counts toward quorums, so the segments that it names stay.
+        let (received, has_directory) = (mem::take(&mut self.received), self.has_directory);
+        mem::replace(self, Self { role: Role::Damaged, received, has_directory, ..replica })
     }
 
     /// Returns the bytes of memory that the batch adds.
@@ -143,6 +151,21 @@ impl Replica {
         self.applied.applied_index = log_index;
         self.unwritten_tick_count.get_or_insert(0);
         Ok(self.active.memory_bytes - initial_bytes)
+    }
+
+    /// Returns the bytes of memory that the segment adds.
+    pub fn ingest_segment(&mut self, log_index: u64, keyspace: KeyspaceId, descriptor: SegmentDescriptor) -> usize {
+        let mut added_bytes = self.apply_batch(log_index, &[]).expect("an empty batch is valid");
+        let segment = Segment::new(&self.directory, descriptor.number);
+        let tables = &mut self.active.keyspaces.entry(keyspace).or_default().ingested_tables;
+        for (offset, summary) in descriptor.tables {
+            let table_bytes = size_of::<Table>() + summary.first_key.len() + summary.last_key.len();
+            added_bytes += table_bytes;
+            self.active.memory_bytes += table_bytes;
+            tables.push(segment.get_table(offset, summary));
+        }
+        self.active.received_segments.push((segment, descriptor.usage));
+        added_bytes
     }
 
     pub fn get_applied_index(&self) -> u64 {
@@ -215,7 +238,10 @@ impl Replica {
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.stored.get_disk_bytes() + self.get_unwritten_bytes() as u64
+        let change_sets = self.frozen.iter().map(|frozen| &frozen.changes).chain([&self.active]);
+        let received_segments = change_sets.flat_map(|changes| &changes.received_segments);
+        let received_bytes: u64 = received_segments.map(|(_, usage)| usage.data_bytes).sum();
+        self.stored.get_disk_bytes() + received_bytes + self.get_unwritten_bytes() as u64
     }
 
     /// Returns whether there is anything to freeze.
@@ -262,7 +288,8 @@ impl Replica {
                 if changes.is_dropped {
                     total_bytes -= mem::take(bytes);
                 }
-                let ingested_bytes: u64 = changes.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
+                let unwritten_tables = changes.ingested_tables.iter().filter(|table| !table.is_in_file());
+                let ingested_bytes: u64 = unwritten_tables.map(|table| table.summary.stored_bytes).sum();
                 let added_bytes = set.estimate_row_bytes(*keyspace, changes) + ingested_bytes;
                 *bytes += added_bytes;
                 total_bytes += added_bytes;

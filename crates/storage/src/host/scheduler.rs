@@ -3,6 +3,7 @@
 use super::Host;
 use super::cleanup::CleanupOutput;
 use super::health::{HealthOutput, MeasurementOutput};
+use super::received::FileOutput;
 use super::replica::{FinishedWrite, Replica, Role, get_max_unwritten_tick_count};
 use crate::error::{Result, StorageError};
 use crate::image::erasure::PassUrgency;
@@ -20,6 +21,7 @@ const MAX_WRITE_JOB_COUNT: usize = 2;
 pub(super) enum FinishedJob {
     Write { directory: Arc<ShardDirectory>, reason: WriteReason, result: Result<FinishedWrite> },
     Cleanup(CleanupOutput),
+    ReceivedSegment(FileOutput),
     Health(HealthOutput),
     Measurement(MeasurementOutput),
 }
@@ -75,7 +77,8 @@ impl Host {
         let spare_disk_bytes = self.get_spare_disk_bytes();
         let job = self.cleanup.start_job(&self.resources, &self.writing_generations, spare_disk_bytes, self.clock.now);
         let unwritten_bytes = self.get_unwritten_bytes() + self.other_unwritten_bytes;
-        job.or_else(|| self.start_write_job())
+        job.or_else(|| self.start_segment_job())
+            .or_else(|| self.start_write_job())
             .or_else(|| self.health.start_measurement(unwritten_bytes))
             .or_else(|| self.health.start_job(&self.replicas))
     }
@@ -167,6 +170,7 @@ impl Host {
         match job {
             FinishedJob::Write { directory, reason, result } => self.finish_write(&directory, reason, result),
             FinishedJob::Cleanup(output) => self.cleanup.finish_job(output, &mut self.events),
+            FinishedJob::ReceivedSegment(output) => self.finish_segment_job(output),
             FinishedJob::Health(output) => self.health.finish_job(output, &mut self.replicas),
             FinishedJob::Measurement(output) => {
                 self.health.finish_measurement(output);
@@ -183,7 +187,7 @@ impl Host {
             return;
         };
         let shard = directory.shard;
-        let FinishedWrite { output, staged_parts } = match result {
+        let FinishedWrite { mut output, staged_parts } = match result {
             Ok(finished) => finished,
             Err(error) => {
                 if !replica.has_failed_write && matches!(error, StorageError::Exhausted(_)) {
@@ -196,6 +200,7 @@ impl Host {
                 return;
             }
         };
+        replica.received.retain_obsolete_paths(&mut output.replaced_paths);
         let (has_manifest, obsolete_memory) = replica.finish_write(output.stored);
         let (role, checkpoint) = (replica.role, replica.written.clone());
         self.cleanup.drop_later(obsolete_memory);

@@ -10,6 +10,7 @@ use super::keyspace::{Image, Run};
 use super::planner::{DeltaAction, PlannedKeyspace, Planner, VisitReasons};
 use super::policy;
 use super::purge::{MAX_PURGED_KEYSPACE_COUNT, may_have_dead_rows, select_pass_step};
+use super::segment::FIRST_RECEIVED_NUMBER;
 use super::segment_writer::{Lifetime, SegmentWriter};
 use super::size_estimate::estimate_new_size_bytes;
 use crate::changes::ChangeSet;
@@ -21,6 +22,7 @@ use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
 use crate::table::merge::{MergeInput, RowSlice, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -61,9 +63,13 @@ pub(crate) fn write_checkpoint(
     if !changes.keyspaces.is_empty() {
         erasure.record_change(clock);
     }
+    let mut shard = Cow::Borrowed(&**shard);
+    for (segment, usage) in &changes.received_segments {
+        shard.to_mut().segments.insert(segment.number, (segment.clone(), *usage));
+    }
     let mut writer = CheckpointWriter {
-        shard,
-        first_new_number: shard.directory.next_file_number.load(Ordering::Relaxed),
+        shard: &shard,
+        new_numbers: shard.directory.next_file_number.load(Ordering::Relaxed)..FIRST_RECEIVED_NUMBER,
         sizes,
         clock,
         segments: SegmentWriter::new(&shard.directory),
@@ -86,8 +92,8 @@ fn describe_wrong_usage(number: u64) -> StorageError {
 
 struct CheckpointWriter<'a> {
     shard: &'a ImageShard,
-    /// The segments of this job have this number and higher ones.
-    first_new_number: u64,
+    /// The numbers that this job may give to its segments.
+    new_numbers: Range<u64>,
     sizes: Sizes,
     clock: Clock,
     segments: SegmentWriter<'a>,
@@ -266,7 +272,7 @@ impl CheckpointWriter<'_> {
         let mut dead_ranges = decode_ranges(&image.encoded_dead_ranges)?;
         dead_ranges.extend(self.keyspace_ranges.iter().filter(|range| live_ranges.binary_search(range).is_err()));
         dead_ranges.retain(|SegmentRange { segment_number: number, .. }| {
-            *number >= self.first_new_number
+            self.new_numbers.contains(number)
                 || (self.shard.segments.contains_key(number) && !self.collected_segments.contains(number))
         });
         coalesce_ranges(&mut dead_ranges);
@@ -306,14 +312,19 @@ impl CheckpointWriter<'_> {
                 self.keyspace
             )));
         }
-        image.runs[0].tables.push(self.copy_table(table)?);
+        if table.is_in_file() {
+            self.keyspace_ranges.push(SegmentRange::of_table(table));
+            image.runs[0].tables.push(table.clone());
+        } else {
+            image.runs[0].tables.push(self.copy_table(table)?);
+        }
         image.live_bytes += table.summary.raw_bytes;
         Ok(())
     }
 
     /// Makes the tables of `image` readable if this job wrote any of them.
     fn prepare_reads(&mut self, image: &Image) -> Result<()> {
-        let has_new_table = image.get_runs().flatten().any(|table| table.file_number >= self.first_new_number);
+        let has_new_table = image.get_runs().flatten().any(|table| self.new_numbers.contains(&table.file_number));
         if has_new_table { self.segments.write_buffers() } else { Ok(()) }
     }
 

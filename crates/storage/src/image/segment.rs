@@ -20,20 +20,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// The bytes that one checksum of the footer covers.
-pub(super) const EXTENT_BYTES: usize = 1 << 20;
+pub(crate) const EXTENT_BYTES: usize = 1 << 20;
+/// Checkpoints number their segments below this. The others arrive with a move, and are numbered by the shard's leader.
+pub(crate) const FIRST_RECEIVED_NUMBER: u64 = 1 << 36;
 /// A longer range is compared with the file's length before its buffer is allocated, because damage may have made it up.
 const MAX_UNCHECKED_READ_BYTES: u64 = 64 << 20;
 const NAME_SUFFIX: &str = ".segment";
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Footer {
+pub(crate) struct Footer {
     /// The keyspaces that had tables in the segment when it was written.
     pub keyspaces: Vec<KeyspaceId>,
     pub extent_checksums: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct SegmentUsage {
+pub(crate) struct SegmentUsage {
     /// The offset of the footer.
     pub data_bytes: u64,
     pub footer_bytes: u64,
@@ -57,15 +59,18 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(directory: &Arc<ShardDirectory>, number: u64) -> Arc<Self> {
-        let path = directory.get_file_path(&format!("{number}{NAME_SUFFIX}"));
         Arc::new(Self {
             number,
-            path,
+            path: Self::get_path(directory, number),
             cache_id: directory.resources.block_cache.allocate_id(),
             is_revoked: AtomicBool::new(false),
             directory: directory.clone(),
             pinned_file: OnceLock::new(),
         })
+    }
+
+    pub fn get_path(directory: &ShardDirectory, number: u64) -> String {
+        directory.get_file_path(&format!("{number}{NAME_SUFFIX}"))
     }
 
     pub fn parse_name(name: &str) -> Option<u64> {

@@ -6,6 +6,7 @@ mod erasure;
 mod fuzz;
 mod long_keys;
 mod model;
+mod received_segments;
 mod resource_use;
 mod shortages;
 mod staging;

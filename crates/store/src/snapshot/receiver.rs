@@ -218,6 +218,13 @@ fn get_applied_index(host: &Host, shard: ShardId) -> Option<u64> {
     host.replicas.get(&shard).map(|replica| replica.applied_index)
 }
 
+/// An installation deletes the replica's files, but keeps the later entries of its log, which may name received segments.
+fn has_later_segment(host: &Host, shard: ShardId, snapshot_index: u64) -> bool {
+    host.replicas.contains_key(&shard)
+        && host.replication.get_last_position(shard).is_some_and(|last| last.index > snapshot_index)
+        && host.engine.has_claims_after(shard, snapshot_index)
+}
+
 impl Import {
     fn import_chunks(
         &mut self,
@@ -240,7 +247,9 @@ impl Import {
             if !chunk.is_last {
                 self.next_index += 1;
                 self.send_progress(context, host, SnapshotProgress::Receiving { next_index: self.next_index });
-            } else if host.replication.can_install_snapshot(shard, &self.metadata) {
+            } else if host.replication.can_install_snapshot(shard, &self.metadata)
+                && !has_later_segment(host, shard, self.metadata.position.index)
+            {
                 host.engine.finish_import(shard, create_checkpoint(&self.metadata));
                 self.is_installing = true;
                 self.replaced_index = get_applied_index(host, shard);

@@ -102,6 +102,8 @@ impl SnapshotSender {
 
     /// Starts transfers and export jobs. Returns when the rate limit allows the next job, if one is waiting.
     pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) -> Option<Instant> {
+        host.bulk_window.copy_bytes =
+            self.active_transfers.iter().map(Transfer::get_window_bytes).sum::<usize>() as u64;
         while self.active_transfers.len() < MAX_ACTIVE_TRANSFER_COUNT
             && let Some((shard, node)) = self.queued_transfers.pop_front()
         {

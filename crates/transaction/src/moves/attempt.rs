@@ -1,6 +1,7 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
+use super::queue::QueuePosition;
 use crate::resources::{Charge, MoveAccounts};
 use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
@@ -22,16 +23,21 @@ const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 /// A quarter of the target's `ABANDON_TIMEOUT`.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The delay after `Busy` is the part's age within these bounds, so it doubles.
+const MIN_BUSY_DELAY: Duration = Duration::from_millis(50);
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// How often an attempt checks whether the transactions that have written have ended.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often an attempt checks whether the worker has bandwidth for it.
 const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
-const MAX_PARTS_IN_FLIGHT: usize = 16;
+/// Per attempt. The target stores one segment while the next one arrives.
+const MAX_PARTS_IN_FLIGHT: usize = 32;
+/// One round of changes has at most this many parts.
+const MAX_CHANGE_PART_COUNT: usize = 24;
 /// Limits the rate of all moves from one worker to one region to this much per round trip.
-const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
+const MAX_WORKER_BYTES_IN_FLIGHT: usize = 32 << 20;
 /// Fewer bytes are in flight if parts wait for longer than this, so that a slow link does not cause `PART_TIMEOUT`.
 const MAX_PART_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send, unless that shrinks.
@@ -78,6 +84,7 @@ enum Phase {
         snapshot: Arc<dyn Snapshot>,
         position: Option<Bytes>,
         reservation: Option<Charge>,
+        _queue_position: QueuePosition,
     },
     Changes {
         started_at: Instant,
@@ -133,7 +140,13 @@ fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
 }
 
 impl Attempt {
-    pub fn start(shard: &mut Shard<'_>, copy: &mut ServingCopy, id: AttemptId, target: ShardId) -> Self {
+    pub fn start(
+        shard: &mut Shard<'_>,
+        copy: &mut ServingCopy,
+        id: AttemptId,
+        target: ShardId,
+        queue_position: QueuePosition,
+    ) -> Self {
         // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
         let request =
             LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
@@ -143,7 +156,12 @@ impl Attempt {
             id,
             home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
             name: Some(copy.get_name().to_owned()),
-            phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
+            phase: Phase::Snapshot {
+                snapshot: copy.start_change_capture(shard),
+                position: None,
+                reservation: None,
+                _queue_position: queue_position,
+            },
             unconfirmed_parts: Vec::new(),
             next_part_index: 0,
             next_heartbeat_at: shard.now + HEARTBEAT_INTERVAL,
@@ -163,6 +181,7 @@ impl Attempt {
             Ok(chunk) => chunk,
             Err(error) => return self.failure = Some(AttemptFailure::Export(error)),
         };
+        let is_last_chunk = chunk.next_position.is_none();
         match (&mut self.phase, chunk.next_position) {
             (Phase::Snapshot { position, reservation, .. }, next_position @ Some(_)) => {
                 (*position, *reservation) = (next_position, None);
@@ -170,7 +189,11 @@ impl Attempt {
             _ => self.phase = Phase::Changes { started_at: shard.now, last_progress: (usize::MAX, shard.now) },
         }
         let (size_bytes, name) = (chunk.data.len(), self.name.take());
-        self.add_part(shard, size_bytes, TransferPart { name, chunk: Some(chunk.data), ..TransferPart::default() });
+        self.add_part(
+            shard,
+            size_bytes,
+            TransferPart { name, chunk: Some(chunk.data), is_last_chunk, ..TransferPart::default() },
+        );
     }
 
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
@@ -185,7 +208,8 @@ impl Attempt {
         match result {
             Ok(Response::Transfer(TransferResponse::Stored)) => drop(self.unconfirmed_parts.remove(index)),
             Ok(Response::Transfer(TransferResponse::Busy)) if age < PART_TIMEOUT => {
-                self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
+                self.unconfirmed_parts[index].delivery =
+                    Delivery::RetryAt(now + age.clamp(MIN_BUSY_DELAY, MAX_BUSY_DELAY));
             }
             Ok(Response::Transfer(TransferResponse::Busy)) => {
                 self.failure = Some(AttemptFailure::TargetBusy);
@@ -205,13 +229,15 @@ impl Attempt {
         }
         let mut deadline = None;
         match &mut self.phase {
-            Phase::Snapshot { snapshot, position, reservation: reservation @ None }
+            Phase::Snapshot { snapshot, position, reservation: reservation @ None, .. }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
                 if self.accounts.transfer_bytes.get_total() < self.accounts.window.borrow().get_size_bytes() {
                     *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
-                    let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
+                    let sizes = shard.context.get_segment_context().map(|context| context.get_move_sizes());
+                    let chunk_bytes = sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes.min(PART_BYTES));
+                    let export = move || -> ExportResult { snapshot.export_chunk(position, chunk_bytes) };
                     shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
                 } else {
                     deadline = Some(shard.now + BANDWIDTH_POLL_INTERVAL);
@@ -266,7 +292,7 @@ impl Attempt {
     /// Sends one round of the captured changes.
     fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) {
         let changes = copy.get_captured_changes();
-        while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
+        while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_CHANGE_PART_COUNT {
             let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
             self.add_part(shard, PART_BYTES, part);
         }

@@ -1,50 +1,75 @@
-//! Paces the bulk data of incoming moves, so that it cannot delay the shard's commits.
+//! Holds the parts of incoming moves until the shard's `BulkBudget` and its log have room for them.
 //!
 //! A commit is replicated behind every earlier log entry. So only a little bulk data is in the log unapplied at any
 //! time, and the rest waits here. The sources send more only when parts are confirmed, so moves beyond the shard's
-//! capacity queue instead of filling its links and disks.
+//! capacity queue instead of filling its links and disks, and no part crosses the link between the regions twice.
 
-use hearthdb_protocol::service::{Caller, ProposalId};
-use hearthdb_protocol::transfer::TransferRequest;
+use hearthdb_base::Instant;
+use hearthdb_protocol::message::Response;
+use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId};
+use hearthdb_protocol::transfer::{TransferRequest, TransferResponse};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// No further part enters the log while this much is unapplied.
 const MAX_UNAPPLIED_BYTES: usize = 768 << 10;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A part gets `Busy` after this long, so that its source reports the cause before its own timeout.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
 pub(crate) struct TransferIntake {
-    queue: VecDeque<(Caller, TransferRequest)>,
+    /// Each with the time of its arrival.
+    queue: VecDeque<(Caller, TransferRequest, Instant)>,
     queued_bytes: usize,
     unapplied: VecDeque<(ProposalId, usize)>,
     unapplied_bytes: usize,
 }
 
-pub(super) fn compute_part_bytes(request: &TransferRequest) -> usize {
+fn compute_part_bytes(request: &TransferRequest) -> usize {
     super::list_fields(&request.part).flatten().map(|field| field.len()).sum()
 }
 
 impl TransferIntake {
-    /// Returns `false`, and drops the part, if the queue is full.
-    pub fn add_part(&mut self, caller: Caller, request: TransferRequest) -> bool {
+    /// Responds with `Busy` if the queue is full.
+    pub fn add_part(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: TransferRequest) {
         // A part that waits here for seconds is resent.
-        if self.queue.iter().any(|(queued_caller, _)| *queued_caller == caller) {
-            return true;
+        if self.queue.iter().any(|(queued_caller, ..)| *queued_caller == caller) {
+            return;
         }
-        let has_room = self.queued_bytes < MAX_QUEUED_BYTES;
-        if has_room {
-            self.queued_bytes += compute_part_bytes(&request);
-            self.queue.push_back((caller, request));
+        if self.queued_bytes >= MAX_QUEUED_BYTES {
+            return context.send_response(caller, Response::Transfer(TransferResponse::Busy));
         }
-        has_room
+        self.queued_bytes += compute_part_bytes(&request);
+        self.queue.push_back((caller, request, context.get_time()));
     }
 
-    /// Returns the next part if the log has room for it. Call `record_proposal` after storing it.
-    pub fn take_part(&mut self, applied_proposal: ProposalId) -> Option<(Caller, TransferRequest)> {
+    /// Returns the next part if there is room for it. Call `record_proposal` after storing it. Otherwise sets the timer
+    /// at which to call again.
+    pub fn take_part(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        applied_proposal: ProposalId,
+    ) -> Option<(Caller, TransferRequest)> {
         while let Some((_, part_bytes)) = self.unapplied.pop_front_if(|(proposal, _)| *proposal <= applied_proposal) {
             self.unapplied_bytes -= part_bytes;
         }
-        let (caller, request) = self.queue.pop_front_if(|_| self.unapplied_bytes < MAX_UNAPPLIED_BYTES)?;
+        if self.queue.is_empty() || self.unapplied_bytes >= MAX_UNAPPLIED_BYTES {
+            return None;
+        }
+        // Without disk space the part's database responds, and may delete its partial copy.
+        if context.get_bulk_budget() == BulkBudget::Exhausted {
+            let now = context.get_time();
+            while let Some((caller, request, _)) = self.queue.pop_front_if(|(.., time)| now - *time >= MAX_QUEUE_DELAY)
+            {
+                self.queued_bytes -= compute_part_bytes(&request);
+                context.send_response(caller, Response::Transfer(TransferResponse::Busy));
+            }
+            context.set_timer(now + BUDGET_POLL_INTERVAL);
+            return None;
+        }
+        let (caller, request, _) = self.queue.pop_front()?;
         let part_bytes = compute_part_bytes(&request);
         self.queued_bytes -= part_bytes;
         self.unapplied_bytes += part_bytes;
@@ -58,6 +83,6 @@ impl TransferIntake {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.queue.into_iter().map(|(caller, _)| caller)
+        self.queue.into_iter().map(|(caller, ..)| caller)
     }
 }

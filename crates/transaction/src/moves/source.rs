@@ -1,6 +1,7 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
+use super::queue::QueuePosition;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
@@ -25,9 +26,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(8);
 const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
 /// So is a move of which this many attempts could not catch up with the database's writes.
 const MAX_OUTPACED_ATTEMPT_COUNT: u32 = 3;
-/// For each target region.
-const MAX_WORKER_ATTEMPT_COUNT: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A queued move checks its position after this long for each move that it waits for.
+const QUEUE_POLL_STEP: Duration = Duration::from_millis(1);
 
 pub(crate) struct OutgoingMove {
     move_id: MoveId,
@@ -36,6 +37,8 @@ pub(crate) struct OutgoingMove {
     /// The catalog's unanswered request.
     caller: Option<Caller>,
     requested_at: Instant,
+    /// Present while the next attempt waits for other moves.
+    queue_position: Option<QueuePosition>,
     attempt: Option<Attempt>,
     /// Above every attempt that has failed or belongs to an earlier leader, and below every other.
     attempt_bound: AttemptId,
@@ -124,6 +127,7 @@ impl Database {
                 target,
                 caller: None,
                 requested_at: shard.now,
+                queue_position: None,
                 attempt: None,
                 attempt_bound: allocate_attempt_id(shard, move_id),
                 deadline: shard.now,
@@ -194,16 +198,21 @@ impl Database {
         let attempt = match &mut outgoing.attempt {
             Some(attempt) => attempt,
             None if shard.now < outgoing.deadline => return,
-            None if shard.state.is_draining
-                || shard.resources.get_move_accounts(outgoing.target.region).attempts.get_total()
-                    >= MAX_WORKER_ATTEMPT_COUNT =>
-            {
-                outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL;
+            None if shard.state.is_draining => {
+                (outgoing.queue_position, outgoing.deadline) = (None, shard.now + QUEUE_POLL_INTERVAL);
                 return;
             }
             attempt @ None => {
+                let accounts = shard.resources.get_move_accounts(outgoing.target.region);
+                let position = outgoing.queue_position.take().unwrap_or_else(|| accounts.copy_queue.add_move());
+                let earlier_count = position.count_earlier_moves(accounts.window.borrow().get_size_bytes());
+                if earlier_count > 0 {
+                    outgoing.deadline = shard.now + QUEUE_POLL_STEP * earlier_count as u32;
+                    outgoing.queue_position = Some(position);
+                    return;
+                }
                 let id = allocate_attempt_id(shard, outgoing.move_id);
-                attempt.insert(Attempt::start(shard, copy, id, outgoing.target))
+                attempt.insert(Attempt::start(shard, copy, id, outgoing.target, position))
             }
         };
         match attempt.advance(shard, copy) {

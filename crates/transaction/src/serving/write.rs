@@ -12,7 +12,7 @@ use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
 use std::time::Duration;
 
@@ -90,7 +90,7 @@ impl ServingCopy {
         if statement.uses_staged_name
             && properties.stores_documents
             && progress.finished.is_none()
-            && !shard.context.has_room_for_moves()
+            && shard.context.get_bulk_budget() == BulkBudget::NoDiskSpace
         {
             shard.resources.rejected_writes.borrow_mut().add_write(id);
         }

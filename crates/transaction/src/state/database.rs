@@ -208,6 +208,7 @@ impl Database {
         match continuation {
             JobContinuation::Task(id) => self.scheduler.handle_job(id, output, shard.now),
             JobContinuation::Export(attempt) => self.handle_export(shard, attempt, output),
+            JobContinuation::Segment(attempt) => self.handle_segment(shard, attempt, output),
         }
     }
 

@@ -1,19 +1,23 @@
 //! A data shard whose replication, jobs, calls and clock the test controls.
 
 use bytes::Bytes;
-use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock};
+use hearthdb_base::{
+    Address, DatabaseId, Instant, Job, JobClass, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock,
+};
 use hearthdb_protocol::activity::{ActivityRequest, ActivityResponse, OperationReport};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, ShardService, WritePressure};
+use hearthdb_protocol::service::{
+    BulkBudget, Caller, LeaderContext, ProposalId, SegmentContext, SegmentResult, ShardService, WritePressure,
+};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Environment;
 use hearthdb_storage::{
-    Engine, EngineOptions, ExportChunk, KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, StorageSettings,
-    WriteBatch,
+    Engine, EngineOptions, ExportChunk, KeyspaceId, MoveSizes, ReadError, ReadMode, ScanRange, Snapshot,
+    StorageSettings, WriteBatch, encode_segment,
 };
 use hearthdb_transaction::{DataService, StoreMemory, WorkerResources};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
@@ -75,8 +79,9 @@ pub struct TestContext {
     pub shard: ShardId,
     pub pressure: WritePressure,
     pub is_log_exhausted: bool,
-    pub has_room_for_moves: bool,
-    pub remaining_move_window_bytes: u64,
+    pub bulk_budget: BulkBudget,
+    /// If not, `replicate_segment` fails.
+    pub can_store_segments: bool,
     pub now: Instant,
     /// Added to the wall clock.
     pub clock_step_ms: i64,
@@ -95,6 +100,8 @@ pub struct TestContext {
     pub overrides: Vec<QuorumOverride>,
     pub clock: Option<WorkClock>,
     pub term: u64,
+    /// By proposal. Each replaces an empty batch of `unapplied`.
+    segment_entries: BTreeMap<u64, Bytes>,
     engine: Box<dyn Engine>,
     applied_index: u64,
     last_id: u64,
@@ -124,6 +131,31 @@ impl Environment for TestContext {
     }
 }
 
+impl SegmentContext for TestContext {
+    fn get_move_sizes(&self) -> MoveSizes {
+        self.engine.get_move_sizes()
+    }
+
+    fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId {
+        let segment = encode_segment(self.term, self.allocate_id(), keyspace, &chunks).ok();
+        let result: SegmentResult = segment.filter(|_| self.can_store_segments).map(|segment| {
+            self.engine.write_segment(self.shard, segment.id, segment.pieces);
+            while self.engine.poll_segment_write().is_none() {
+                let job = self.engine.poll_job(self.now).expect("a job writes the segment");
+                self.engine.handle_job(job.run());
+            }
+            segment.entry
+        });
+        self.spawn_job(Job::new(JobClass::Background, move || result))
+    }
+
+    fn propose_segment(&mut self, entry: Bytes) -> ProposalId {
+        let (proposal, _) = self.extend_proposal();
+        self.segment_entries.insert(proposal.0, entry);
+        proposal
+    }
+}
+
 impl LeaderContext for TestContext {
     fn get_shard(&self) -> ShardId {
         self.shard
@@ -149,16 +181,12 @@ impl LeaderContext for TestContext {
         self.is_log_exhausted
     }
 
-    fn is_move_window_full(&self) -> bool {
-        self.remaining_move_window_bytes == 0
+    fn get_bulk_budget(&self) -> BulkBudget {
+        if self.pressure == WritePressure::DiskFull { BulkBudget::NoDiskSpace } else { self.bulk_budget }
     }
 
-    fn record_move_part(&mut self, size_bytes: u64) {
-        self.remaining_move_window_bytes = self.remaining_move_window_bytes.saturating_sub(size_bytes);
-    }
-
-    fn has_room_for_moves(&self) -> bool {
-        self.has_room_for_moves
+    fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {
+        Some(self)
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
@@ -240,8 +268,8 @@ impl TestShard {
             shard,
             pressure: WritePressure::None,
             is_log_exhausted: false,
-            has_room_for_moves: true,
-            remaining_move_window_bytes: u64::MAX,
+            bulk_budget: BulkBudget::Available,
+            can_store_segments: true,
             now: Instant::default(),
             clock_step_ms: 0,
             majority_lag_ms: 0,
@@ -254,6 +282,7 @@ impl TestShard {
             long_running_notices: Vec::new(),
             overrides: Vec::new(),
             clock: None,
+            segment_entries: BTreeMap::new(),
             engine,
             term: 1,
             applied_index: 1,
@@ -367,8 +396,8 @@ impl TestShard {
     pub fn apply_proposals(&mut self) {
         let context = &mut self.context;
         for batch in std::mem::take(&mut context.unapplied) {
-            let batch: Bytes = batch.into_bytes();
             context.applied_index += 1;
+            let batch = context.segment_entries.remove(&context.applied_index).unwrap_or_else(|| batch.into_bytes());
             context.applied_bytes += batch.len();
             context.engine.apply(context.shard, context.applied_index, &batch).unwrap();
         }
@@ -426,6 +455,7 @@ impl TestShard {
         self.context.term += 1;
         self.context.engine.discard_staged_parts(self.context.shard, self.context.term);
         self.context.unapplied.clear();
+        self.context.segment_entries.clear();
         self.context.jobs.clear();
         self.context.timer = Some(self.context.now);
     }

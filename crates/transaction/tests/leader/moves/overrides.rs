@@ -10,7 +10,7 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, Lifecyc
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{CallError, Caller, ShardService, WritePressure};
+use hearthdb_protocol::service::{BulkBudget, CallError, Caller, ShardService, WritePressure};
 use hearthdb_protocol::transfer::TransferResponse;
 use hearthdb_transaction::{OverriddenDataService, WorkerResources};
 use std::time::Duration;
@@ -375,7 +375,7 @@ fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
     let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
     let steps = [(0, true), (0, false), (0, true), (1, false), (0, true), (1, true)];
     let responses = steps.map(|(serial_offset, has_room_for_moves)| {
-        target.context.has_room_for_moves = has_room_for_moves;
+        target.context.bulk_budget = if has_room_for_moves { BulkBudget::Available } else { BulkBudget::NoDiskSpace };
         let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
         request.attempt.serial += serial_offset;
         let caller = target.send_request(Request::Transfer(request));
@@ -385,24 +385,4 @@ fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
     });
     // A repeated part is `Stored` while its copy exists, and `Rejected` after the deletion.
     assert!(matches!(responses, [Stored, Busy, Stored, Busy, Rejected, Stored]), "{responses:?}");
-}
-
-#[test]
-fn refuse_parts_while_the_move_window_is_full() {
-    use TransferResponse::{Busy, Stored};
-    let (source, target) = &mut create_shards();
-    start_move(source, target, 1);
-    let mut requests = source.context.calls.iter().map(|(_, request)| request);
-    let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
-    target.context.remaining_move_window_bytes = 0;
-    let responses = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(serial_offset, released_bytes)| {
-        target.context.remaining_move_window_bytes += released_bytes;
-        let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
-        request.attempt.serial += serial_offset;
-        let caller = target.send_request(Request::Transfer(request));
-        target.run_until_idle();
-        let Response::Transfer(response) = target.context.responses[&caller].0.clone() else { unreachable!() };
-        response
-    });
-    assert!(matches!(responses, [Busy, Stored, Busy, Stored]), "{responses:?}");
 }

@@ -1,0 +1,31 @@
+//! What the store needs to replicate the segment files of moves, which the log only names.
+
+use crate::Replication;
+use hearthdb_base::{NodeId, ShardId};
+
+impl Replication {
+    /// Returns the followers of the led `shard` that set the pace of moves.
+    pub fn list_pacing_voters(&self, shard: ShardId) -> Vec<NodeId> {
+        let group = self.groups.get(&shard).into_iter();
+        group.flat_map(|group| group.iterate_pacing_voters(&self.host)).map(|progress| progress.node).collect()
+    }
+
+    /// Returns an index up to which every replica of `shard` holds the log.
+    pub fn get_replicated_index(&self, shard: ShardId) -> u64 {
+        self.groups.get(&shard).map_or(0, |group| group.replicated_index)
+    }
+
+    /// Counts a segment that this replica stores like as much entry data: it uses disk space, and an absent voter of a
+    /// led `shard` must receive it later.
+    pub fn record_segment(&mut self, shard: ShardId, size_bytes: u64) {
+        self.host.log.add_appended_bytes(size_bytes);
+        self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.host, size_bytes as usize));
+    }
+
+    /// Makes followers that need the entry at `index` get a snapshot instead. Does nothing unless it is applied.
+    pub fn mark_entry_unavailable(&mut self, shard: ShardId, index: u64) {
+        if let Some(group) = self.groups.get_mut(&shard).filter(|group| index <= group.applied_index) {
+            group.unreadable_index = group.unreadable_index.max(index);
+        }
+    }
+}

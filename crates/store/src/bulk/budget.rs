@@ -1,0 +1,40 @@
+//! Decides how much data of moves a worker accepts. The order of priority is commits, catch-up, replica copies, moves.
+//!
+//! Commits and catch-up close the budget through the shard's write pressure. Replica copies use its window first.
+
+use crate::host::Host;
+use hearthdb_base::ShardId;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
+
+/// At 15 ms for a sync on all replicas, this carries 500 MB/s.
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// A follower reports low space only with an acknowledgement, so its margin must hold all that is in flight by then,
+/// from the workers of several stores.
+const MARGIN_DIVISOR: u64 = 16;
+
+/// The bulk data that one worker has accepted and its followers have not stored yet.
+#[derive(Default)]
+pub(crate) struct BulkWindow {
+    /// The segments that are being encoded, wait for their upload, or are being uploaded.
+    pub(super) segment_bytes: u64,
+    /// The unacknowledged chunks of replica copies.
+    pub copy_bytes: u64,
+}
+
+impl Host {
+    /// Returns whether a segment may follow `segment_bytes` of others. One always may, so that moves never starve.
+    pub(super) fn is_bulk_window_open(&self, segment_bytes: u64) -> bool {
+        let margin_bytes = self.settings.storage.min_free_disk_bytes / u64::from(self.settings.worker_count);
+        segment_bytes == 0
+            || segment_bytes + self.bulk_window.copy_bytes < MAX_WINDOW_BYTES.min(margin_bytes / MARGIN_DIVISOR)
+    }
+
+    pub fn get_bulk_budget(&self, shard: ShardId) -> BulkBudget {
+        match self.get_write_pressure(shard) {
+            WritePressure::DiskFull => BulkBudget::NoDiskSpace,
+            _ if !self.replication.has_room_for_moves(shard) => BulkBudget::NoDiskSpace,
+            WritePressure::None if self.is_bulk_window_open(self.bulk_window.segment_bytes) => BulkBudget::Available,
+            _ => BulkBudget::Exhausted,
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Lets the moves from one worker to one region copy their snapshots a few at a time, in the order of their arrival.
+//!
+//! A queued move holds no snapshot and has sent nothing. The number of copies follows the window, so that on a slow
+//! link each of them finishes within its timeouts.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+/// A large database then does not delay all others.
+const MIN_COPY_COUNT: usize = 2;
+const WINDOW_BYTES_PER_COPY: usize = 1 << 20;
+/// Bounds the cost of `count_earlier_moves`.
+const MAX_COUNTED_MOVES: usize = 50;
+
+#[derive(Clone, Default)]
+pub(crate) struct CopyQueue(Rc<RefCell<BTreeSet<u64>>>);
+
+/// A move's position in the queue, and then its permission to copy, until it is dropped.
+pub(super) struct QueuePosition {
+    queue: CopyQueue,
+    serial: u64,
+}
+
+impl CopyQueue {
+    pub(super) fn add_move(&self) -> QueuePosition {
+        let serial = self.0.borrow().last().map_or(0, |serial| serial + 1);
+        self.0.borrow_mut().insert(serial);
+        QueuePosition { queue: self.clone(), serial }
+    }
+}
+
+impl QueuePosition {
+    /// Returns how many moves must finish their copies before this one starts, up to `MAX_COUNTED_MOVES`.
+    pub fn count_earlier_moves(&self, window_bytes: usize) -> usize {
+        let copy_count = MIN_COPY_COUNT + window_bytes / WINDOW_BYTES_PER_COPY;
+        self.queue.0.borrow().range(..=self.serial).skip(copy_count).take(MAX_COUNTED_MOVES).count()
+    }
+}
+
+impl Drop for QueuePosition {
+    fn drop(&mut self) {
+        self.queue.0.borrow_mut().remove(&self.serial);
+    }
+}
