@@ -80,6 +80,8 @@ pub struct TestContext {
     pub pressure: WritePressure,
     pub is_log_exhausted: bool,
     pub bulk_budget: BulkBudget,
+    /// If not, all chunks go through the log.
+    pub uses_segments: bool,
     /// If not, `replicate_segment` fails.
     pub can_store_segments: bool,
     pub now: Instant,
@@ -186,7 +188,7 @@ impl LeaderContext for TestContext {
     }
 
     fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {
-        Some(self)
+        self.uses_segments.then_some(self)
     }
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
@@ -269,6 +271,7 @@ impl TestShard {
             pressure: WritePressure::None,
             is_log_exhausted: false,
             bulk_budget: BulkBudget::Available,
+            uses_segments: true,
             can_store_segments: true,
             now: Instant::default(),
             clock_step_ms: 0,

@@ -145,6 +145,7 @@ fn never_recreate_a_dropped_database() {
 fn keep_little_bulk_data_unapplied_at_the_target() {
     let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
     let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
+    target.context.uses_segments = false;
     Session::new(1).run_write(source, &build_insert((1..70).map(|id| doc! {"_id": id, "text": &text})));
     start_move(source, target, 1);
     source.context.calls.retain(|(_, request)| matches!(request, Request::Transfer(_)));

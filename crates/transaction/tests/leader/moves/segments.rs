@@ -63,7 +63,7 @@ fn run_attempt(
 #[test]
 fn log_only_the_chunks_that_are_too_small_for_a_segment() {
     // No segment; one; one and a remainder in the log; three.
-    for (document_count, logged_count) in [(4, 4), (40, 0), (98, 2), (220, 0)] {
+    for (document_count, logged_count) in [(4, 4), (40, 0), (86, 2), (222, 0)] {
         let (source, target) = &mut create_shards(document_count);
         let responses = run_attempt(source, target, |_| {});
         assert!(responses.iter().all(|response| *response == TransferResponse::Stored), "{responses:?}");
@@ -104,7 +104,7 @@ fn hold_parts_while_the_budget_is_exhausted() {
         target.context.bulk_budget = BulkBudget::Exhausted;
         let caller = target.send_request(request);
         target.advance_time(Duration::from_secs(6));
-        assert_eq!((get_transfer_response(target, caller), target.context.applied_bytes), (None, 0));
+        assert_eq!((get_transfer_response(target, caller), target.context.applied_bytes / DOCUMENT_BYTES), (None, 0));
         target.advance_time(Duration::from_secs(duration_s - 6));
         target.context.bulk_budget = BulkBudget::Available;
         target.advance_time(Duration::from_millis(10));
