@@ -56,7 +56,6 @@ def move_databases(cluster: Cluster, store_bytes_per_second: int) -> Verdict:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Moves send their data repeatedly beside a slow follower", is_deterministic=False)
 @define_case()
 def check_moves_beside_slow_follower(cluster: Cluster) -> Verdict:
     """Moves send less than twice their data between the regions if one target store receives 100 Mbit/s."""

@@ -84,7 +84,7 @@ def sum_metric(stores: list[Machine], name: str) -> float:
 
 @define_case(region_count=2)
 def check_power_loss_after_moves(cluster: Cluster) -> Verdict:
-    """Acknowledged moves, which are in no log, survive a power loss of all replicas together with the loss of one disk."""
+    """Acknowledged moves, which are in no log, survive a power loss of all replicas and the loss of one disk."""
     stores, names = start_target_machines(cluster), create_databases(cluster, "user", 6)
     move_databases(cluster, names)
     cut_power(stores)
@@ -133,7 +133,9 @@ def check_power_loss_at_segment_syncs(cluster: Cluster) -> Verdict:
         require_condition(has_crashed, "a store has reached the sync of a received file")
         cut_power(failing_stores)
         start_stores(failing_stores)
-        require_condition(wait_until(lambda: not cluster.client.admin.command("listMoves")["moves"], 60), "the moves end")
+        require_condition(
+            wait_until(lambda: not cluster.client.admin.command("listMoves")["moves"], 60), "the moves end"
+        )
         names += new_names
     regions = {cluster.client.admin.command("describeDatabase", name)["region"] for name in names}
     incorrect_names = list_incorrect_databases(cluster, names)

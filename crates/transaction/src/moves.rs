@@ -19,6 +19,7 @@
 
 mod attempt;
 mod intake;
+mod link_check;
 mod queue;
 mod source;
 mod target;

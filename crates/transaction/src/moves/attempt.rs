@@ -1,6 +1,7 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
+use super::link_check::{LinkCheck, start_probe};
 use super::queue::QueuePosition;
 use crate::resources::{Charge, MoveAccounts};
 use crate::serving::ServingCopy;
@@ -9,7 +10,6 @@ use bytes::Bytes;
 use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
@@ -131,6 +131,7 @@ pub(super) struct Attempt {
     next_heartbeat_at: Instant,
     checksum: u32,
     failure: Option<AttemptFailure>,
+    link_check: LinkCheck,
     accounts: MoveAccounts,
     _count: Charge,
 }
@@ -150,9 +151,7 @@ impl Attempt {
         queue_position: QueuePosition,
     ) -> Self {
         // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
-        let request =
-            LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
-        shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
+        start_probe(shard, target);
         let accounts = shard.resources.get_move_accounts(target.region);
         Self {
             id,
@@ -169,6 +168,7 @@ impl Attempt {
             next_heartbeat_at: shard.now + HEARTBEAT_INTERVAL,
             checksum: 0,
             failure: None,
+            link_check: LinkCheck::default(),
             _count: accounts.attempts.add_charge(1),
             accounts,
         }
@@ -199,10 +199,14 @@ impl Attempt {
     }
 
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
+        if self.link_check.handle_response(call, &self.accounts, now) {
+            return self.failure = result.err().map(|_| AttemptFailure::TargetUnreachable);
+        }
         let is_match = |part: &UnconfirmedPart| matches!(part.delivery, Delivery::Sent(sent) if sent == call);
         let Some(index) = self.unconfirmed_parts.iter().position(is_match) else { return };
         let UnconfirmedPart { created_at, size_bytes, .. } = self.unconfirmed_parts[index];
         let age = now - created_at;
+        self.link_check.record_part(age);
         if age >= PART_TIMEOUT || matches!(result, Ok(Response::Transfer(TransferResponse::Stored))) {
             let in_flight_bytes = self.accounts.transfer_bytes.get_total();
             self.accounts.window.borrow_mut().record_acknowledgement(size_bytes, in_flight_bytes, age);
@@ -259,6 +263,8 @@ impl Attempt {
                 let max_seal_bytes = if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES };
                 if change_bytes > max_seal_bytes {
                     self.send_changes(shard, copy);
+                } else if !self.link_check.check_link(shard, self.home.shard) {
+                    // The response to its probe advances the attempt.
                 } else if copy.try_drain_for_move(shard.now) {
                     self.send_seal(shard, copy);
                 } else if change_bytes > PART_BYTES {

@@ -11,7 +11,9 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataResponse, Home};
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
+use hearthdb_protocol::lifecycle::{
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
+};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
@@ -34,7 +36,14 @@ fn transfer_until_prepared(
 ) -> (CallId, Response) {
     loop {
         let (call, request) = source.context.calls.pop_front().expect("the attempt sends another part");
-        let Request::Transfer(transfer) = &request else { continue };
+        let Request::Transfer(transfer) = &request else {
+            if let Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::Describe { .. }, .. }) = request
+            {
+                // Only the time of a probe's response matters.
+                deliver_response(source, (call, Response::Lifecycle(LifecycleResponse::NotHere)));
+            }
+            continue;
+        };
         sent_requests.push(request.clone());
         let caller = target.send_request(request.clone());
         target.run_until_idle();

@@ -143,3 +143,25 @@ fn copy_few_databases_at_a_time_over_a_slow_link() {
     }
     assert!(started_ids.iter().enumerate().all(|(index, id)| *id <= index as u64 + 2), "started_ids={started_ids:?}");
 }
+
+#[test]
+fn freeze_writes_only_once_the_link_is_fast_enough_for_the_seal() {
+    // The first round trip is that of the only chunk, and the others are those of probes.
+    for round_trips_ms in [&[400][..], &[2000, 400], &[2000, 1500, 1500, 800, 400], &[650, 600, 600], &[15_000; 4]] {
+        let ((source, _), mut writer) = (&mut create_shards(1), Session::new(2));
+        for &round_trip_ms in round_trips_ms {
+            let is_awaited =
+                |request: &Request| !matches!(request, Request::Transfer(request) if request.part.is_heartbeat());
+            let (call, request) = source.context.calls.drain(..).rfind(|(_, request)| is_awaited(request)).unwrap();
+            assert!(
+                !matches!(request, Request::Transfer(request) if request.part.seal.is_some()),
+                "{round_trips_ms:?}"
+            );
+            source.advance_time(Duration::from_millis(round_trip_ms));
+            assert_eq!(get_error_code(&writer.run_write(source, &build_increment(0))), None);
+            deliver_response(source, (call, Response::Transfer(TransferResponse::Stored)));
+        }
+        let is_seal = |request: &Request| matches!(request, Request::Transfer(request) if request.part.seal.is_some());
+        assert!(source.context.calls.iter().any(|(_, request)| is_seal(request)), "{round_trips_ms:?}");
+    }
+}
