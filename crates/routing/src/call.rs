@@ -14,6 +14,8 @@ use std::time::Duration;
 /// the caller still waits.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
+/// A part of a move can take seconds on a slow link or in its target's queue, and its duplicate would delay the next one.
+const BULK_RESEND_INTERVAL: Duration = Duration::from_secs(14);
 /// How long a replaced leader that has not crashed gets to answer `NotLeader`, before it counts as lost.
 const REDIRECT_TIMEOUT: Duration = Duration::from_millis(250);
 /// An exiting process closes its sockets one by one, so its followers can elect a leader before the caller's connection
@@ -190,7 +192,7 @@ impl<T> Call<T> {
     pub fn is_resend_due(&self, now: Instant) -> bool {
         let interval = match self.message.get_channel() {
             Channel::Interactive => (FIRST_RESEND_INTERVAL * self.send_count).min(MAX_RESEND_INTERVAL),
-            Channel::Bulk => MAX_RESEND_INTERVAL,
+            Channel::Bulk => BULK_RESEND_INTERVAL,
         };
         now - self.last_send_time >= interval
     }
