@@ -36,6 +36,8 @@ const PART_BYTES: usize = 256 << 10;
 const MAX_PARTS_IN_FLIGHT: usize = 32;
 /// One round of changes has at most this many parts.
 const MAX_CHANGE_PART_COUNT: usize = 24;
+/// A window below `PART_BYTES` also limits the size of a chunk, so that a slow link's queue stays short.
+const MIN_WINDOW_BYTES: usize = 32 << 10;
 /// Limits the rate of all moves from one worker to one region to this much per round trip.
 const MAX_WORKER_BYTES_IN_FLIGHT: usize = 32 << 20;
 /// Fewer bytes are in flight if parts wait for longer than this, so that a slow link does not cause `PART_TIMEOUT`.
@@ -51,7 +53,7 @@ const MIN_PROGRESS_BYTES: usize = 1 << 20;
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 
 pub(crate) fn create_transfer_window() -> AdaptiveWindow {
-    AdaptiveWindow::new(PART_BYTES, PART_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
+    AdaptiveWindow::new(PART_BYTES, MIN_WINDOW_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
 }
 
 pub(super) type ExportResult = Result<ExportChunk, ReadError>;
@@ -238,11 +240,13 @@ impl Attempt {
             Phase::Snapshot { snapshot, position, reservation: reservation @ None, .. }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
-                if self.accounts.transfer_bytes.get_total() < self.accounts.window.borrow().get_size_bytes() {
+                let window_bytes = self.accounts.window.borrow().get_size_bytes();
+                if self.accounts.transfer_bytes.get_total() < window_bytes {
                     *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
                     let sizes = shard.context.get_segment_context().map(|context| context.get_move_sizes());
-                    let chunk_bytes = sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes.min(PART_BYTES));
+                    let chunk_bytes =
+                        sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes).min(PART_BYTES).min(window_bytes);
                     let export = move || -> ExportResult { snapshot.export_chunk(position, chunk_bytes) };
                     shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
                 } else {

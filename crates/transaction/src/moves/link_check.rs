@@ -15,6 +15,8 @@ use std::time::Duration;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Two round trips that differ by less than a tenth show distance instead of a queue, and may be this long.
 const MAX_STEADY_ROUND_TRIP: Duration = Duration::from_millis(900);
+/// A queue can be empty for a moment between two parts. So after a slow probe, the probes must stay fast for this long.
+const MIN_FAST_DURATION: Duration = Duration::from_millis(250);
 /// After this long the attempt freezes writes whatever the round trip.
 const MAX_CHECK_DURATION: Duration = Duration::from_secs(45);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -26,6 +28,7 @@ pub(super) struct LinkCheck {
     /// The running probe, and when it was sent.
     probe: Option<(CallId, Instant)>,
     last_round_trip: Duration,
+    last_slow_probe_at: Option<Instant>,
     /// The whole window, from the first slow probe until the attempt ends.
     window_charge: Option<Charge>,
 }
@@ -47,9 +50,12 @@ impl LinkCheck {
         let (round_trip, previous) = (now - send_time, self.last_round_trip);
         let is_steady = round_trip <= MAX_STEADY_ROUND_TRIP && round_trip.abs_diff(previous) < previous / 10;
         (self.is_link_slow, self.last_round_trip) = (round_trip > MAX_ROUND_TRIP && !is_steady, round_trip);
-        if self.is_link_slow && self.window_charge.is_none() {
-            self.window_charge = Some(accounts.transfer_bytes.add_charge(accounts.window.borrow().get_size_bytes()));
+        if self.is_link_slow {
+            self.last_slow_probe_at = Some(now);
+            let window_bytes = accounts.window.borrow().get_size_bytes();
+            self.window_charge = Some(accounts.transfer_bytes.add_charge(window_bytes));
         }
+        self.is_link_slow |= self.last_slow_probe_at.is_some_and(|time| now - time < MIN_FAST_DURATION);
         true
     }
 

@@ -147,7 +147,8 @@ fn copy_few_databases_at_a_time_over_a_slow_link() {
 #[test]
 fn freeze_writes_only_once_the_link_is_fast_enough_for_the_seal() {
     // The first round trip is that of the only chunk, and the others are those of probes.
-    for round_trips_ms in [&[400][..], &[2000, 400], &[2000, 1500, 1500, 800, 400], &[650, 600, 600], &[15_000; 4]] {
+    for round_trips_ms in [&[400][..], &[2000, 400], &[2000, 1500, 1500, 800, 100, 200], &[650, 600, 600], &[15_000; 4]]
+    {
         let ((source, _), mut writer) = (&mut create_shards(1), Session::new(2));
         for &round_trip_ms in round_trips_ms {
             let is_awaited =
