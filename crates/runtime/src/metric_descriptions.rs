@@ -7,6 +7,7 @@ const RARE_COUNTERS: &[&str] = &[
     "directory_snapshot_rows_total",
     "dropped_log_lines_total",
     "elections_won_total",
+    "front_unverified_commits_total",
     "front_withheld_requests_total",
     "log_corruptions_total",
     "log_write_errors_total",
@@ -69,6 +70,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("front_stream_events_total", "Change events in the batches that this front has received for its clients."),
     ("front_streams_opened_total", "Change streams that were opened or resumed."),
     (
+        "front_unverified_commits_total",
+        "Commits that proceeded while the voters of the session's partition were silent.",
+    ),
+    (
         "front_withheld_requests_total",
         "Statements that were not sent again, because they may have taken down a leader.",
     ),
@@ -97,6 +102,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("peer_messages_dropped_total", "Messages that were dropped for lack of an address or of queue space."),
     ("peer_messages_sent_total", "Messages sent to other nodes."),
     ("peer_reads_total", "Reads from connections to other nodes."),
+    ("peer_relayed_writes_total", "Writes that were saved by sending through another worker of the receiving node."),
     ("peer_sent_bytes_total", "Bytes sent to other nodes."),
     ("peer_writes_total", "Writes to connections to other nodes."),
     ("process_cpu_microseconds_total", "The CPU time of the process."),

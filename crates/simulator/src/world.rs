@@ -37,9 +37,9 @@ pub struct World {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
-    counters: Counters,
     pub segment_crash: Option<SegmentCrash>,
     pub has_flipped_bits: bool,
+    pub counters: Counters,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
