@@ -122,7 +122,6 @@ def move_over_limited_link(cluster: Cluster, bytes_per_second: int) -> Verdict:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Concurrent moves over a link of 100 kB/s repeat their copies", is_deterministic=False)
 @define_case()
 def check_concurrent_moves_at_low_bandwidth(cluster: Cluster) -> Verdict:
     """20 concurrent moves of 1 MB over a link of 100 kB/s finish before it has carried 40 MB."""

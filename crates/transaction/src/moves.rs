@@ -28,7 +28,7 @@ pub(crate) use attempt::create_transfer_window;
 use bytes::Bytes;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
-pub(crate) use queue::CopyQueue;
+pub(crate) use queue::MoveQueue;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
 

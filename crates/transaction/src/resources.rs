@@ -210,7 +210,10 @@ pub(crate) struct MoveAccounts {
     /// The limit of `transfer_bytes` for the parts of snapshots.
     pub window: Rc<RefCell<AdaptiveWindow>>,
     pub attempts: Rc<Account>,
-    pub copy_queue: crate::moves::CopyQueue,
+    /// The moves that copy their snapshots, and then those that wait to start.
+    pub copy_queue: crate::moves::MoveQueue,
+    /// The copies that wait for room in `window`.
+    pub window_queue: crate::moves::MoveQueue,
 }
 
 impl MoveAccounts {
@@ -220,6 +223,7 @@ impl MoveAccounts {
             window: Rc::new(RefCell::new(crate::moves::create_transfer_window())),
             attempts: Account::new(gauge!("hearthdb_move_attempts")),
             copy_queue: Default::default(),
+            window_queue: Default::default(),
         }
     }
 }

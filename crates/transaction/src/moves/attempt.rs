@@ -29,7 +29,7 @@ const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// How often an attempt checks whether the transactions that have written have ended.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often an attempt checks whether the worker has bandwidth for it.
-const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
 /// Per attempt. The target stores one segment while the next one arrives.
@@ -88,6 +88,8 @@ enum Phase {
         snapshot: Arc<dyn Snapshot>,
         position: Option<Bytes>,
         reservation: Option<Charge>,
+        /// Present while the next chunk waits for the window.
+        window_position: Option<QueuePosition>,
         _queue_position: QueuePosition,
     },
     Changes {
@@ -163,6 +165,7 @@ impl Attempt {
                 snapshot: copy.start_change_capture(shard),
                 position: None,
                 reservation: None,
+                window_position: None,
                 _queue_position: queue_position,
             },
             unconfirmed_parts: Vec::new(),
@@ -237,11 +240,14 @@ impl Attempt {
         }
         let mut deadline = None;
         match &mut self.phase {
-            Phase::Snapshot { snapshot, position, reservation: reservation @ None, .. }
+            Phase::Snapshot { snapshot, position, reservation: reservation @ None, window_position, .. }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
                 let window_bytes = self.accounts.window.borrow().get_size_bytes();
-                if self.accounts.transfer_bytes.get_total() < window_bytes {
+                // Otherwise the copy that receives a response would always take the room that it frees.
+                let waiter = window_position.get_or_insert_with(|| self.accounts.window_queue.add_move());
+                if self.accounts.transfer_bytes.get_total() + waiter.count_earlier_moves() * PART_BYTES < window_bytes {
+                    *window_position = None;
                     *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
                     let sizes = shard.context.get_segment_context().map(|context| context.get_move_sizes());

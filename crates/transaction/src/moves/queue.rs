@@ -10,19 +10,19 @@ use std::rc::Rc;
 /// A large database then does not delay all others.
 const MIN_COPY_COUNT: usize = 2;
 const WINDOW_BYTES_PER_COPY: usize = 1 << 20;
-/// Bounds the cost of `count_earlier_moves`.
+/// Bounds the cost of `count_blocking_copies`.
 const MAX_COUNTED_MOVES: usize = 50;
 
 #[derive(Clone, Default)]
-pub(crate) struct CopyQueue(Rc<RefCell<BTreeSet<u64>>>);
+pub(crate) struct MoveQueue(Rc<RefCell<BTreeSet<u64>>>);
 
-/// A move's position in the queue, and then its permission to copy, until it is dropped.
+/// A move leaves the queue when this is dropped.
 pub(super) struct QueuePosition {
-    queue: CopyQueue,
+    queue: MoveQueue,
     serial: u64,
 }
 
-impl CopyQueue {
+impl MoveQueue {
     pub(super) fn add_move(&self) -> QueuePosition {
         let serial = self.0.borrow().last().map_or(0, |serial| serial + 1);
         self.0.borrow_mut().insert(serial);
@@ -32,9 +32,13 @@ impl CopyQueue {
 
 impl QueuePosition {
     /// Returns how many moves must finish their copies before this one starts, up to `MAX_COUNTED_MOVES`.
-    pub fn count_earlier_moves(&self, window_bytes: usize) -> usize {
+    pub fn count_blocking_copies(&self, window_bytes: usize) -> usize {
         let copy_count = MIN_COPY_COUNT + window_bytes / WINDOW_BYTES_PER_COPY;
         self.queue.0.borrow().range(..=self.serial).skip(copy_count).take(MAX_COUNTED_MOVES).count()
+    }
+
+    pub fn count_earlier_moves(&self) -> usize {
+        self.queue.0.borrow().range(..self.serial).count()
     }
 }
 

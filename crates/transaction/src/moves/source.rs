@@ -206,7 +206,7 @@ impl Database {
             attempt @ None => {
                 let accounts = shard.resources.get_move_accounts(outgoing.target.region);
                 let position = outgoing.queue_position.take().unwrap_or_else(|| accounts.copy_queue.add_move());
-                let earlier_count = position.count_earlier_moves(accounts.window.borrow().get_size_bytes());
+                let earlier_count = position.count_blocking_copies(accounts.window.borrow().get_size_bytes());
                 if earlier_count > 0 {
                     outgoing.deadline = shard.now + QUEUE_POLL_STEP * earlier_count as u32;
                     outgoing.queue_position = Some(position);

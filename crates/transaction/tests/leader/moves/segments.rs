@@ -121,6 +121,7 @@ fn copy_few_databases_at_a_time_over_a_slow_link() {
     }
     let (mut started_ids, mut copying_ids) = (Vec::new(), BTreeSet::new());
     while started_ids.len() < 6 || !copying_ids.is_empty() {
+        assert!(source.context.now.as_micros() < 1_000_000_000, "a copy starves: copying_ids={copying_ids:?}");
         for id in 1..=6 {
             source.select_database(id);
             start_move(&mut source, &target, id);
