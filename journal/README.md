@@ -104,6 +104,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Placement: declared targets, carried out by each shard's leader](moves/placement.md): repair and balancing without the catalog.
 - [The move protocol](moves/moves.md): one writable home, and a short write pause.
 - [Migration waves](moves/migration-waves.md): measurements of many moves beside other traffic.
+- [Large moves bypass the log](moves/bulk-transfer.md): segment files that the log only names, and their pacing.
 - [Bugs](moves/bugs.md)
 
 ## Recovery

@@ -21,7 +21,7 @@ Records stay as tombstones after a move or a drop, some tens of bytes each. Dele
 bring a database back, and we found no safe time at which no such message can remain.
 
 Chunks go through the target's Raft log. That writes each byte twice per replica. A side channel to each replica would
-save the log write, but would need its own quorum, repair and truncation rules.
+save the log write, but would need its own quorum, repair and truncation rules. [Large moves now use one](bulk-transfer.md).
 
 ## A race in the test of a paused front
 
