@@ -35,8 +35,6 @@ pub enum Message {
         call: CallId,
         response: Response,
         claim: Option<TermClaim>,
-        /// The sender's `Context::get_queue_delay`.
-        queue_delay_us: u32,
     },
     /// The node does not lead the shard now. If it did earlier, the request may still take effect.
     NotLeader {
@@ -83,6 +81,8 @@ pub enum Request {
     Activity(ActivityRequest),
     /// For any shard. Answered with `Nodes`.
     DescribeNodes,
+    /// For a data shard.
+    Feed(crate::feed::FeedRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +102,7 @@ pub enum Response {
     /// sent to another leader if this one is lost. Repeated for each resend.
     LongRunning,
     Nodes(crate::node_report::NodeListing),
+    Feed(crate::feed::FeedResponse),
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.
