@@ -151,7 +151,7 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn get_bulk_budget(&self) -> BulkBudget {
-        self.host.get_bulk_budget(self.state.id.shard)
+        self.host.get_bulk_budget(self.state.id.shard, self.get_write_pressure())
     }
 
     fn get_segment_context(&mut self) -> Option<&mut dyn SegmentContext> {

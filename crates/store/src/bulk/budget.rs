@@ -29,8 +29,8 @@ impl Host {
             || segment_bytes + self.bulk_window.copy_bytes < MAX_WINDOW_BYTES.min(margin_bytes / MARGIN_DIVISOR)
     }
 
-    pub fn get_bulk_budget(&self, shard: ShardId) -> BulkBudget {
-        match self.get_write_pressure(shard) {
+    pub fn get_bulk_budget(&self, shard: ShardId, pressure: WritePressure) -> BulkBudget {
+        match pressure {
             WritePressure::DiskFull => BulkBudget::NoDiskSpace,
             _ if !self.replication.has_room_for_moves(shard) => BulkBudget::NoDiskSpace,
             WritePressure::None if self.is_bulk_window_open(self.bulk_window.segment_bytes) => BulkBudget::Available,
