@@ -83,6 +83,8 @@ pub enum Request {
     DescribeNodes,
     /// For a data shard.
     Feed(crate::feed::FeedRequest),
+    /// For a data shard.
+    Archive(Box<crate::archive::ArchiveRequest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ pub enum Response {
     LongRunning,
     Nodes(crate::node_report::NodeListing),
     Feed(crate::feed::FeedResponse),
+    Archive(crate::archive::ArchiveResponse),
 }
 
 /// Each channel has connections of its own, so bulk data never delays transactions.

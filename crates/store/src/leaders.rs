@@ -54,7 +54,8 @@ impl Leaders {
             request_batch: Vec::with_capacity(MAX_PREFETCHED_REQUEST_COUNT),
             admission: StoreAdmission::new(settings),
             has_placement_response: false,
-            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone()),
+            transaction_resources: WorkerResources::with_store_memory(limits, settings.memory.clone())
+                .with_archive(settings.archive.clone()),
         }
     }
 
