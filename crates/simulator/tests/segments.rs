@@ -9,7 +9,7 @@ const BATCH_SEED_COUNT: u64 = 20;
 
 #[test]
 fn crash_after_every_step_of_a_segment() {
-    let options = RunOptions { faults: vec![Fault::CrashAtSegmentStep, Fault::Crash], planted_bug: None };
+    let options = RunOptions { faults: vec![Fault::CrashAtSegmentStep, Fault::Crash], ..RunOptions::default() };
     let mut missing_events = BTreeSet::from_iter(SEGMENT_STEP_COUNTERS.map(|name| format!("CrashAfter:{name}")));
     for first_seed in (0..MAX_SEED_COUNT).step_by(BATCH_SEED_COUNT as usize) {
         run_seeds(first_seed..first_seed + BATCH_SEED_COUNT, &options, |seed, result| {
