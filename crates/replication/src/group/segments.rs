@@ -22,6 +22,14 @@ impl Replication {
         self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.host, size_bytes as usize));
     }
 
+    /// Returns whether a reachable follower of the led `shard` needs a snapshot because an entry is unavailable.
+    pub fn has_follower_before_unavailable_entry(&self, shard: ShardId) -> bool {
+        self.groups.get(&shard).is_some_and(|group| {
+            let mut followers = group.get_followers().iter();
+            followers.any(|progress| progress.match_index < group.unreadable_index && progress.is_reachable(&self.host))
+        })
+    }
+
     /// Makes followers that need the entry at `index` get a snapshot instead. Does nothing unless it is applied.
     pub fn mark_entry_unavailable(&mut self, shard: ShardId, index: u64) {
         if let Some(group) = self.groups.get_mut(&shard).filter(|group| index <= group.applied_index) {

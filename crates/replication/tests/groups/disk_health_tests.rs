@@ -117,6 +117,23 @@ fn count_segments_toward_the_measured_space() {
 }
 
 #[test]
+fn send_a_snapshot_to_a_follower_before_an_unavailable_entry() {
+    let mut cluster = Cluster::with_group(3);
+    cluster.kill_node(C);
+    let index = cluster.propose_entry(A, SHARD, 10).unwrap();
+    cluster.advance_time(1000);
+    cluster.update_replication(A, |replication| replication.mark_entry_unavailable(SHARD, index));
+    let needs_snapshot = |cluster: &mut Cluster| {
+        cluster.get_process(A).unwrap().replication.has_follower_before_unavailable_entry(SHARD)
+    };
+    assert!(!needs_snapshot(&mut cluster), "an unreachable follower gets no snapshot");
+    cluster.start_node(C);
+    cluster.wait_until(needs_snapshot);
+    cluster.wait_for_convergence(SHARD);
+    assert_eq!((cluster.counts.snapshot_count, needs_snapshot(&mut cluster)), (1, false));
+}
+
+#[test]
 fn pace_segments_by_the_reachable_voters() {
     let mut cluster = Cluster::with_group(3);
     for (is_paused, duration_ms, expected) in [(true, 50, &[B, C][..]), (true, 1000, &[B]), (false, 1000, &[B, C])] {

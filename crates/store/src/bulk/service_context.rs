@@ -10,7 +10,13 @@ use hearthdb_storage::{KeyspaceId, MoveSizes, encode_segment, find_named_segment
 
 impl SegmentContext for ServiceContext<'_> {
     fn get_move_sizes(&self) -> MoveSizes {
-        self.host.engine.get_move_sizes()
+        let sizes = self.host.engine.get_move_sizes();
+        // Only the log retains its data for as long as a replica copy takes. With further segments, a copy that outlasts
+        // their retention would be followed by another one, for as long as moves arrive.
+        match self.host.replication.has_follower_before_unavailable_entry(self.state.id.shard) {
+            true => MoveSizes { min_segment_bytes: usize::MAX, full_segment_bytes: 0, ..sizes },
+            false => sizes,
+        }
     }
 
     fn replicate_segment(&mut self, keyspace: KeyspaceId, chunks: Vec<Bytes>) -> JobId {
