@@ -25,6 +25,7 @@ from faults.machines import Machine, kill_machines
 SOURCE_REGION, TARGET_REGION = REGIONS[:2]
 DOCUMENT_COUNT, DOCUMENT_BYTES = 15, 100_000
 ERASURE_DEADLINE_S = 20
+SUSPENSION_DELAY_S = 3
 
 
 def generate_documents(name: str) -> list[dict[str, object]]:
@@ -116,6 +117,50 @@ def check_follower_that_missed_segments(cluster: Cluster) -> Verdict:
     incorrect_names = list_incorrect_databases(cluster, names)
     is_correct = request_count > len(names) and not (snapshot_count or missing_names or incorrect_names)
     return is_correct, f"{request_count=}, {snapshot_count=}, {missing_names=}, {incorrect_names=}"
+
+
+@pytest.mark.slow
+@define_case(region_count=2)
+def check_snapshot_when_no_peer_has_a_segment(cluster: Cluster) -> Verdict:
+    """A follower gets a snapshot if the files that it has missed are gone, and later moves use files again."""
+    stores, names = start_target_machines(cluster), create_databases(cluster, "user", 6)
+    kill_machines(stores[:1])
+    move_databases(cluster, names)
+    dropped_marker = get_marker(names[-1])
+    cluster.client.drop_database(names.pop())
+
+    def has_peer_copy() -> bool:
+        return any(count_files_with_marker(store.data_directory, dropped_marker) for store in stores[1:])
+
+    # A restart ends the retention of an obsolete file, once a checkpoint has replaced it.
+    for _ in range(5):
+        for store in stores[1:]:
+            time.sleep(SUSPENSION_DELAY_S)
+            kill_machines([store])
+            start_stores([store])
+        if wait_until(lambda: not has_peer_copy(), 10):
+            break
+    require_condition(not has_peer_copy(), "the peers have deleted the dropped database's file")
+    start_stores(stores[:1])
+    snapshot_count = sum_metric(stores[:1], "store_snapshots_installed_total")
+    unavailable_count = sum_metric(stores[1:], "store_unavailable_segments_total")
+    later_names = create_databases(cluster, "later", 6)
+    move_databases(cluster, later_names)
+    segment_count = sum_metric(stores, "store_replicated_segments_total")
+    cut_power(stores)
+    names += later_names
+    missing_names = [name for name in names if not count_files_with_marker(stores[0].data_directory, get_marker(name))]
+    erase_disk(stores[1])
+    start_stores(stores)
+    incorrect_names = list_incorrect_databases(cluster, names)
+    is_correct = (
+        snapshot_count > 0
+        and unavailable_count > 0
+        and segment_count >= len(later_names)
+        and not (missing_names or incorrect_names)
+    )
+    counts = f"{snapshot_count=}, {unavailable_count=}, {segment_count=}"
+    return is_correct, f"{counts}, {missing_names=}, {incorrect_names=}"
 
 
 @pytest.mark.slow

@@ -13,6 +13,8 @@ mod budget;
 mod gate;
 mod server;
 mod service_context;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use crate::host::{Host, ServiceId};
