@@ -53,6 +53,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
 - [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
 - [Shared `$unwind` outputs and read-ahead](queries/large-reads.md): linear time beside a second array, and scans in place of fetches.
+- [Covered queries](queries/covered-queries.md): where the types that a key loses are kept.
+- [Searches, long arrays and decimals](queries/remaining-gaps.md): early termination, detached fields and fixed-point functions, and why GridFS uploads looked slow.
 - [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
 - [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
@@ -88,6 +90,9 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The storage engine](storage/storage-engine.md): one image per database against a shared LSM tree; both were built.
 - [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
 - [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
+- [Who submits a disk read](storage/disk-reads.md): the worker, because read threads gained nothing at full size; and which reads miss.
+- [Excerpts of large documents](storage/excerpts.md): a working set keeps only the small fields that a list returns.
+- [Page faults of a store's worker](storage/page-faults.md): the longest stalls, which another thread now takes.
 - [Erasure](storage/erasure.md): a deadline for deleted bytes in segments and the log.
 - [Resident memory](storage/resident-memory.md): the excess over the budget was in the allocator.
 - [The disk space that snapshots retain](storage/snapshot-retention.md): only the readers of the oldest obsolete segments end.

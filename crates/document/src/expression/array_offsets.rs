@@ -13,10 +13,10 @@ use std::ops::Range;
 use super::Node;
 use super::operator::Call;
 use crate::reader::iter_elements;
-use crate::{CowValue, Document, Element, Environment, Result, Value};
+use crate::{CowValue, Document, Element, Environment, Result};
 
 /// The offset of every `STRIDE`th element is recorded.
-const STRIDE: usize = 16;
+const STRIDE: usize = 4;
 const MIN_INDEXED_BYTES: usize = 512;
 const MAX_ARRAY_COUNT: usize = 16;
 
@@ -73,6 +73,7 @@ impl IndexedArray {
 
 impl<'a> Call<'a> {
     /// Applies `read` to the offsets of `array`, which is the first operand, if a `$unwind` or an enclosing loop can keep them.
+    #[inline]
     fn read_offsets<T>(&self, array: Document<'_>, read: impl FnOnce(&IndexedArray) -> T) -> Result<Option<T>> {
         let size_bytes = array.as_bytes().len();
         if size_bytes < MIN_INDEXED_BYTES {
@@ -94,7 +95,8 @@ impl<'a> Call<'a> {
         if arrays.len() == MAX_ARRAY_COUNT {
             return Ok(None);
         }
-        self.scope.environment.check_memory(size_bytes / 8)?;
+        self.scope.environment.check_memory(size_bytes / 2)?;
+        self.scope.environment.charge_work(size_bytes / 2)?;
         arrays.push(IndexedArray::new(array, position));
         Ok(arrays.last().map(read))
     }
@@ -102,21 +104,27 @@ impl<'a> Call<'a> {
     /// `array` must be the first operand.
     pub(super) fn count_elements(&self, array: Document<'_>) -> Result<usize> {
         let count = self.read_offsets(array, |indexed| indexed.element_count)?;
-        Ok(count.unwrap_or_else(|| array.iter_elements().count()))
+        let count_all =
+            || self.scope.environment.charge_work(array.as_bytes().len() / 2).map(|()| array.iter_elements().count());
+        count.map_or_else(count_all, Ok)
     }
 
     /// Returns the elements from `index` on. `array` must be the first operand.
+    #[inline(always)]
     pub(super) fn iter_elements_from(
         &self,
         array: Document<'a>,
         index: usize,
-    ) -> Result<impl Iterator<Item = Value<'a>> + use<'a>> {
+    ) -> Result<impl Iterator<Item = Element<'a>> + use<'a>> {
         let bytes = array.get_element_bytes();
         let find_position = |indexed: &IndexedArray| {
             (indexed.offsets.get(index / STRIDE).map_or(bytes.len(), |&offset| offset as usize), index % STRIDE)
         };
         let position = if index < STRIDE { None } else { self.read_offsets(array, find_position)? };
         let (offset, skipped_count) = position.unwrap_or((0, index));
-        Ok(iter_elements(&bytes[offset..]).skip(skipped_count).map(Element::get_value))
+        self.scope.environment.charge_work((bytes.len() / 2).min(skipped_count.saturating_mul(5)))?;
+        let mut elements = iter_elements(&bytes[offset..]);
+        for _ in (0..skipped_count).map_while(|_| elements.next()) {}
+        Ok(elements)
     }
 }

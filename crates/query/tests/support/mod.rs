@@ -36,6 +36,8 @@ pub struct MemoryKeyspace {
     pub work_us: u64,
     pub max_work_us: Option<u64>,
     pub refuses_blocking_calls: bool,
+    /// The reads that an excerpt has answered.
+    pub excerpt_count: usize,
 }
 
 impl KeyValueAccess for MemoryKeyspace {
@@ -45,6 +47,14 @@ impl KeyValueAccess for MemoryKeyspace {
             ranges.push(Bytes::copy_from_slice(key)..[key, &[0]].concat().into());
         }
         Ok(self.rows.get(key).cloned())
+    }
+
+    fn get_excerpt(&mut self, key: &[u8], is_sufficient: &dyn Fn(&[u8]) -> bool) -> Result<Option<Bytes>, Interrupt> {
+        Ok(self.get(key)?.map(|value| {
+            let excerpt = hearthdb_query::build_excerpt(key, &value).filter(|excerpt| is_sufficient(excerpt));
+            self.excerpt_count += usize::from(excerpt.is_some());
+            excerpt.map_or(value, Bytes::from)
+        }))
     }
 
     fn scan(
@@ -114,6 +124,16 @@ impl MemoryKeyspace {
     /// Returns whether the latest statement conflicts with one that has read `ranges`.
     pub fn has_written_to(&self, ranges: &[Range<Bytes>]) -> bool {
         self.undo_log.iter().any(|(key, _)| ranges.iter().any(|range| range.contains(key)))
+    }
+
+    /// Gives the index entries the values of format versions 1 and 2, which are their documents' keys.
+    pub fn remove_entry_headers(&mut self) {
+        for (key, value) in self.rows.clone().into_iter().filter(|(_, value)| value.first() == Some(&0)) {
+            let tag_count = value[1..].iter().position(|tag| tag & 0x80 == 0).map_or(0, |index| index + 1);
+            if self.rows.contains_key(&value[1 + tag_count..]) {
+                self.rows.insert(key, value.slice(1 + tag_count..));
+            }
+        }
     }
 
     pub fn roll_back_statement(&mut self) {
