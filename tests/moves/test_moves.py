@@ -34,9 +34,9 @@ def create_databases(client: Client, database_count: int) -> list[str]:
     return names
 
 
-def sum_data_bytes(client: Client) -> int:
+def list_shard_sizes(client: Client) -> list[int]:
     shards = [shard for region in client.admin.command("describeCluster")["regions"] for shard in region["shards"]]
-    return sum(shard["sizeBytes"] for shard in shards if not shard["id"].endswith(SYSTEM_SHARD_SUFFIXES))
+    return [shard["sizeBytes"] for shard in shards if not shard["id"].endswith(SYSTEM_SHARD_SUFFIXES)]
 
 
 def build_mover(client: Client, name: str, regions: Sequence[str]) -> Callable[[], None]:
@@ -166,7 +166,7 @@ def test_write_pause_is_bounded_when_a_leader_fails(fast_erasure_cluster: Cluste
     databases = [client[name] for client, name in zip(itertools.cycle(clients), names)]
     for name in names:
         clients[0][name].entries.insert_one({"payload": random.Random(name).randbytes(PAYLOAD_BYTES)})
-    wait_until(lambda: sum_data_bytes(clients[0]) >= len(names) * PAYLOAD_BYTES, "the shards report their sizes")
+    wait_until(lambda: sum(list_shard_sizes(clients[0])) >= len(names) * PAYLOAD_BYTES, "the shards report their sizes")
     with run_counter_writers(databases), run_loops(movers) as moves:
         stores = [node.name for node in fast_erasure_cluster.list_nodes("store", FIRST_REGION)]
         for node in stores if role == "store" else [find_catalog_leader(fast_erasure_cluster)]:
@@ -183,7 +183,8 @@ def test_write_pause_is_bounded_when_a_leader_fails(fast_erasure_cluster: Cluste
     wait_for_moves(clients[0])
     with ThreadPoolExecutor(len(names)) as executor:
         list(executor.map(clients[0].drop_database, names))
-    wait_until(lambda: sum_data_bytes(clients[0]) < PAYLOAD_BYTES / 2, "no copy is left")
+    # A copy lies in one shard. A shard without databases keeps a few files of 4 KiB, depending on its checkpoints.
+    wait_until(lambda: max(list_shard_sizes(clients[0])) < PAYLOAD_BYTES / 4, "no copy is left")
 
 
 def test_move_to_unreachable_region_rolls_back(private_cluster: Cluster) -> None:
