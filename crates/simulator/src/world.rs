@@ -40,6 +40,8 @@ pub struct World {
     pub segment_crash: Option<SegmentCrash>,
     pub has_flipped_bits: bool,
     pub counters: Counters,
+    /// By front, the commits that have proceeded without a verified claim.
+    pub unverified_commit_counts: BTreeMap<NodeIndex, u64>,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
@@ -62,6 +64,7 @@ impl World {
             last_connection_id: 0,
             segment_crash: None,
             has_flipped_bits: false,
+            unverified_commit_counts: BTreeMap::new(),
             counters,
             layout,
             nodes,
@@ -213,6 +216,9 @@ impl World {
                 self.deliver_event(node, start_count, worker, event);
                 self.check_divergence(node);
                 self.check_segment_steps(node);
+                if let count @ 1.. = self.counters.take_unverified_commit_count() {
+                    *self.unverified_commit_counts.entry(node).or_default() += count;
+                }
             }
             SimulationEvent::Restart(node) => self.start_process(node),
             SimulationEvent::PollTask(task) => return Some(task),
