@@ -25,7 +25,8 @@ from faults.machines import Machine, kill_machines
 SOURCE_REGION, TARGET_REGION = REGIONS[:2]
 DOCUMENT_COUNT, DOCUMENT_BYTES = 15, 100_000
 ERASURE_DEADLINE_S = 20
-SUSPENSION_DELAY_S = 3
+# A tenth of the erasure deadline. The log keeps an entry for at least six times as long.
+CHECKPOINT_DELAY_S = 10
 
 
 def generate_documents(name: str) -> list[dict[str, object]]:
@@ -120,7 +121,7 @@ def check_follower_that_missed_segments(cluster: Cluster) -> Verdict:
 
 
 @pytest.mark.slow
-@define_case(region_count=2)
+@define_case(region_count=2, cluster_arguments=("--set", f"storage.erasure_deadline_seconds={10 * CHECKPOINT_DELAY_S}"))
 def check_snapshot_when_no_peer_has_a_segment(cluster: Cluster) -> Verdict:
     """A follower gets a snapshot if the files that it has missed are gone, and later moves use files again."""
     stores, names = start_target_machines(cluster), create_databases(cluster, "user", 6)
@@ -132,15 +133,12 @@ def check_snapshot_when_no_peer_has_a_segment(cluster: Cluster) -> Verdict:
     def has_peer_copy() -> bool:
         return any(count_files_with_marker(store.data_directory, dropped_marker) for store in stores[1:])
 
-    # A restart ends the retention of an obsolete file, once a checkpoint has replaced it.
-    for _ in range(5):
-        for store in stores[1:]:
-            time.sleep(SUSPENSION_DELAY_S)
-            kill_machines([store])
-            start_stores([store])
-        if wait_until(lambda: not has_peer_copy(), 10):
-            break
-    require_condition(not has_peer_copy(), "the peers have deleted the dropped database's file")
+    # A restart ends the retention of a file that a checkpoint has replaced, while the log still has its entry.
+    time.sleep(CHECKPOINT_DELAY_S + 2)
+    for store in stores[1:]:
+        kill_machines([store])
+        start_stores([store])
+    require_condition(wait_until(lambda: not has_peer_copy(), 25), "the peers have deleted the dropped database's file")
     start_stores(stores[:1])
     snapshot_count = sum_metric(stores[:1], "store_snapshots_installed_total")
     unavailable_count = sum_metric(stores[1:], "store_unavailable_segments_total")
