@@ -6,8 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import run_cluster, run_hearthdb, wait_until
 from pymongo.errors import OperationFailure
+
+from harness import run_cluster, run_hearthdb, wait_until
 
 DATABASE_COUNT = 1000
 WRITER_COUNT = 16
