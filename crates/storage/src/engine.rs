@@ -141,6 +141,9 @@ pub trait Engine: Send {
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64;
 
+    /// Returns the compressed size of the tables that the shard's last checkpoint refers to.
+    fn get_shard_live_bytes(&self, shard: ShardId) -> u64;
+
     /// Returns the applied state of the whole shard.
     fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport>;
 

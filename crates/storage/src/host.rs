@@ -305,6 +305,10 @@ impl Engine for Host {
         self.replicas[&shard].get_size_bytes()
     }
 
+    fn get_shard_live_bytes(&self, shard: ShardId) -> u64 {
+        self.replicas[&shard].get_live_bytes()
+    }
+
     fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport> {
         let export = Arc::new(find_replica(&mut self.replicas, shard).start_export());
         self.update_totals();

@@ -146,6 +146,10 @@ impl ImageShard {
         result
     }
 
+    pub fn get_live_bytes(&self) -> u64 {
+        self.segments.values().map(|(_, usage)| usage.live_bytes).sum()
+    }
+
     pub fn get_disk_bytes(&self) -> u64 {
         self.segments.values().map(|(_, usage)| usage.data_bytes + usage.footer_bytes).sum()
     }

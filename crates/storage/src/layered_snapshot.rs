@@ -138,6 +138,14 @@ impl Snapshot for LayeredSnapshot {
         Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)
     }
 
+    fn estimate_stored_bytes(&self) -> Result<u64, ReadError> {
+        let stored_bytes = self.stored.as_ref().map_or(Ok(0), |stored| stored.read_stored_bytes());
+        let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
+        Ok(self.report_failure(stored_bytes)?
+            + ingested_bytes
+            + self.layers.iter().map(Layer::get_size_bytes).sum::<u64>())
+    }
+
     fn is_revoked(&self) -> bool {
         self.stored.as_ref().is_some_and(|stored| stored.has_revoked_segment())
     }

@@ -76,6 +76,11 @@ pub trait Snapshot: Send + Sync {
     /// Estimates the uncompressed bytes of the live keys and values.
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError>;
 
+    /// Estimates the keyspace's part of `Engine::get_shard_live_bytes` after the next checkpoint. Blocks.
+    fn estimate_stored_bytes(&self) -> Result<u64, ReadError> {
+        self.estimate_size_bytes(ReadMode::Blocking)
+    }
+
     /// Returns whether the owner should drop the snapshot, because it is among the oldest of those that together retain too
     /// much disk space. It stays readable.
     fn is_revoked(&self) -> bool {

@@ -218,6 +218,10 @@ impl Replica {
         self.stored.get_disk_bytes() + self.get_unwritten_bytes() as u64
     }
 
+    pub fn get_live_bytes(&self) -> u64 {
+        self.stored.get_live_bytes()
+    }
+
     /// Returns whether there is anything to freeze.
     pub fn request_checkpoint(&mut self) -> bool {
         self.is_checkpoint_requested = self.unwritten_tick_count.is_some();

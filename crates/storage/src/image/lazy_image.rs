@@ -83,6 +83,11 @@ impl LazyImage {
         result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
     }
 
+    /// Returns the compressed size of the tables. Blocks.
+    pub fn read_stored_bytes(&self) -> Result<u64> {
+        Ok(self.load_image(ReadMode::Blocking)?.get_runs().flatten().map(|table| table.summary.stored_bytes).sum())
+    }
+
     pub fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64> {
         Ok(self.load_image(mode)?.live_bytes)
     }

@@ -119,6 +119,10 @@ impl Snapshot for ResidentSnapshot {
         self.layered.estimate_size_bytes(mode)
     }
 
+    fn estimate_stored_bytes(&self) -> Result<u64, ReadError> {
+        self.layered.estimate_stored_bytes()
+    }
+
     fn is_revoked(&self) -> bool {
         self.layered.is_revoked()
     }
