@@ -69,6 +69,8 @@ pub(crate) struct ServingCopy {
     captured_changes: Option<CapturedChanges>,
     /// Until then, new transactions wait for a move.
     drain_deadline: Option<Instant>,
+    /// Whether the latest move attempt stays within the region.
+    pub is_rebalancing: bool,
     is_frozen: bool,
     /// A `Drop` is listing the sessions, so no commit may follow.
     is_dropping: bool,
@@ -137,6 +139,7 @@ impl ServingCopy {
             unapplied_step: None,
             captured_changes: None,
             drain_deadline: None,
+            is_rebalancing: false,
             is_frozen: false,
             is_dropping: false,
             name_state: staged_name::NameState::Unknown,

@@ -57,6 +57,7 @@ pub(super) enum AttemptFailure {
     TargetUnreachable,
     NoConvergence,
     FreezeTimeout,
+    InUse,
 }
 
 impl fmt::Display for AttemptFailure {
@@ -66,6 +67,7 @@ impl fmt::Display for AttemptFailure {
             Self::TargetBusy => formatter.write_str("the target is overloaded or its disk is full"),
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
+            Self::InUse => formatter.write_str("a transaction or a cursor is open"),
             Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),
             Self::FreezeTimeout => write!(formatter, "the target did not prepare its copy within {FREEZE_TIMEOUT:?}"),
         }

@@ -71,6 +71,7 @@ impl OutgoingMove {
     fn record_failure(&mut self, failure: &AttemptFailure, now: Instant) {
         let code = match failure {
             AttemptFailure::Rejected => None,
+            AttemptFailure::InUse => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::NoConvergence | AttemptFailure::FreezeTimeout => {
                 self.outpaced_attempt_count += 1;
                 (self.outpaced_attempt_count >= MAX_OUTPACED_ATTEMPT_COUNT)
@@ -203,10 +204,12 @@ impl Database {
             }
             attempt @ None => {
                 let id = allocate_attempt_id(shard, outgoing.move_id);
+                copy.is_rebalancing = outgoing.target.region == shard.context.get_shard().region;
                 attempt.insert(Attempt::start(shard, copy, id, outgoing.target))
             }
         };
-        match attempt.advance(shard, copy) {
+        let is_in_use = copy.prevents_rebalancing(shard.now);
+        match if is_in_use { Err(AttemptFailure::InUse) } else { attempt.advance(shard, copy) } {
             Ok(AttemptStatus::Running { deadline }) => outgoing.deadline = deadline.unwrap_or(shard.now + POLL_TIMEOUT),
             Ok(AttemptStatus::Prepared) => {
                 let mut record = self.record.clone();

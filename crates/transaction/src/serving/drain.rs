@@ -2,6 +2,8 @@
 //!
 //! An object mapper cannot run a transaction again once a write is acknowledged. So both wait for the transactions that
 //! have written, for up to `DRAIN_TIMEOUT`, and start no new ones meanwhile.
+//!
+//! No client has asked for a rebalancing move, so it aborts nothing: it fails if a transaction or cursor stays open.
 
 use super::{ServingCopy, Transaction};
 use crate::shard::Shard;
@@ -12,12 +14,28 @@ use std::time::Duration;
 
 /// A leader transfer also waits for the transactions without writes that are younger than this.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A rebalancing move waits for the transactions that are younger than this, and this long for cursors.
+const REBALANCING_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl ServingCopy {
     /// Returns whether a move may freeze writes. Otherwise it starts the attempt's only drain.
     pub fn try_drain_for_move(&mut self, now: Instant) -> bool {
+        if self.is_rebalancing {
+            if self.has_snapshots() {
+                let started_at = self.transactions.values().map(|open| open.started_at).min().unwrap_or(now);
+                self.drain_deadline.get_or_insert(started_at + REBALANCING_DRAIN_TIMEOUT);
+            }
+            return !self.has_snapshots();
+        }
         !self.transactions.values().any(|open| open.has_written)
             || now >= *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT)
+    }
+
+    /// Returns whether the running attempt must fail. A statement that started before the freeze can open a cursor after it.
+    pub fn prevents_rebalancing(&self, now: Instant) -> bool {
+        self.is_rebalancing
+            && self.has_snapshots()
+            && (self.is_frozen || self.drain_deadline.is_some_and(|deadline| now >= deadline))
     }
 
     pub fn delays_leader_transfer(&self, drain_started_at: Instant, now: Instant) -> bool {
