@@ -16,6 +16,7 @@ mod moves;
 mod ordering;
 mod presence;
 mod queries;
+mod rebalancing;
 mod recovery;
 mod region_removal;
 mod regions;
@@ -193,6 +194,7 @@ impl Catalog {
                 self.await_move(context, name, *move_id, *is_cancelling)?
             }
             CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
+            CatalogRequest::Rebalance(request) => self.start_rebalancing_move(context, request)?,
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
             CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
                 Some(refusal) => waiters::Outcome::from_refusal(refusal),

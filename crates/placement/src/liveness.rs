@@ -133,4 +133,8 @@ impl Liveness {
     pub fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |known| known.report.size_bytes)
     }
+
+    pub fn get_shard_live_bytes(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |known| known.report.live_bytes)
+    }
 }

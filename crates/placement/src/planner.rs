@@ -5,6 +5,7 @@
 
 use crate::balancer::{Balancer, Eligibility, SYSTEM_GENERATION, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
+use crate::rebalancer::distribution::{list_shard_usage, weight_shards};
 use crate::settings::{MAX_SHARD_COUNT, PlacementSettings, RETAINED_REPLICA_COUNT, compute_default_replica_count};
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use crate::target_order::{assign_successors, balance_leaders};
@@ -17,10 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Bound the time of one round, during which the thread serves nothing else.
 const MAX_BALANCED_SHARDS_PER_ROUND: usize = 64;
 const MAX_REPAIRED_SHARDS_PER_ROUND: usize = 512;
-/// A shard takes new databases while it exceeds the smallest one by at most this fraction of `max_shard_bytes`.
-const OPEN_SHARD_SLACK_DIVISOR: u64 = 16;
 /// The disk space that a replica needs for its merges, as a multiple of its size.
-const DISK_SPACE_FACTOR: u64 = 2;
+pub(crate) const DISK_SPACE_FACTOR: u64 = 2;
 /// Twice the largest jump of a quorum override, which the lost group may have had since its last report.
 const DIRECTORY_TERM_JUMP: u64 = 1 << 20;
 
@@ -76,6 +75,23 @@ impl Planner<'_> {
             .unwrap_or(config.replica_count)
             .min(max_count);
         (replica_count != config.replica_count).then_some(Record::Config(RegionConfig { replica_count, ..config }))
+    }
+
+    /// Returns a new configuration once every store runs more threads. One that is down may return with fewer, unless
+    /// it is decommissioned and has no replica.
+    pub fn plan_worker_count(&self, config: RegionConfig) -> Option<Record> {
+        let has_replica = |node| self.state.iterate_shards().any(|(_, entry)| entry.record.list_nodes().contains(node));
+        let get_worker_count = |node: &NodeId| Some(self.liveness.get_live_store(*node)?.worker_count);
+        let has_more_workers = |node: &NodeId| get_worker_count(node) > Some(config.worker_count);
+        let (decommissioned, remaining): (Vec<_>, Vec<_>) =
+            self.state.stores.keys().partition(|node| self.state.stores[node].is_decommissioned);
+        if !remaining.iter().copied().all(has_more_workers) {
+            return None;
+        }
+        let stores = remaining.into_iter().chain(decommissioned.into_iter().filter(|node| has_replica(*node)));
+        // `None` is the smallest value.
+        let worker_count = stores.map(get_worker_count).min()??;
+        (worker_count > config.worker_count).then_some(Record::Config(RegionConfig { worker_count, ..config }))
     }
 
     /// Returns whether each store in `spare_bytes` can hold its share of `replica_count` replicas of every shard.
@@ -213,7 +229,7 @@ impl Planner<'_> {
         reports.map(build_record).collect()
     }
 
-    /// Returns the data shards that should take new databases. `is_formed` says whether a shard durably exists.
+    /// Returns the data shards that should take new databases, in turn. `is_formed` says whether a shard durably exists.
     pub fn list_open_shards(&self, is_formed: impl Fn(ShardId) -> bool) -> Vec<ShardId> {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
         // The first shard of a generation to form would otherwise take all databases until the catalog asks again.
@@ -226,10 +242,17 @@ impl Planner<'_> {
         if !shards.iter().all(|shard| self.liveness.is_leaderless(*shard)) {
             shards.retain(|shard| !self.liveness.is_leaderless(*shard));
         }
-        let min_size_bytes = shards.iter().map(|shard| self.liveness.get_shard_size_bytes(*shard)).min().unwrap_or(0);
-        let max_size_bytes = min_size_bytes + self.settings.max_shard_bytes / OPEN_SHARD_SLACK_DIVISOR;
-        shards.retain(|shard| self.liveness.get_shard_size_bytes(*shard) <= max_size_bytes);
-        shards
+        weight_shards(&list_shard_usage(self.state, self.liveness, &shards), self.settings)
+    }
+
+    /// Returns the sum of the shards' terms, if each has its target's leader and replicas, and all of those are healthy.
+    pub fn sum_settled_terms(&self) -> Option<u64> {
+        let get_term = |(shard, entry): (ShardId, &ShardEntry)| {
+            let known = self.liveness.get_leader_report(shard)?;
+            (known.leader == entry.record.target[0] && is_settled(&entry.record, &known.report))
+                .then_some(known.report.term)
+        };
+        self.state.iterate_shards().map(get_term).sum()
     }
 
     pub fn is_losing_replicas(&self, node: NodeId) -> bool {
@@ -305,8 +328,15 @@ impl Planner<'_> {
             .max(ShardId::FIRST_DATA_INDEX)
             .max(self.min_new_shard_index);
         let generation = self.state.shards.values().map(|entry| entry.generation).max()? + 1;
-        let data_shards = (first_index..first_index + self.count_missing_shards(config, store_count)).map(|index| {
-            let worker = ((index - ShardId::FIRST_DATA_INDEX) % u32::from(config.worker_count)) as u8;
+        let mut shard_counts = vec![0; config.worker_count.into()];
+        for (shard, _) in self.state.iterate_shards().filter(|(shard, _)| shard.is_data()) {
+            // After a quorum override, `config` may predate a thread that has shards.
+            shard_counts.get_mut(usize::from(shard.worker)).into_iter().for_each(|count| *count += 1);
+        }
+        let missing_count = self.count_missing_shards(config, store_count, &shard_counts);
+        let data_shards = (first_index..first_index + missing_count).map(|index| {
+            let (count, worker) = shard_counts.iter_mut().zip(0..=u8::MAX).min().expect("a store has a thread");
+            *count += 1;
             (ShardId { region: self.region, index, worker }, generation)
         });
         let directory = ShardId::for_directory(self.region);
@@ -328,13 +358,18 @@ impl Planner<'_> {
             .collect()
     }
 
-    fn count_missing_shards(&self, config: RegionConfig, store_count: usize) -> u32 {
+    /// `shard_counts` has the number of data shards of each thread index.
+    fn count_missing_shards(&self, config: RegionConfig, store_count: usize, shard_counts: &[u32]) -> u32 {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
         let total_bytes: u64 = data_shards.clone().map(|(shard, _)| self.liveness.get_shard_size_bytes(shard)).sum();
         let thread_count = store_count as u64 * u64::from(config.worker_count);
         // Growth adds one shard per thread, so that new databases keep spreading over all threads.
         let count_for_size = (2 * total_bytes / self.settings.max_shard_bytes).next_multiple_of(thread_count);
+        // A thread that the region has gained gets as many shards as the others.
+        let max_count = u64::from(shard_counts.iter().copied().max().unwrap_or(0));
+        let has_added_thread = shard_counts.iter().any(|count| *count == 0 && max_count > 1);
         let required_count = count_for_size
+            .max(if has_added_thread { max_count * u64::from(config.worker_count) } else { 0 })
             .max(thread_count * u64::from(self.settings.shards_per_store_thread))
             .max(config.min_shard_count.max(self.settings.min_shard_count).into())
             .min(MAX_SHARD_COUNT.into());

@@ -10,6 +10,7 @@ mod tests;
 
 use crate::liveness::{HEARTBEAT_INTERVAL, Liveness};
 use crate::planner::Planner;
+use crate::rebalancer::Rebalancer;
 use crate::settings::{PlacementSettings, check_replica_count, check_shard_count};
 use crate::state::{KEYSPACE, Record, RegionConfig, RegionState, read_records};
 use crate::status::describe_region;
@@ -42,6 +43,7 @@ pub struct PlacementService {
     is_loaded: bool,
     state: RegionState,
     liveness: Liveness,
+    rebalancer: Rebalancer,
     published_map: RegionMap,
     applied_actions: VecDeque<(ProposalId, AppliedAction)>,
     /// Requests that wait for the stored state or for the stores' first reports.
@@ -63,6 +65,7 @@ impl PlacementService {
         Self {
             region,
             liveness: Liveness::new(now, settings.dead_store_timeout_ms),
+            rebalancer: Rebalancer::new(&settings, now),
             settings,
             is_loaded: false,
             state: RegionState::default(),
@@ -129,11 +132,16 @@ impl PlacementService {
         if let Some(record) = self.state.config.and_then(|config| self.get_planner().plan_replica_count(config)) {
             self.propose_record(context, record);
         }
+        if let Some(record) = self.state.config.and_then(|config| self.get_planner().plan_worker_count(config)) {
+            self.propose_record(context, record);
+        }
         if let Some(config) = self.state.config {
             for record in self.get_planner().plan_round(config, self.round_index) {
                 self.propose_record(context, record);
             }
         }
+        let Self { region, ref settings, ref state, ref liveness, min_new_shard_index, .. } = *self;
+        self.rebalancer.handle_tick(context, &Planner { region, settings, state, liveness, min_new_shard_index });
         self.round_index += 1;
         let delay =
             if self.is_idle() { IDLE_ROUND_DELAY_PER_SHARD * self.state.shards.len() as u32 } else { Duration::ZERO };
@@ -147,11 +155,15 @@ impl PlacementService {
                 self.handle_heartbeat(context, caller, *report)
             }
             (PlacementRequest::ListOpenShards, _) if self.state.config.is_some() => Ok(self.list_open_shards()),
-            (PlacementRequest::Describe, _) if self.is_loaded && has_reports => {
-                Ok(PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness))))
-            }
+            (PlacementRequest::Describe, _) if self.is_loaded && has_reports => Ok(PlacementResponse::Described(
+                Box::new(describe_region(&self.state, &self.liveness, self.rebalancer.is_active())),
+            )),
             (PlacementRequest::DescribeConfirmed, _) if self.is_loaded && has_reports => {
-                let response = PlacementResponse::Described(Box::new(describe_region(&self.state, &self.liveness)));
+                let response = PlacementResponse::Described(Box::new(describe_region(
+                    &self.state,
+                    &self.liveness,
+                    self.rebalancer.is_active(),
+                )));
                 return context.send_unconfirmed_response(caller, Response::Placement(response));
             }
             (PlacementRequest::ReserveChange, _) => {
@@ -335,11 +347,15 @@ impl ShardService for PlacementService {
         }
     }
 
-    /// The service starts no calls.
-    fn handle_response(&mut self, _: &mut dyn LeaderContext, _: CallId, _: Result<Response, CallError>) {}
+    fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
+        self.rebalancer.handle_response(context, call, result.ok());
+    }
 
-    fn handle_job(&mut self, context: &mut dyn LeaderContext, _: JobId, output: JobOutput) {
-        match *output.downcast::<Result<Vec<Record>, String>>().expect("the only job reads the records") {
+    fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
+        if self.is_loaded {
+            return self.rebalancer.handle_job(context, job, output);
+        }
+        match *output.downcast::<Result<Vec<Record>, String>>().expect("the first job reads the records") {
             Ok(records) => {
                 // The term of an override exceeds the previous one's by far more than a region has shards.
                 let override_term = context.list_quorum_overrides().last().map_or(0, |last| last.term);

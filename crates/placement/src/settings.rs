@@ -6,6 +6,7 @@ pub(crate) const MIN_REPLICA_COUNT: u32 = 3;
 /// A region that is founded with at least this many replicas never gets fewer by itself.
 pub(crate) const RETAINED_REPLICA_COUNT: u32 = 5;
 pub(crate) const MAX_SHARD_COUNT: u32 = 10_000;
+const REBALANCE_DELAYS_MS: std::ops::RangeInclusive<u64> = 1000..=3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,6 +22,14 @@ pub struct PlacementSettings {
     pub dead_store_timeout_ms: u64,
     /// The new replicas that one store receives at a time.
     pub max_copies_per_store: u32,
+    /// The compressed bytes that one store's leaders send and receive for rebalancing. 0 disables it.
+    pub max_rebalance_bytes_per_second: u64,
+    /// Databases are rebalanced only once no shard has changed its leader or its replicas for this long.
+    pub rebalance_delay_ms: u64,
+    /// The sizes of the shards are ignored while the region has fewer compressed bytes.
+    pub min_rebalance_bytes: u64,
+    /// Their requests are ignored while it has fewer. A transaction has one for each statement and for its commit.
+    pub min_rebalance_requests_per_second: u64,
 }
 
 impl Default for PlacementSettings {
@@ -32,6 +41,10 @@ impl Default for PlacementSettings {
             max_shard_bytes: 16 << 30,
             dead_store_timeout_ms: 60_000,
             max_copies_per_store: 4,
+            max_rebalance_bytes_per_second: 32 << 20,
+            rebalance_delay_ms: 60_000,
+            min_rebalance_bytes: 256 << 20,
+            min_rebalance_requests_per_second: 5000,
         }
     }
 }
@@ -43,6 +56,12 @@ impl PlacementSettings {
         check_shard_count(self.min_shard_count)?;
         if self.max_shard_bytes == 0 || self.max_copies_per_store == 0 {
             return Err("max_shard_bytes and max_copies_per_store must be positive".to_owned());
+        }
+        if !REBALANCE_DELAYS_MS.contains(&self.rebalance_delay_ms) {
+            return Err(format!(
+                "rebalance_delay_ms must be in {REBALANCE_DELAYS_MS:?}, not {}",
+                self.rebalance_delay_ms
+            ));
         }
         Ok(())
     }

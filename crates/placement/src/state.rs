@@ -16,7 +16,7 @@ pub(crate) struct RegionConfig {
     /// The operator chose `replica_count`. Otherwise it follows the stores, down to `min_replica_count`.
     pub is_replica_count_fixed: bool,
     pub min_replica_count: u32,
-    /// The store threads over which data shards are spread. Fixed when the region is founded.
+    /// The store threads over which data shards are spread. It grows once all stores run more.
     pub worker_count: u8,
     pub min_shard_count: u32,
     pub founding_id: u64,

@@ -15,7 +15,7 @@ struct StoreCounts {
     leader_count: u32,
 }
 
-pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> RegionStatus {
+pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness, is_rebalancing: bool) -> RegionStatus {
     let mut counts: FxHashMap<NodeId, StoreCounts> = FxHashMap::default();
     for (shard, entry) in state.iterate_shards() {
         let mut nodes = entry.record.list_nodes();
@@ -30,6 +30,7 @@ pub(crate) fn describe_region(state: &RegionState, liveness: &Liveness) -> Regio
     RegionStatus {
         replica_count: state.config.map_or(0, |config| config.replica_count),
         is_replica_count_fixed: state.config.map(|config| config.is_replica_count_fixed),
+        is_rebalancing,
         stores: state.stores.iter().map(|(node, store)| describe_store(store, get_counts(node), liveness)).collect(),
         shards: state.iterate_shards().map(|(id, entry)| describe_shard(id, &entry.record, state, liveness)).collect(),
     }
@@ -58,11 +59,11 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
 }
 
 fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, liveness: &Liveness) -> ShardStatus {
-    let size_bytes = liveness.get_shard_size_bytes(id);
+    let (size_bytes, live_bytes) = (liveness.get_shard_size_bytes(id), liveness.get_shard_live_bytes(id));
     let Some(known) = liveness.get_leader_report(id) else {
         let nodes = if record.is_founding() { &record.target } else { &record.voters };
         let replicas = nodes.iter().map(|node| (get_name(state, *node), liveness.get_live_store(*node).is_some()));
-        return ShardStatus { size_bytes, ..describe_leaderless_shard(id, replicas) };
+        return ShardStatus { size_bytes, live_bytes, ..describe_leaderless_shard(id, replicas) };
     };
     let replicas = known.report.replicas.iter().map(|replica| ReplicaStatus {
         node: get_name(state, replica.node),
@@ -75,6 +76,7 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
         leader: Some(get_name(state, known.leader)),
         replicas: replicas.collect(),
         size_bytes,
+        live_bytes,
         requests_per_second: known.report.requests_per_second,
         waiting_for: explain_wait(record, known, state),
     }
@@ -97,7 +99,7 @@ pub fn describe_leaderless_shard(id: ShardId, voters: impl Iterator<Item = (Stri
         "an election, which needs all unsuspended replicas or a majority that has recovered since its restart: down=[{}]",
         down_names.join(", ")
     ));
-    ShardStatus { id, leader: None, replicas, size_bytes: 0, requests_per_second: 0, waiting_for }
+    ShardStatus { id, leader: None, replicas, size_bytes: 0, live_bytes: 0, requests_per_second: 0, waiting_for }
 }
 
 fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState) -> Option<String> {

@@ -4,6 +4,7 @@
 
 use crate::catalog::UserId;
 use bytes::Bytes;
+use hearthdb_base::DatabaseId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub enum ActivityRequest {
     /// Lists the databases that use the most of `resource`, the largest first. `Resource::Disk` visits every database
     /// of the shard, which can take seconds.
     ListUsage { resource: Resource, max_count: u32 },
+    /// Counts the requests of each database for `duration`. Answered with `Sample`.
+    SampleDatabases { duration: Duration },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,7 @@ pub enum ActivityResponse {
     /// False if the operation is unknown here, has finished, or has already proposed its writes.
     Killed(bool),
     Usage(Vec<DatabaseUsage>),
+    Sample(ShardSample),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +91,26 @@ pub struct DatabaseUsage {
     pub name: String,
     /// In the unit of the requested `Resource`.
     pub amount: u64,
+}
+
+/// The databases of a shard that rebalancing could move. A *start* is a transaction, or a statement outside of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardSample {
+    pub start_count: u64,
+    /// The starts that were not known to follow another of the same database.
+    pub first_start_count: u64,
+    /// The most used ones in descending order, and then large ones in descending order.
+    pub databases: Vec<DatabaseSample>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseSample {
+    pub database: DatabaseId,
+    pub name: String,
+    pub epoch: u64,
+    /// In the unit of `ShardReport::live_bytes`.
+    pub stored_bytes: u64,
+    pub start_count: u64,
 }
 
 /// Where a request spent its time at the leader. The durations do not overlap.

@@ -403,6 +403,17 @@ pub enum CatalogRequest {
     },
     /// From a data shard. Replies `Done`.
     ReportSchema(Box<SchemaReport>),
+    /// From a region's placement. Succeeds once the database has moved, and fails if it stays.
+    Rebalance(Box<RebalancingMove>),
+}
+
+/// A move between two shards of one region. It has no effect unless the database with this name and id is at `source`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebalancingMove {
+    pub name: String,
+    pub database: DatabaseId,
+    pub source: Home,
+    pub target: ShardId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

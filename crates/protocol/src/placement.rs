@@ -39,7 +39,8 @@ pub type Reservation = (u64, u64);
 pub enum PlacementResponse {
     Map(Box<RegionMapDelta>),
     OpenShards {
-        /// The data shards that should take new databases, in turn. Empty until the region's first shards have formed.
+        /// The data shards that should take new databases, in turn. One that should take more appears several times.
+        /// Empty until the region's first shards have formed.
         shards: Vec<ShardId>,
         /// The current value for `RegionDescriptor::stores`, sorted by name.
         stores: Vec<NodeDescriptor>,
@@ -97,6 +98,8 @@ pub struct ShardReport {
     /// The position of the membership in `replicas`, if it is committed and has no learners.
     pub membership_position: Option<LogPosition>,
     pub size_bytes: u64,
+    /// The compressed size without dead tables, as of the last checkpoint.
+    pub live_bytes: u64,
     pub requests_per_second: u64,
     pub replicas: Vec<ReplicaReport>,
 }
@@ -153,6 +156,8 @@ pub struct RegionStatus {
     pub replica_count: u32,
     /// Otherwise it follows the number of stores. `None` unless the placement shard's leader has answered.
     pub is_replica_count_fixed: Option<bool>,
+    /// Databases are moving between the region's shards.
+    pub is_rebalancing: bool,
     pub stores: Vec<StoreStatus>,
     pub shards: Vec<ShardStatus>,
 }
@@ -175,6 +180,7 @@ pub struct ShardStatus {
     pub leader: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
     pub size_bytes: u64,
+    pub live_bytes: u64,
     pub requests_per_second: u64,
     pub waiting_for: Option<String>,
 }

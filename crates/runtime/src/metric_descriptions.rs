@@ -30,6 +30,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("catalog_databases", "The cluster's databases. Only the catalog's leader reports them."),
     ("catalog_moves_total", "Moves that have ended, by result."),
     ("catalog_queued_moves", "Moves that wait for their start."),
+    ("catalog_rebalanced_databases_total", "Databases that have moved between two shards of a region."),
     ("catalog_running_moves", "Moves in progress."),
     ("catalog_schema_failures", "Databases that cannot adopt their schema, or have a damaged index."),
     ("catalog_users", "The cluster's users. Only the catalog's leader reports them."),

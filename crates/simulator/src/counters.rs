@@ -8,6 +8,7 @@ const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
 /// A set of seeds that leaves one of these at zero has missed a code path.
 pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_background_statements_total",
+    "hearthdb_catalog_rebalanced_databases_total",
     "hearthdb_log_write_errors_total",
     "hearthdb_recoveries_during_suspension_total",
     "hearthdb_repairs_total",

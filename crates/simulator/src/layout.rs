@@ -104,6 +104,9 @@ impl Layout {
             placement: PlacementSettings {
                 shards_per_store_thread: choose_value(random, &[0, 1]),
                 dead_store_timeout_ms: choose_value(random, &[3_000, 60_000]),
+                rebalance_delay_ms: 1_000,
+                min_rebalance_bytes: 0,
+                min_rebalance_requests_per_second: 0,
                 ..PlacementSettings::default()
             },
             log: LogSettings {

@@ -21,6 +21,7 @@ pub(crate) fn create_shard_report(host: &Host, shard: ShardId, requests_per_seco
         term: status.term,
         membership_position: is_stable.then_some(status.membership.position),
         size_bytes: host.engine.get_shard_size_bytes(shard),
+        live_bytes: host.engine.get_shard_live_bytes(shard),
         requests_per_second,
         replicas: status.membership.iterate_nodes().map(|node| create_replica_report(&status, node)).collect(),
     })
@@ -52,7 +53,7 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
     let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
     let is_listed = |node| host.router.get_topology().catalog_nodes.iter().any(|listed| listed.get_id() == node);
     let has_former_member = report.replicas.iter().any(|replica| !is_listed(replica.node));
-    let ShardReport { shard: id, size_bytes, requests_per_second, .. } = report;
+    let ShardReport { shard: id, size_bytes, live_bytes, requests_per_second, .. } = report;
     let followers = host.replication.get_status(id)?.followers.into_iter().filter(|follower| follower.state.is_some());
     let own_disk = (host.address.node, host.replication.get_disk_health());
     let waiting_for =
@@ -65,8 +66,14 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
             Some(format!("{} to {action}", host.get_node_name(node)))
         });
     let waiting_for = waiting_for.or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
-    let shard = ShardStatus { id, leader, replicas, size_bytes, requests_per_second, waiting_for };
-    Some(RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards: vec![shard] })
+    let shard = ShardStatus { id, leader, replicas, size_bytes, live_bytes, requests_per_second, waiting_for };
+    Some(RegionStatus {
+        replica_count,
+        is_replica_count_fixed: None,
+        is_rebalancing: false,
+        stores: Vec::new(),
+        shards: vec![shard],
+    })
 }
 
 /// Returns whether a reachable follower is about to count toward a majority: it is recovering, or awaits its resumption.
@@ -100,7 +107,7 @@ pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
         })
         .collect();
     let replica_count = shards.first().map_or(0, |shard| shard.replicas.len() as u32);
-    RegionStatus { replica_count, is_replica_count_fixed: None, stores: Vec::new(), shards }
+    RegionStatus { replica_count, is_replica_count_fixed: None, is_rebalancing: false, stores: Vec::new(), shards }
 }
 
 /// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.

@@ -1,6 +1,6 @@
 //! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
-use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
+use crate::activity::{DatabaseSampler, DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy};
@@ -63,6 +63,7 @@ pub struct DataService {
     summaries: Summaries,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
+    sampler: DatabaseSampler,
     kill_requests: Vec<KillRequest>,
     next_kill_pass_at: Instant,
     schema_reporter: SchemaReporter,
@@ -86,6 +87,7 @@ impl DataService {
             timers: BinaryHeap::new(),
             intake: TransferIntake::default(),
             disk_usage_scan: DiskUsageScan::default(),
+            sampler: DatabaseSampler::default(),
             kill_requests: Vec::new(),
             next_kill_pass_at: Instant::default(),
             schema_reporter: SchemaReporter::default(),
@@ -267,6 +269,9 @@ impl DataService {
             ActivityRequest::ListUsage { resource: Resource::Memory, max_count } => {
                 ActivityResponse::Usage(select_largest(databases.filter_map(Database::compute_memory_usage), max_count))
             }
+            ActivityRequest::SampleDatabases { duration } => {
+                return self.sampler.handle_request(context, caller, duration);
+            }
             ActivityRequest::ListUsage { resource: Resource::Disk, max_count } => {
                 return self.disk_usage_scan.handle_request(context, caller, max_count);
             }
@@ -327,7 +332,10 @@ impl ShardService for DataService {
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
         let (id, kind) = match request {
-            Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
+            Request::Data(request) => {
+                self.sampler.record_request(&request);
+                (request.database, TaskKind::Data(caller, request))
+            }
             Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
             Request::Transfer(request) if request.is_bulk() => {
                 if !self.intake.add_part(caller, request) {
@@ -388,6 +396,8 @@ impl ShardService for DataService {
             self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
         } else if self.disk_usage_scan.job == Some(job) {
             self.disk_usage_scan.handle_job(context, output);
+        } else if self.sampler.owns_job(job) {
+            self.sampler.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
             self.schema_reporter.handle_job(context, output);
         } else if self.sweep.owns_job(job) {
@@ -418,6 +428,7 @@ impl ShardService for DataService {
             context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
+        self.sampler.handle_timer(context);
         self.run_kill_pass(context);
         self.resume_watchers(context);
     }
@@ -450,6 +461,7 @@ impl ShardService for DataService {
         }));
         callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
+        callers.extend(self.sampler.into_callers());
         callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(intake.into_callers());
         resources.0.report_memory();

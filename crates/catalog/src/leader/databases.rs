@@ -252,11 +252,21 @@ impl Catalog {
     ) -> Result<(), Blocked> {
         // Any other home is the result of a move that the catalog has lost. The task's own work then follows.
         let is_own_move = task.get_move().is_some_and(|(_, target)| target.region == home.shard.region);
+        let is_rebalancing = task.get_move().is_some_and(|(_, target)| target.region == task.home.shard.region);
         let mut database = self.read_task_database(context, &task)?;
+        if is_own_move && is_rebalancing {
+            metrics::counter!("hearthdb_catalog_rebalanced_databases_total").increment(1);
+        }
         self.record_new_home(&mut database, task.clone(), home);
         match &task.step {
             _ if is_own_move => self.end_running_move(context, &mut database, None),
             Step::CancelMove { cause, .. } => self.end_running_move(context, &mut database, Some(cause)),
+            // The move would otherwise bring the database back from the region to which a client has moved it.
+            _ if is_rebalancing => {
+                let cause =
+                    build_refusal(ErrorCode::Interrupted, format!("database {:?} has left the region", task.name));
+                self.end_running_move(context, &mut database, Some(&cause));
+            }
             Step::Activate { .. } => self.fail_move_waiters(context, &task),
             _ => {}
         }

@@ -74,6 +74,15 @@ impl Database {
     pub fn get_first_move(&self) -> Option<MoveId> {
         self.moves.first().map(|first_move| first_move.id)
     }
+
+    pub fn is_only_rebalancing(&self) -> bool {
+        !self.moves.is_empty() && find_last_client_move(&self.moves, &self.route).is_none()
+    }
+}
+
+/// Returns the last of `moves`, unless it is the only one and stays within the region of `route`.
+pub fn find_last_client_move<'a>(moves: &'a [Move], route: &Route) -> Option<&'a Move> {
+    moves.last().filter(|last_move| moves.len() > 1 || last_move.to_region != route.home.shard.region)
 }
 
 impl MoveOutcome {
@@ -136,14 +145,14 @@ impl Catalog {
     }
 
     fn describe_moves(&self, database: &Database) -> Box<DatabaseDescription> {
-        let moving_to = database.moves.last().map(|last_move| last_move.to_region);
+        let moving_to = find_last_client_move(&database.moves, &database.route).map(|last_move| last_move.to_region);
         Box::new(describe_database(&self.state.metadata.topology, &database.name, database.route.clone(), moving_to))
     }
 
     /// Replies with the last unfinished move, or with the home if there is none.
     fn reply_with_last_move(&self, database: &Database) -> Outcome {
         let description = self.describe_moves(database);
-        match database.moves.last() {
+        match find_last_client_move(&database.moves, &database.route) {
             Some(last_move) => Outcome::new(Reply::MovePending { move_id: last_move.id, database: description }, []),
             None => Outcome::new(Reply::Database(description), []),
         }
@@ -174,19 +183,26 @@ impl Catalog {
             self.check_reachable(context, home_region)?;
             self.check_reachable(context, to_region)?;
         }
-        self.state.metadata.move_count += 1;
-        self.state.metadata.last_move_id += 1;
-        database.moves.push(Move { id: MoveId(self.state.metadata.last_move_id), to_region, should_wait });
-        self.write_moves(&database);
+        self.cancel_rebalancing_move(context, &mut database);
+        self.append_move(&mut database, to_region, should_wait);
         if database.moves.len() == 1 {
             self.schedule_next_move(context, &mut database);
         }
         Ok(self.reply_with_last_move(&database))
     }
 
+    pub(super) fn append_move(&mut self, database: &mut Database, to_region: RegionId, should_wait: bool) -> MoveId {
+        self.state.metadata.move_count += 1;
+        self.state.metadata.last_move_id += 1;
+        let id = MoveId(self.state.metadata.last_move_id);
+        database.moves.push(Move { id, to_region, should_wait });
+        self.write_moves(database);
+        id
+    }
+
     pub(super) fn is_repeated_move(&self, database: &Database, to_region: RegionId, should_wait: bool) -> bool {
         let step = self.tasks.find_task(database.route.database).map(|task| &task.step);
-        match database.moves.last() {
+        match find_last_client_move(&database.moves, &database.route) {
             Some(last_move) if matches!(step, Some(Step::CancelMove { move_id, .. }) if *move_id == last_move.id) => {
                 false
             }

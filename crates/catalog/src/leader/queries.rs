@@ -2,7 +2,7 @@
 
 use super::commands::get_region_name;
 use super::databases::{build_not_found_refusal, describe_database};
-use super::moves::Move;
+use super::moves::{Move, find_last_client_move};
 use super::state::Metadata;
 use super::tasks::Step;
 use super::{Catalog, send_pending};
@@ -120,7 +120,7 @@ impl Catalog {
                         return Ok(Response::Catalog(CatalogResponse::Completed(Err(build_not_found_refusal(&name)))));
                     };
                     let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
-                    let moving_to = moves.last().map(|last_move| last_move.to_region);
+                    let moving_to = find_last_client_move(&moves, &route).map(|last_move| last_move.to_region);
                     Ok(build_response(Reply::Database(Box::new(describe_database(&topology, &name, route, moving_to)))))
                 });
             }

@@ -149,6 +149,10 @@ impl Regions {
         })
     }
 
+    pub fn is_open_shard(&self, shard: ShardId) -> bool {
+        self.links.get(&shard.region).is_some_and(|link| link.open_shards.contains(&shard))
+    }
+
     /// Returns the shard for the next database in `region`, or `None` until its placement has answered.
     pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;

@@ -106,7 +106,10 @@ impl Catalog {
             return Ok(Outcome::new(reply, [self.switch_route(name, route)]));
         };
         self.check_reachable(context, live_route.home.shard.region)?;
-        if self.read_existing_database(context, final_name)?.get_first_move().is_some() {
+        let mut live_database = self.read_existing_database(context, final_name)?;
+        // The command is deferred below. A repetition finds the move cancelled, and writes nothing.
+        self.cancel_rebalancing_move(context, &mut live_database);
+        if live_database.get_first_move().is_some() && !live_database.is_only_rebalancing() {
             let message = format!("database {final_name:?} has an unfinished move: wait for it, or cancel it");
             return refuse_command(ErrorCode::ConflictingOperationInProgress, message);
         }

@@ -313,6 +313,7 @@ impl Cluster {
                     if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
                 let shard_count = if self.region_without_data_shards == Some(shard.region.0) { 2 } else { shard_count };
                 let describe_shard = |index| ShardStatus {
+                    live_bytes: 0,
                     id: ShardId { index, ..shard },
                     leader: (self.leaderless_shard_index != Some(index)).then(|| "store".to_owned()),
                     replicas: Vec::new(),
@@ -321,6 +322,7 @@ impl Cluster {
                     waiting_for: None,
                 };
                 let status = RegionStatus {
+                    is_rebalancing: false,
                     is_replica_count_fixed: None,
                     replica_count: 1,
                     stores: Vec::new(),

@@ -110,6 +110,7 @@ impl Model {
             term: 1,
             membership_position: Some(Default::default()),
             size_bytes,
+            live_bytes: size_bytes,
             requests_per_second: 0,
             replicas: replicas.collect(),
         })
@@ -264,12 +265,14 @@ fn change_the_replica_count_in_both_directions() {
 #[test]
 fn add_and_open_new_shards_as_data_grows() {
     let mut model = Model::new(3, 3, 1);
-    model.first_generation_size_bytes = 9 << 30;
+    (model.first_generation_size_bytes, model.spare_disk_bytes) = (9 << 30, 1 << 40);
     model.run_until_stable();
     let open_shards = model.get_planner().list_open_shards(|_| true);
-    assert_eq!(open_shards.len(), 6);
-    assert!(open_shards.iter().all(|shard| model.state.shards[shard].generation == 2));
-    assert_eq!(model.get_planner().list_open_shards(|shard| shard != open_shards[0]).len(), 12);
+    let is_new = |shard: &&ShardId| model.state.shards[shard].generation == 2;
+    assert_eq!(BTreeSet::from_iter(&open_shards).len(), 18);
+    assert_eq!((open_shards.iter().filter(is_new).count(), open_shards.len()), (4 * 6, 4 * 6 + 12));
+    let new_shard = *open_shards.iter().find(is_new).unwrap();
+    assert_eq!(model.get_planner().list_open_shards(|shard| shard != new_shard).len(), 12);
 }
 
 #[test]

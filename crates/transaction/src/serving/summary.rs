@@ -55,6 +55,7 @@ impl ServingCopy {
         // The pattern names every field, so that a new one needs a decision here.
         let Self {
             identity: _,
+            is_rebalancing: _,
             size: _,
             // Its head matters only to an older snapshot.
             change_history: _,

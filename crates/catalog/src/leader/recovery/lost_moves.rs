@@ -155,11 +155,11 @@ impl Catalog {
     /// Names what the scan must still read to exclude a lost move out of `home_region`.
     pub(crate) fn find_unread_source(&self, home_region: RegionId) -> Option<String> {
         let (metadata, scan) = (&self.state.metadata, &self.lost_move_scan);
-        if metadata.topology.regions.len() == 1 || metadata.unscanned_regions.is_empty() {
+        if metadata.unscanned_regions.is_empty() {
             return None;
         }
         let Some(pending_shards) = &scan.pending_shards else { return Some("the data shards".to_owned()) };
-        // A shard without a survivor never answers. One in the same region was not the target of such a move.
+        // A shard without a survivor never answers. In the same region that is likely, because the caller has lost its quorum.
         let is_skipped = |shard: &ShardId| {
             scan.failed_shards.contains(shard) && (shard.region == home_region || scan.abandoned_shards.contains(shard))
         };
