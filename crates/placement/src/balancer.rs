@@ -5,7 +5,7 @@
 //! only to a store of strictly lower cost, so balancing terminates. Counting by generation makes a store that joins take
 //! its part of the loaded shards, and not only of the empty ones that are added for it. Measured load is not used,
 //! because its noise would keep replicas moving. Among equally cheap stores, a copy goes to the one that shares the fewest
-//! shards with the other replicas. No replica moves for that reason alone.
+//! shards with the other replicas. `spread` moves replicas for that reason alone.
 
 use crate::settings::PlacementSettings;
 use crate::spread::PeerMatrix;

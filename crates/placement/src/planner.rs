@@ -7,6 +7,7 @@ use crate::balancer::{Balancer, Eligibility, SYSTEM_GENERATION, ShardClass};
 use crate::liveness::{LeaderReport, Liveness};
 use crate::rebalancer::distribution::{list_shard_usage, weight_shards};
 use crate::settings::{MAX_SHARD_COUNT, PlacementSettings, RETAINED_REPLICA_COUNT, compute_default_replica_count};
+use crate::spread::spread_successors;
 use crate::state::{Record, RegionConfig, RegionState, ShardEntry};
 use crate::target_order::{assign_successors, balance_leaders};
 use hearthdb_base::{NodeId, RegionId, ShardId};
@@ -178,7 +179,27 @@ impl Planner<'_> {
         self.order_targets(config, &mut planned_shards);
         planned_shards.retain(|(shard, entry)| entry.record != self.state.shards[shard].record);
         records.extend(planned_shards.into_iter().map(|(shard, entry)| Record::Shard(shard, entry)));
-        records
+        if records.is_empty() { self.plan_follower_exchange(config, round_index).unwrap_or_default() } else { records }
+    }
+
+    /// Spreads the successors of a region that has grown or been repaired, once no other replica is moving.
+    fn plan_follower_exchange(&self, config: RegionConfig, round_index: usize) -> Option<Vec<Record>> {
+        self.sum_settled_terms().filter(|_| self.liveness.is_complete())?;
+        let mut nodes = Vec::from_iter(self.state.stores.keys().copied());
+        nodes.retain(|node| self.get_eligibility(*node, config) == Eligibility::Accepting);
+        let zones = Vec::from_iter(nodes.iter().map(|node| self.state.stores[node].node.zone.as_str()));
+        let shards = Vec::from_iter(self.state.iterate_shards().filter(|(shard, _)| shard.is_data()));
+        let classes = Vec::from_iter(shards.iter().map(|(shard, entry)| get_class(*shard, entry.generation)));
+        let list_indexes = |target: &NodeList| target.iter().map(|node| nodes.binary_search(node).ok()).collect();
+        let mut targets: Vec<Vec<_>> =
+            shards.iter().map(|(_, entry)| list_indexes(&entry.record.target)).collect::<Option<_>>()?;
+        let changed_indexes = spread_successors(&mut targets, &classes, &zones, round_index)?;
+        let build_record = |index: usize| {
+            let (shard, mut entry) = (shards[index].0, shards[index].1.clone());
+            entry.record.target = targets[index].iter().map(|store| nodes[*store]).collect();
+            Record::Shard(shard, entry)
+        };
+        Some(changed_indexes.map(build_record).into())
     }
 
     /// Chooses the leaders and their successors. A founding shard keeps its order, on which its founders must agree. So do

@@ -3,8 +3,10 @@
 //! The peers of a failed store take over its leaders and send the copies that replace it.
 //!
 //! # Invariants
-//! - Nothing here changes a leader, a store's number of replicas in a class, or the zones of a shard.
+//! - Nothing here changes a leader, a store's number of replicas on a worker, or the zones of a shard, or makes the
+//!   replicas of a class less even.
 
+use crate::balancer::ShardClass;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -17,6 +19,8 @@ const LEADER_WEIGHT: i64 = 4;
 const SWAP_ATTEMPTS_PER_SHARD: usize = 2000;
 /// Bounds the time of the round that creates the shards.
 const MAX_SWAP_ATTEMPT_COUNT: usize = 1_000_000;
+/// The shards for which one round searches a partner.
+const MAX_CROWDED_SHARDS_PER_ROUND: usize = 8;
 
 /// Counts the shards that each two stores share. Stores are identified by index, and a target lists its leader first.
 pub(crate) struct PeerMatrix {
@@ -127,4 +131,81 @@ impl PeerMatrix {
             }
         }
     }
+}
+
+/// Exchanges two followers if some store would take over too many leaders of another: more than twice its even share,
+/// and more than one above it. That costs two copies. Returns the indexes of the changed targets.
+///
+/// `zones` has an entry for each store. The second store of a target is its leader's successor.
+pub(crate) fn spread_successors(
+    targets: &mut [Vec<usize>],
+    classes: &[ShardClass],
+    zones: &[&str],
+    round_index: usize,
+) -> Option<[usize; 2]> {
+    let (mut leader_counts, mut succession_counts) = (vec![0; zones.len()], FxHashMap::<_, usize>::default());
+    for target in targets.iter() {
+        leader_counts[target[0]] += 1;
+        *succession_counts.entry((target[0], *target.get(1)?)).or_default() += 1;
+    }
+    // Returns whether `successor` would be over the limit with `added_count` more shards of `leader`.
+    let is_crowded = |leader: usize, successor: usize, added_count: usize| {
+        let (count, peer_count) = (succession_counts.get(&(leader, successor)).copied().unwrap_or(0), zones.len() - 1);
+        (count + added_count) * peer_count > (2 * leader_counts[leader]).max(leader_counts[leader] + peer_count)
+    };
+    let crowded_shards =
+        Vec::from_iter((0..targets.len()).filter(|shard| is_crowded(targets[*shard][0], targets[*shard][1], 0)));
+    let mut peers = PeerMatrix::new(zones.len());
+    // With more stores the limit would need more than `MAX_PEER_COUNT` peers.
+    if crowded_shards.is_empty()
+        || zones.len() > 2 * MAX_PEER_COUNT as usize
+        || !targets.iter().all(|target| peers.is_counted(target))
+    {
+        return None;
+    }
+    let mut class_counts = FxHashMap::<_, u32>::default();
+    for (target, class) in targets.iter().zip(classes) {
+        peers.count_target(target, 1);
+        target.iter().for_each(|store| *class_counts.entry((*class, *store)).or_default() += 1);
+    }
+    let is_less_loaded = |shard: usize, store: usize, than: usize| {
+        class_counts.get(&(classes[shard], store)) < class_counts.get(&(classes[shard], than))
+    };
+    let mut best = None;
+    let examined_shards =
+        crowded_shards.iter().cycle().skip(round_index * MAX_CROWDED_SHARDS_PER_ROUND % crowded_shards.len());
+    for &shard in examined_shards.take(MAX_CROWDED_SHARDS_PER_ROUND.min(crowded_shards.len())) {
+        for other in (0..targets.len()).filter(|other| classes[*other].worker == classes[shard].worker) {
+            let other_length = targets[other].len();
+            for (index, other_index) in
+                (1..targets[shard].len()).flat_map(|index| (1..other_length).map(move |other| (index, other)))
+            {
+                let (store, other_store) = (targets[shard][index], targets[other][other_index]);
+                let keeps_classes_even = classes[shard] == classes[other]
+                    || (is_less_loaded(shard, other_store, store) && is_less_loaded(other, store, other_store));
+                if zones[store] != zones[other_store]
+                    || !keeps_classes_even
+                    || is_crowded(targets[shard][0], other_store, 1)
+                    || targets[shard][0] == targets[other][0]
+                    || (other_index == 1 && is_crowded(targets[other][0], store, 1))
+                    || targets[shard].contains(&other_store)
+                    || targets[other].contains(&store)
+                {
+                    continue;
+                }
+                let positions = [(shard, index), (other, other_index)];
+                let previous_cost = (peers.count_excess_peers(targets, [shard, other]), peers.cost);
+                peers.swap_followers(targets, positions);
+                let cost = (peers.count_excess_peers(targets, [shard, other]), peers.cost);
+                peers.swap_followers(targets, positions);
+                if cost.0 <= previous_cost.0 && best.is_none_or(|(best_cost, _)| cost.1 < best_cost) {
+                    best = Some((cost.1, positions));
+                }
+            }
+        }
+    }
+    let (_, positions) = best?;
+    peers.swap_followers(targets, positions);
+    targets[positions[0].0].swap(1, positions[0].1);
+    Some(positions.map(|(shard, _)| shard))
 }

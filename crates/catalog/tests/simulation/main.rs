@@ -9,6 +9,7 @@ mod lookup_tests;
 mod lost_change_tests;
 mod ordering_tests;
 mod random_tests;
+mod rebalancing_tests;
 mod recovery_tests;
 mod region_addition_tests;
 mod region_removal_tests;

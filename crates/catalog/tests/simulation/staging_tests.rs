@@ -17,12 +17,12 @@ fn build_stage(name: &str, should_replace: bool) -> Command {
     Command::StageDatabase(Box::new(request))
 }
 
-fn stage_database(cluster: &mut Cluster, name: &str) -> DatabaseDescription {
+pub fn stage_database(cluster: &mut Cluster, name: &str) -> DatabaseDescription {
     let Ok(Reply::Database(description)) = cluster.run_command(1, build_stage(name, true)) else { panic!() };
     *description
 }
 
-fn build_commit(staged: &DatabaseDescription) -> Command {
+pub fn build_commit(staged: &DatabaseDescription) -> Command {
     Command::CommitStagedDatabase { staged_name: staged.name.clone() }
 }
 

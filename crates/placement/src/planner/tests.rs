@@ -123,6 +123,11 @@ impl Model {
         let mut reports: Vec<_> =
             self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
         reports.append(&mut self.unlisted_reports);
+        // A shard's report comes from its first store that is not silent.
+        let find_leader = |shard: &ShardId| {
+            let target = &self.state.shards.get(shard)?.record.target;
+            target.iter().copied().find(|node| !self.silent_stores.contains(node))
+        };
         for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
             for worker in 0..self.config.worker_count {
                 let report = WorkerReport {
@@ -137,7 +142,9 @@ impl Model {
                     declaration_age: self.declaration_age,
                     spare_disk_bytes: self.spare_disk_bytes,
                     is_stopping: false,
-                    led_shards: std::mem::take(&mut reports),
+                    led_shards: reports
+                        .extract_if(.., |report| find_leader(&report.shard).is_none_or(|leader| leader == *node))
+                        .collect(),
                 };
                 self.liveness.record_report(Address { node: *node, worker }, report);
             }
@@ -489,11 +496,46 @@ fn restore_the_leaders_and_successors_after_a_failure() {
 
 #[test]
 fn spread_the_leaders_of_a_region_that_has_grown() {
-    let mut model = Model::with_workers(3, 3, 1, 8);
-    for index in 3..12 {
-        model.set_store(index, false);
-        model.run_until_stable();
+    let mut failures = Vec::new();
+    for (worker_count, min_shard_count) in [(1, 1), (2, 1), (4, 1), (8, 1), (1, 192)] {
+        let mut model = Model::with_workers(3, 3, min_shard_count, worker_count);
+        for store_count in 4..=24 {
+            model.set_store(store_count - 1, false);
+            model.run_until_stable();
+            model.assert_spread(1);
+            let mut counts = BTreeMap::<NodeId, BTreeMap<NodeId, u32>>::new();
+            for target in model.iterate_data_targets() {
+                *counts.entry(target[0]).or_default().entry(target[1]).or_default() += 1;
+            }
+            for (leader, successors) in &counts {
+                let share = f64::from(successors.values().sum::<u32>()) / (store_count - 1) as f64;
+                let max_count = f64::from(*successors.values().max().unwrap());
+                // Only the stores of other zones can be successors.
+                let get_zone = |node| &model.state.stores[node].node.zone;
+                let peer_count = model.state.stores.keys().filter(|node| get_zone(node) != get_zone(leader)).count();
+                let min_count = (share * (store_count - 1) as f64 / peer_count as f64 - 1e-9).ceil();
+                if max_count > (2.0 * share).max(share + 1.0).max(min_count) {
+                    failures.push((worker_count, min_shard_count, store_count, max_count, share));
+                }
+            }
+        }
     }
-    // Each store leads about 16 shards.
-    assert!(model.count_max_successions() <= 4);
+    // No single exchange helps in these two of the 105 layouts.
+    assert!(failures.len() <= 2, "{failures:?}");
+}
+
+#[test]
+fn add_shards_for_more_threads_once_every_store_runs_them() {
+    let mut model = Model::with_workers(3, 3, 1, 1);
+    let config = model.config;
+    model.config.worker_count = 3;
+    model.silent_stores.push(get_node(0));
+    model.run_round();
+    assert_eq!(model.get_planner().plan_worker_count(config), None);
+    model.silent_stores.clear();
+    model.run_until_stable();
+    assert_eq!(model.get_planner().plan_worker_count(config), Some(Record::Config(model.config)));
+    let count_shards =
+        |worker| model.state.shards.keys().filter(|shard| shard.is_data() && shard.worker == worker).count();
+    assert_eq!([0, 1, 2].map(count_shards), [6; 3]);
 }

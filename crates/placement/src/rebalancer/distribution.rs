@@ -5,7 +5,7 @@
 //!
 //! # Invariants
 //! - Every selected move lowers the cost, so evening out bytes never undoes evening out requests, or the reverse.
-//! - A move also takes from a shard or thread above its goal and gives to one below it, so no database moves twice.
+//! - A move also takes from a shard or thread above its goal and gives to one below it, so few databases move twice.
 
 use crate::liveness::Liveness;
 use crate::planner::DISK_SPACE_FACTOR;
@@ -15,7 +15,7 @@ use hearthdb_base::{Address, DatabaseId, NodeId, ShardId};
 use hearthdb_protocol::activity::ShardSample;
 use hearthdb_protocol::catalog::RebalancingMove;
 use hearthdb_protocol::data::Home;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The relative deviation from a goal above which rebalancing starts.
 pub(super) const START_DEVIATION: f64 = 0.15;
@@ -28,6 +28,8 @@ const MIN_BYTES_SCALE: f64 = 1.0 / 32.0;
 const MIN_RATE_SCALE: f64 = 1.0 / 10.0;
 /// The part of a thread's requests that must be movable. Otherwise one database is the cause of its load.
 const MIN_RELIEF: f64 = 0.1;
+/// A source gives up its most used databases while its size deviates by less than this many times as much as its load.
+const LOAD_URGENCY: f64 = 3.0;
 /// The sources and the targets of one round, by bytes and again by requests.
 const MAX_SOURCE_COUNT: usize = 24;
 const MAX_TARGET_COUNT: usize = 32;
@@ -244,11 +246,12 @@ impl Distribution {
             // Of a thread's shards, the smallest comes first.
             [size + MAX_OVERSHOOT, load + MAX_OVERSHOOT + size.clamp(-1.0, 1.0) * MAX_OVERSHOOT / 2.0]
         });
-        let (mut candidates, mut max_rates) = (Vec::new(), BTreeMap::<Address, f64>::new());
+        let (mut candidates, mut max_rates) = (VecDeque::new(), BTreeMap::<Address, f64>::new());
         for (source, shard) in self.shards.iter().enumerate() {
             let Some(sample) = samples.get(&shard.id) else { continue };
             let rate_per_start = shard.requests_per_second / sample.start_count.max(1) as f64;
-            for (rank, database) in sample.databases.iter().enumerate() {
+            let mut databases = VecDeque::new();
+            for database in &sample.databases {
                 // One start says little about the next. So first starts are attributed to all databases, by size.
                 let bytes = database.stored_bytes as f64;
                 let shared_count = sample.first_start_count as f64 * (bytes / shard.live_bytes.max(1.0)).min(1.0);
@@ -256,14 +259,25 @@ impl Distribution {
                 let max_rate = max_rates.entry(get_thread(shard)).or_default();
                 *max_rate = max_rate.max(rate);
                 if !excluded_databases.contains(&database.database) {
-                    candidates.push((rank, source, database, Weight { bytes, rate }));
+                    databases.push_back((database, Weight { bytes, rate }));
                 }
             }
+            // The unused databases follow the used ones, and the largest of them is last.
+            let used_count = databases.iter().take_while(|(database, _)| database.start_count > 1).count();
+            databases.make_contiguous()[used_count..].reverse();
+            candidates.push_back((source, databases));
         }
-        // The sources take turns, so that they share the targets.
-        candidates.sort_by_key(|(rank, source, ..)| (*rank, *source));
         let (mut moves, mut store_bytes) = (Vec::new(), BTreeMap::<NodeId, u64>::new());
-        for (_, source, database, weight) in candidates {
+        // The sources take turns, so that they share the targets.
+        while let Some((source, mut databases)) = candidates.pop_front() {
+            // If all used databases left first, the others would later overload the same targets.
+            let is_load_urgent =
+                self.get_load(source).compute_deviation(0.0) * LOAD_URGENCY > self.sizes[source].compute_deviation(0.0);
+            let Some((database, weight)) = (if is_load_urgent { databases.pop_front() } else { databases.pop_back() })
+            else {
+                continue;
+            };
+            candidates.push_back((source, databases));
             let has_budget =
                 |index: usize| store_bytes.get(&self.shards[index].leader).is_none_or(|bytes| *bytes < max_store_bytes);
             if !has_budget(source) {
@@ -302,11 +316,7 @@ impl Distribution {
         }
         let has_same_thread = get_thread(&self.shards[source]) == get_thread(&self.shards[target]);
         let rate = if has_same_thread { 0.0 } else { weight.rate };
-        // An idle database would be next to leave a thread that has too many requests, as soon as it is used.
-        let helps_size = source_size.has_surplus_for(target_size, weight.bytes)
-            && (has_same_thread
-                || target_load.compute_deviation(0.0) <= START_DEVIATION
-                || source_load.value >= target_load.value);
+        let helps_size = source_size.has_surplus_for(target_size, weight.bytes);
         // Two databases that are too much for any thread are still better apart.
         let separates_hot_databases = rate > source_load.goal / 2.0
             && source_load.compute_deviation(0.0) > START_DEVIATION
