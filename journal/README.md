@@ -103,6 +103,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Sharding: whole databases in few, thread-bound Raft groups](moves/sharding.md): the unit of replication.
 - [Placement: declared targets, carried out by each shard's leader](moves/placement.md): repair and balancing without the catalog.
 - [The move protocol](moves/moves.md): one writable home, and a short write pause.
+- [Rebalancing databases between shards](moves/rebalancing.md): added stores took only whole shards, and a hot shard stayed hot.
 - [Migration waves](moves/migration-waves.md): measurements of many moves beside other traffic.
 - [Bugs](moves/bugs.md)
 

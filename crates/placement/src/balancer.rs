@@ -54,7 +54,10 @@ struct Counts {
 impl Counts {
     fn add(&mut self, class: ShardClass, amount: i32) {
         *self.by_class.entry(class).or_default() += amount;
-        *self.by_worker.entry(class.worker).or_default() += amount;
+        // The other shards have too little data and load to displace a data shard.
+        if class.generation != SYSTEM_GENERATION {
+            *self.by_worker.entry(class.worker).or_default() += amount;
+        }
     }
 
     fn get_cost(&self, class: ShardClass) -> (i32, i32) {
@@ -219,10 +222,6 @@ impl Balancer {
             store.replicas.add(class, amount);
             if index == 0 {
                 store.leaders.add(class, amount);
-                if class.generation == SYSTEM_GENERATION {
-                    // Such a leader has too little load to displace that of a data shard.
-                    *store.leaders.by_worker.entry(class.worker).or_default() -= amount;
-                }
             }
         }
     }

@@ -5,7 +5,7 @@
 //!
 //! # Invariants
 //! - No move is requested until every shard has had the same leader and only healthy replicas for `rebalance_delay_ms`.
-//! - A database that was selected is not selected again for `COOLDOWN_DELAY_COUNT` delays of this leader.
+//! - A database that was selected is not selected again for as long.
 //! - Episodes whose moves do not have the predicted effect become exponentially rarer.
 
 pub(crate) mod distribution;
@@ -30,7 +30,6 @@ const SAMPLE_DIVISOR: u32 = 20;
 const MOVES_DIVISOR: u32 = 3;
 /// One shard or thread must be an outlier in this many consecutive windows.
 const START_WINDOW_COUNT: u32 = 3;
-const COOLDOWN_DELAY_COUNT: u32 = 10;
 const MAX_BACKOFF_DELAY_COUNT: u32 = 64;
 /// A round that achieves less than this part of its predicted gain is ineffective.
 const MIN_ACHIEVED_GAIN: f64 = 0.25;
@@ -167,7 +166,7 @@ impl Rebalancer {
         rates: &BTreeMap<ShardId, f64>,
     ) {
         let now = context.get_time();
-        self.selection_times.retain(|_, time| now - *time < self.delay * COOLDOWN_DELAY_COUNT);
+        self.selection_times.retain(|_, time| now - *time < self.delay);
         let Some(distribution) = self.build_distribution(planner, rates, now) else { return };
         let cost = distribution.compute_cost();
         let should_start_round = match self.episode {

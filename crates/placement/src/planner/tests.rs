@@ -503,6 +503,11 @@ fn spread_the_leaders_of_a_region_that_has_grown() {
             model.set_store(store_count - 1, false);
             model.run_until_stable();
             model.assert_spread(1);
+            if (worker_count, min_shard_count, store_count) == (1, 1, 12) {
+                let count_replicas =
+                    |node| model.iterate_data_targets().filter(|target| target.contains(&node)).count();
+                assert_eq!(Vec::from_iter((0..12).map(get_node).map(count_replicas)), [6; 12]);
+            }
             let mut counts = BTreeMap::<NodeId, BTreeMap<NodeId, u32>>::new();
             for target in model.iterate_data_targets() {
                 *counts.entry(target[0]).or_default().entry(target[1]).or_default() += 1;
