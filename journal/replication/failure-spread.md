@@ -42,7 +42,14 @@ Real processes with three replicas and no load, on 4 shared cores; one run each.
 We did not find out why the elections on 24 stores deviate from the plan; the cores were saturated, and a turn lasts 40 ms.
 The cost is in messages: a worker with more peers has smaller batches. Few peers per worker and many per store would avoid that,
 but would put a failed worker's load on fewer threads. In the planner's model, a region that grows from 3 to 12 stores one at a
-time ends with up to 4 of 16 leaders on one successor, because no replica moves only to spread them.
+time ends with up to 4 of 16 leaders on one successor, because no replica moved only to spread them.
+
+## Regions that have grown
+
+Placement now exchanges two followers of one zone when that takes a successor back below the limit, one exchange at a time. Accepting
+every exchange that lowers the squared counts did not end within 1,000 rounds on 100 stores, so it must lower the excess itself,
+and regions of over 64 stores are left alone. Of 105 modelled layouts from 4 to 24 stores, three keep a successor with 2 leaders where
+1 is possible by the counts. Many more cannot meet the goal at all: 7 leaders on 9 stores in three zones have 6 peers, and a limit of 1.9.
 
 ## The map
 
@@ -50,3 +57,4 @@ time ends with up to 4 of 16 leaders on one successor, because no replica moves 
 worker per node fetch it. That was not enough. A heartbeat that is 200 ms old makes its router search for the leader and ask
 up to five stores for the map, every 100 ms, and each of them sends all of it. Now one worker searches, with backoff, and
 only worker 0 asks peers. That layout still does not converge within 80 s on 4 cores, which its idle heartbeats alone would fill.
+On 32 busy cores it has 3,072 healthy shards after 9.5 s.

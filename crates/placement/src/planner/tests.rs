@@ -525,8 +525,8 @@ fn spread_the_leaders_of_a_region_that_has_grown() {
             }
         }
     }
-    // No single exchange helps in these two of the 105 layouts.
-    assert!(failures.len() <= 2, "{failures:?}");
+    // No single exchange helps in three of the 105 layouts, where one successor has 2 leaders instead of 1.
+    assert!(failures.len() <= 3 && failures.iter().all(|failure| failure.3 == 2.0), "{failures:?}");
 }
 
 #[test]
