@@ -1,9 +1,10 @@
 //! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
 use crate::activity::{DatabaseSampler, DiskUsageScan, KillRequest, list_operations, select_largest};
+use crate::feed::FeedServer;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
-use crate::serving::{SchemaReporter, ServingCopy};
+use crate::serving::{SchemaReporter, ServingCopy, get_schema_hint};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
 use crate::state::database::Database;
 use crate::summary::Summaries;
@@ -68,6 +69,7 @@ pub struct DataService {
     next_kill_pass_at: Instant,
     schema_reporter: SchemaReporter,
     sweep: Sweep,
+    feed: FeedServer,
     next_maintenance_at: Instant,
     has_awaited_transactions: bool,
     /// Updated only while the shard drains.
@@ -92,6 +94,7 @@ impl DataService {
             next_kill_pass_at: Instant::default(),
             schema_reporter: SchemaReporter::default(),
             sweep: Sweep::default(),
+            feed: FeedServer::default(),
             next_maintenance_at: Instant::default(),
             has_awaited_transactions: false,
             has_snapshots: false,
@@ -313,8 +316,8 @@ impl DataService {
 }
 
 impl ShardService for DataService {
-    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &Request, step: PrefetchStep) {
-        let Request::Data(DataRequest { database: id, operation, .. }) = request else { return };
+    fn prefetch_request(&self, engine: &dyn Engine, shard: ShardId, request: &DataRequest, step: PrefetchStep) {
+        let DataRequest { database: id, operation, .. } = request;
         let identity = match self.databases.get(id) {
             Some(database) if step == PrefetchStep::First => return prefetch_memory::<Database>(database),
             Some(database) => database
@@ -328,6 +331,14 @@ impl ShardService for DataService {
             (Some(identity), PrefetchStep::Third) => engine.prefetch_keyspace(shard, identity.keyspace, 1),
             _ => {}
         }
+    }
+
+    fn count_work_before_admission(&self, caller: Caller, request: &DataRequest) -> Option<usize> {
+        get_schema_hint(&request.operation)?;
+        let Some(database) = self.databases.get(&request.database) else { return Some(0) };
+        let copy_count =
+            database.get_copy().map_or(Some(0), |copy| copy.count_work_before_admission(&request.operation))?;
+        database.scheduler.find_task(caller).is_none().then(|| copy_count.max(database.scheduler.get_task_count()))
     }
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
@@ -345,6 +356,9 @@ impl ShardService for DataService {
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
             Request::Activity(request) => return self.handle_activity(context, caller, request),
+            Request::Feed(request) => {
+                return self.feed.handle_request(context, (&mut self.state, &self.resources.0.limits), caller, request);
+            }
             Request::ListContention => {
                 return context.send_response(caller, Response::Contention(self.list_contention()));
             }
@@ -377,6 +391,7 @@ impl ShardService for DataService {
         }
         self.store_queued_parts(context);
         self.state.commit_clock.handle_applied(proposal);
+        self.feed.handle_applied(context, &mut self.state, &self.resources.0.limits);
         self.resume_watchers(context);
     }
 
@@ -386,6 +401,8 @@ impl ShardService for DataService {
                 Some(copy) if copy.owns_schema_call(call) => copy.handle_schema_response(shard, result.ok()),
                 _ => database.handle_transfer_response(shard, call, result),
             });
+        } else if self.feed.owns_call(call) {
+            self.feed.handle_response(context, &mut self.state, result.ok());
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
         }
@@ -400,6 +417,8 @@ impl ShardService for DataService {
             self.sampler.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
             self.schema_reporter.handle_job(context, output);
+        } else if self.feed.owns_job(job) {
+            self.feed.handle_job(context, (&mut self.state, &self.resources.0.limits), job, output);
         } else if self.sweep.owns_job(job) {
             let ids = self.sweep.finish_job(context, output);
             self.visit_databases(context, ids);
@@ -429,6 +448,7 @@ impl ShardService for DataService {
         }
         self.schema_reporter.handle_timer(context);
         self.sampler.handle_timer(context);
+        self.feed.handle_timer(context, &mut self.state, &self.resources.0.limits);
         self.run_kill_pass(context);
         self.resume_watchers(context);
     }
@@ -452,7 +472,7 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, .. } = *self;
+        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, feed, .. } = *self;
         drop(summaries);
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
@@ -463,6 +483,7 @@ impl ShardService for DataService {
         callers.extend(disk_usage_scan.callers.into_keys());
         callers.extend(self.sampler.into_callers());
         callers.extend(kill_requests.iter().map(|request| request.caller));
+        callers.extend(feed.list_callers());
         callers.extend(intake.into_callers());
         resources.0.report_memory();
         resources.0.publish_gauges();
