@@ -42,7 +42,9 @@ The rejected ones were not built for this decision.
 
 ## Measurements
 
-[Performance](../../docs/operations/performance.md#growth-and-failures-of-a-region) has the runs with real processes. In 120 seeds of the simulator,
+[Performance](../../docs/operations/performance.md#growth-and-failures-of-a-region) has the runs with real processes. Another growth
+ran beside a test suite and a compiler on the same 4 cores. It was even after 182 s, and 140 of its 450,000 transactions waited over 1 s for one of
+the generator's connections and were not sent. In 120 seeds of the simulator,
 405 databases were rebalanced, and no promise was broken.
 
 ## Open

@@ -50,6 +50,8 @@ Placement now exchanges two followers of one zone when that takes a successor ba
 every exchange that lowers the squared counts did not end within 1,000 rounds on 100 stores, so it must lower the excess itself,
 and regions of over 64 stores are left alone. Of 105 modelled layouts from 4 to 24 stores, three keep a successor with 2 leaders where
 1 is possible by the counts. Many more cannot meet the goal at all: 7 leaders on 9 stores in three zones have 6 peers, and a limit of 1.9.
+A real region that grew from 3 to 12 stores with 192 shards gave 1, 3 and six times 2, against a limit of 2.9. We did not find out whether
+the plan or the elections caused the 3.
 
 ## The map
 
