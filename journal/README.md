@@ -53,6 +53,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Query execution](queries/query-execution.md): deterministic, bounded statements.
 - [Measured plans and rewritten pipelines](queries/measured-plans.md): trial runs instead of statistics, and what they cost.
 - [Shared `$unwind` outputs and read-ahead](queries/large-reads.md): linear time beside a second array, and scans in place of fetches.
+- [Covered queries](queries/covered-queries.md): where the types that a key loses are kept.
+- [Searches, long arrays and decimals](queries/remaining-gaps.md): early termination, detached fields and fixed-point functions, and why GridFS uploads looked slow.
 - [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
 - [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.
@@ -127,6 +129,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Staged databases and the list of schema failures](backup/staged-databases.md): switching a name to another database.
 - [No `mongorestore` under a schema, and no silent choices in a restore](backup/explicit-restores.md): refusing instead of reconciling.
 - [Checking the indexes of older databases](backup/index-check.md): why it reports and does not repair.
+- [Continuous backup](backup/continuous-backup.md): a replicated spool instead of the Raft log, and how a restore finds one database.
 - [Bugs](backup/bugs.md)
 
 ## Operations
@@ -145,7 +148,9 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
 - [One region on 3 to 24 separate stores](performance/scaling-out.md): which costs grow with the number of machines.
+- [Thread counts and pinning on nine cores](performance/thread-placement.md): why the default layout stays.
 - [One write per remote node](performance/relayed-messages.md): relaying between the workers of a node.
+- [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
 - [What the fixes after 6d89d5c cost](performance/cost-of-the-fixes.md): alternating runs of both versions.

@@ -15,6 +15,10 @@ def build_feed_read(start_s: float, counts: list[int | None], code: int = OK, **
     return build_step("streams", "feed", start_s, code, counts=counts, **values)
 
 
+def build_restore(time_ms: int, count: int) -> Step:
+    return build_step("streams", "restore_time", 4, time_ms=time_ms, restored_count=count)
+
+
 @pytest.mark.parametrize(
     ("steps", "expected"),
     [
@@ -33,6 +37,10 @@ def build_feed_read(start_s: float, counts: list[int | None], code: int = OK, **
         ([build_feed_read(2, [1, 2, 3]), build_feed_read(3, [1, 3], final_count=3)], {"FEED"}),
         ([build_feed_read(2, [1, 2, 1], final_count=2)], {"FEED"}),
         ([build_feed_read(2, [1, 2], NO_REPLY, final_count=2)], {"RECOVERY"}),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(2999, 1)], set()),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(3000, 2)], set()),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(2999, 2)], {"RESTORE_TIME"}),
+        ([build_watch(2, [1]), build_watch(3, [2], final_count=2), build_restore(3000, 1)], {"RESTORE_TIME"}),
     ],
 )
 def test_check_streams(steps: list[Step], expected: set[str]) -> None:

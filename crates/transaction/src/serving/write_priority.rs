@@ -14,13 +14,13 @@ use crate::feed::StagedEvents;
 use crate::priority::{Footprint, Priorities};
 use crate::shard::Shard;
 use crate::state::read_set::ReadSet;
+use crate::state::record::ActivatedCopy;
 use crate::state::versions::{Conflict, Pin, ValidationPosition, Versions};
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, TaskId};
 use hearthdb_base::Instant;
 use hearthdb_protocol::data::SessionKey;
 use hearthdb_protocol::service::{ProposalId, WritePressure};
-use hearthdb_storage::KeyspaceId;
 use std::time::Duration;
 
 /// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
@@ -119,7 +119,7 @@ impl WritePriority {
     pub fn stage_writes(
         &mut self,
         shard: &mut Shard<'_>,
-        keyspace: KeyspaceId,
+        copy: ActivatedCopy,
         task: TaskId,
         writes: &WriteSet,
     ) -> Result<(), Blocked> {
@@ -150,8 +150,11 @@ impl WritePriority {
             }
             holder.reserved_part_at = None;
             holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
+            if holder.staged_part_count < encoded.parts.len() {
+                shard.archive_part(copy, holder.staged_part_count, part);
+            }
             let (keyspace, part_count) = match &mut holder.staged_events {
-                _ if holder.staged_part_count < encoded.parts.len() => (keyspace, &mut holder.staged_part_count),
+                _ if holder.staged_part_count < encoded.parts.len() => (copy.keyspace, &mut holder.staged_part_count),
                 events => (*events.keyspace.get_or_insert_with(|| shard.allocate_keyspace()), &mut events.part_count),
             };
             let part_index = *part_count;
