@@ -295,6 +295,8 @@ pub struct DatabaseLocation {
     pub last_ended_move: MoveId,
     /// The source of the last move, which still has its copy, until `home` has confirmed that it serves.
     pub activating_source: Option<Home>,
+    /// The catalog may have lost a rebalancing move, because a shard of the home's region does not answer its scan.
+    pub has_unread_shard: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

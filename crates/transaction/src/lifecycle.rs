@@ -298,7 +298,7 @@ impl Database {
 
     fn cancel_move(&mut self, shard: &mut Shard<'_>, move_id: MoveId) -> Result<(), Blocked> {
         self.update_record(shard, |record| {
-            record.last_cancelled_move = record.last_cancelled_move.max(move_id);
+            record.cancel_moves(move_id);
             if record.last_attempt.is_some_and(|attempt| attempt.move_id == move_id) {
                 record.incoming = None;
             }

@@ -39,7 +39,7 @@ pub(crate) fn reconcile_record(
         }
     }
     // The requests that would delete these copies may be among the lost entries.
-    record.last_cancelled_move = record.last_cancelled_move.max(last_ended_move);
+    record.cancel_moves(last_ended_move);
     if record.last_attempt.is_some_and(|attempt| attempt.move_id <= last_ended_move) {
         record.incoming = None;
     }

@@ -66,6 +66,7 @@ impl Catalog {
             activating_source: task
                 .as_ref()
                 .and_then(|task| if let Step::Activate { source } = task.step { Some(source) } else { None }),
+            has_unread_shard: self.has_unread_shard(database.route.home.shard.region),
         };
         if let Some(task) = task.filter(|task| task.get_move().is_some()) {
             // A response of the shard's lost leader may still be in flight. Storing the task again discards it.

@@ -2,6 +2,7 @@
 //!
 //! The lost entries may have dropped the database or moved it away, so the record cannot be trusted. The catalog knows
 //! every ended operation. Only the target knows the outcome of a move that is still running, so it is asked next.
+//! A home in the same region may have lost commits too, so an outdated copy is deleted only if that home has one.
 //!
 //! # Invariants
 //! - No task uses the database while the record holds a copy and `checked_override_term` is before the shard's last override. That
@@ -37,6 +38,8 @@ pub(crate) enum OwnershipCheck {
     Resolving(CallId, Box<Resolution>),
     /// The call asks the source of an arriving move whether it still has its copy.
     FindingSourceCopy(CallId, Box<Alternatives>),
+    /// The call asks the home to return the database if it has lost it. The record is for a home that has not.
+    OfferingCopy(CallId, Box<DatabaseRecord>),
     Failed {
         reason: String,
         retry_at: Instant,
@@ -60,7 +63,10 @@ pub(crate) struct Alternatives {
 
 impl OwnershipCheck {
     pub fn owns_call(&self, call: CallId) -> bool {
-        matches!(*self, Self::Locating(own) | Self::Resolving(own, _) | Self::FindingSourceCopy(own, _) if own == call)
+        match *self {
+            Self::Locating(own) | Self::Resolving(own, _) | Self::FindingSourceCopy(own, _) | Self::OfferingCopy(own, _) => own == call,
+            Self::Idle | Self::Failed { .. } => false,
+        }
     }
 }
 
@@ -108,7 +114,6 @@ impl Database {
             return Ok(true);
         }
         match &self.ownership_check {
-            OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) | OwnershipCheck::FindingSourceCopy(..) => {}
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
                 // Nobody repeats these tasks, and the copy starts no other while one of them is unfinished.
                 if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
@@ -123,6 +128,7 @@ impl Database {
                 self.ownership_check =
                     OwnershipCheck::Locating(start_call(shard, ShardId::CATALOG, Request::Catalog(request)));
             }
+            _ => {}
         }
         Err(Blocked::Wait)
     }
@@ -150,6 +156,15 @@ impl Database {
                 let record = if has_copy { records.with_source_copy } else { records.without_source_copy };
                 return self.finish_ownership_check(shard, record);
             }
+            (OwnershipCheck::OfferingCopy(_, mut record), Ok(Response::Lifecycle(response))) => {
+                if let (LifecycleResponse::Moved(home), Some((_, keyspace))) = (response, self.record.find_latest_copy())
+                    && home.shard == shard.context.get_shard()
+                {
+                    record.activate_copy(keyspace, home.epoch, shard.context.get_applied_index());
+                }
+                return self.finish_ownership_check(shard, *record);
+            }
+            (OwnershipCheck::OfferingCopy(..), _) => "the database's later home does not answer".to_owned(),
             (OwnershipCheck::FindingSourceCopy(..), _) => {
                 "the source of the database's move does not answer".to_owned()
             }
@@ -186,7 +201,29 @@ impl Database {
                 return;
             }
         }
+        if let Some((epoch, keyspace)) = self.record.find_latest_copy()
+            && record.list_keyspaces().all(|kept| kept != keyspace)
+            && epoch < home.epoch
+            && home.shard != own_shard
+            && home.shard.region == own_shard.region
+            // The other shard of an unfinished move may have a later copy.
+            && running_move.is_none()
+            && activating_source.is_none()
+        {
+            let operation = LifecycleOperation::CompleteMove { epoch: home.epoch, source: Home { shard: own_shard, epoch } };
+            let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+            self.ownership_check = OwnershipCheck::OfferingCopy(start_call(shard, home.shard, request), Box::new(record));
+            return;
+        }
         let mut targets = Vec::new();
+        if let Some((move_id, target)) = self.record.rebalancing_move
+            && location.has_unread_shard
+            && record.get_home(own_shard) == Some(home)
+        {
+            // No attempt is completed, because the catalog would not learn of it.
+            let attempt_bound = self.list_possibly_decided_attempts(shard, move_id).end;
+            targets.push((target, attempt_bound..attempt_bound));
+        }
         if let (Residence::Moved(decided_home), Some(copy)) = (record.residence, record.retired)
             && copy.epoch >= home.epoch
         {

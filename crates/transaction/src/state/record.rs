@@ -65,6 +65,8 @@ pub(crate) struct DatabaseRecord {
     pub checked_override_term: u64,
     /// The shard lost the copy of a decided move in a quorum override, and `residence` names that move's source.
     pub is_returned: bool,
+    /// The move of the serving copy to another shard of the region, and that shard, until the move has ended.
+    pub rebalancing_move: Option<(MoveId, ShardId)>,
 }
 
 impl DatabaseRecord {
@@ -88,6 +90,12 @@ impl DatabaseRecord {
         self.incoming.and_then(|copy| Some((copy.prepared_epoch?, copy.keyspace)))
     }
 
+    /// Returns the epoch and the keyspace of the complete copy with the highest epoch.
+    pub fn find_latest_copy(&self) -> Option<(u64, KeyspaceId)> {
+        let activated_copies = self.get_serving_copy().into_iter().chain(self.retired);
+        activated_copies.map(|copy| (copy.epoch, copy.keyspace)).chain(self.get_prepared_copy()).max()
+    }
+
     /// Returns whether there is an incoming copy that is not complete.
     pub fn has_partial_copy(&self) -> bool {
         self.incoming.is_some_and(|copy| copy.prepared_epoch.is_none())
@@ -107,13 +115,19 @@ impl DatabaseRecord {
         self.residence = Residence::Serving(ActivatedCopy { epoch, keyspace, start_index });
         self.incoming.take_if(|copy| copy.keyspace == keyspace);
         self.retired.take_if(|copy| copy.keyspace == keyspace);
-        self.is_returned = false;
+        (self.is_returned, self.rebalancing_move) = (false, None);
     }
 
     /// Records that the database has moved to `home`, and keeps the serving copy until the catalog releases it.
     pub fn retire_copy(&mut self, home: Home) {
         self.retired = self.get_serving_copy().or(self.retired);
-        self.residence = Residence::Moved(home);
+        (self.residence, self.rebalancing_move) = (Residence::Moved(home), None);
+    }
+
+    /// Stops the moves up to and including `move_id`.
+    pub fn cancel_moves(&mut self, move_id: MoveId) {
+        self.last_cancelled_move = self.last_cancelled_move.max(move_id);
+        self.rebalancing_move.take_if(|(running_id, _)| *running_id <= move_id);
     }
 
     /// Returns whether the record holds a copy, and has not been compared with the catalog since the override.

@@ -159,12 +159,21 @@ impl Catalog {
             return None;
         }
         let Some(pending_shards) = &scan.pending_shards else { return Some("the data shards".to_owned()) };
-        // A shard without a survivor never answers. In the same region that is likely, because the caller has lost its quorum.
+        // A shard without a survivor never answers. In the same region that is likely, because the caller has lost its
+        // quorum. Only a rebalancing move leads there, and its source asks the target itself: see `has_unread_shard`.
         let is_skipped = |shard: &ShardId| {
             scan.failed_shards.contains(shard) && (shard.region == home_region || scan.abandoned_shards.contains(shard))
         };
         let shard = pending_shards.iter().find(|shard| !is_skipped(shard))?;
         Some(format!("shard {shard}; if that has no survivor, decommission its stores"))
+    }
+
+    /// Returns whether `find_unread_source` skips a shard of `region` that may still have a survivor.
+    pub(crate) fn has_unread_shard(&self, region: RegionId) -> bool {
+        let scan = &self.lost_move_scan;
+        let mut pending_shards = scan.pending_shards.iter().flatten();
+        !self.state.metadata.unscanned_regions.is_empty()
+            && pending_shards.any(|shard| shard.region == region && !scan.abandoned_shards.contains(shard))
     }
 
     /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.

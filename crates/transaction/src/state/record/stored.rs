@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | 1 | `StoredRecord` |
 //! | 2 | `StoredRecord`, `StoredRecovery` |
+//! | 3 | `StoredRecord`, `StoredRecovery`, `Option<StoredRebalancingMove>` |
 
 use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, Residence, encode_with_version};
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use hearthdb_protocol::transfer::AttemptId;
 use hearthdb_storage::KeyspaceId;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct StoredRecord<'a> {
@@ -31,6 +32,14 @@ struct StoredRecovery {
     last_abandoned_attempt: Option<StoredAttempt>,
     checked_override_term: u64,
     is_returned: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredRebalancingMove {
+    move_id: u64,
+    region: u16,
+    shard_index: u32,
+    worker: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,7 +117,10 @@ impl DatabaseRecord {
             checked_override_term: self.checked_override_term,
             is_returned: self.is_returned,
         };
-        encode_with_version(FORMAT_VERSION, &(record, recovery))
+        let rebalancing_move = self.rebalancing_move.map(|(move_id, ShardId { region, index, worker })| {
+            StoredRebalancingMove { move_id: move_id.0, region: region.0, shard_index: index, worker }
+        });
+        encode_with_version(FORMAT_VERSION, &(record, recovery, rebalancing_move))
     }
 
     /// Returns the default for a missing value.
@@ -118,8 +130,9 @@ impl DatabaseRecord {
 }
 
 fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
-    let (record, recovery): (StoredRecord<'_>, StoredRecovery) = match value.split_first()? {
-        (1, body) => (postcard::from_bytes(body).ok()?, StoredRecovery::default()),
+    let (record, recovery, rebalancing_move): (StoredRecord<'_>, StoredRecovery, _) = match value.split_first()? {
+        (1, body) => (postcard::from_bytes(body).ok()?, StoredRecovery::default(), None),
+        (2, body) => postcard::from_bytes(body).ok().map(|(record, recovery)| (record, recovery, None))?,
         (&FORMAT_VERSION, body) => postcard::from_bytes(body).ok()?,
         _ => return None,
     };
@@ -142,6 +155,9 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
         last_abandoned_attempt: recovery.last_abandoned_attempt.map(Into::into),
         checked_override_term: recovery.checked_override_term,
         is_returned: recovery.is_returned,
+        rebalancing_move: rebalancing_move.map(|StoredRebalancingMove { move_id, region, shard_index, worker }| {
+            (MoveId(move_id), ShardId { region: RegionId(region), index: shard_index, worker })
+        }),
     })
 }
 
@@ -186,7 +202,12 @@ mod tests {
                 is_returned: true,
                 ..build_record(residence)
             };
-            let expected = [&[2], &body[..], &[1, 14, 15, 16, 17, 1]].concat();
+            let body = [&body[..], &[1, 14, 15, 16, 17, 1]].concat();
+            assert_eq!(decode_stored_record(&[&[2], &body[..]].concat()), Some(record.clone()));
+
+            let target = ShardId { region: RegionId(19), index: 20, worker: 21 };
+            let record = DatabaseRecord { rebalancing_move: Some((MoveId(18), target)), ..record };
+            let expected = [&[3], &body[..], &[1, 18, 19, 20, 21]].concat();
             assert_eq!(record.encode_record(), expected);
             assert_eq!(decode_stored_record(&expected), Some(record));
         }

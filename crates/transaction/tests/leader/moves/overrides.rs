@@ -30,7 +30,7 @@ fn override_quorum(shard: &mut TestShard) {
 
 fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
     let (home, last_ended_move) = (Home { shard: shard.context.shard, epoch }, MoveId(last_ended_move));
-    DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None }
+    DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None, has_unread_shard: false }
 }
 
 fn send_read(shard: &mut TestShard) -> Caller {
