@@ -5,12 +5,15 @@ mod commit_times;
 mod drains;
 mod obstacles;
 mod overrides;
+mod segments;
 
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
 use hearthdb_protocol::data::{DataResponse, Home};
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
+use hearthdb_protocol::lifecycle::{
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
+};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::ShardService;
@@ -33,7 +36,14 @@ fn transfer_until_prepared(
 ) -> (CallId, Response) {
     loop {
         let (call, request) = source.context.calls.pop_front().expect("the attempt sends another part");
-        let Request::Transfer(transfer) = &request else { continue };
+        let Request::Transfer(transfer) = &request else {
+            if let Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::Describe { .. }, .. }) = request
+            {
+                // Only the time of a probe's response matters.
+                deliver_response(source, (call, Response::Lifecycle(LifecycleResponse::NotHere)));
+            }
+            continue;
+        };
         sent_requests.push(request.clone());
         let caller = target.send_request(request.clone());
         target.run_until_idle();
@@ -144,6 +154,7 @@ fn never_recreate_a_dropped_database() {
 fn keep_little_bulk_data_unapplied_at_the_target() {
     let (source, target) = (&mut create_habits(Limits::default(), 1), &mut TestShard::new(2, Limits::default()));
     let text: String = SmallRng::seed_from_u64(1).sample_iter(Alphanumeric).take(100_000).map(char::from).collect();
+    target.context.uses_segments = false;
     Session::new(1).run_write(source, &build_insert((1..70).map(|id| doc! {"_id": id, "text": &text})));
     start_move(source, target, 1);
     source.context.calls.retain(|(_, request)| matches!(request, Request::Transfer(_)));
