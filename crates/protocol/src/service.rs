@@ -82,6 +82,11 @@ pub trait LeaderContext: Environment {
     fn get_applied_index(&self) -> u64;
     fn get_write_pressure(&self) -> WritePressure;
 
+    /// Returns whether every replica, also a suspended one or a learner, has stored the applied entry at `index`.
+    fn is_on_all_replicas(&self, _index: u64) -> bool {
+        true
+    }
+
     /// Returns `ShardTime::expiry_time_ms`, the only time by which data may be deleted.
     fn get_expiry_time_ms(&self) -> i64 {
         self.get_unix_time_ms()

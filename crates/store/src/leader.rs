@@ -137,6 +137,10 @@ impl LeaderContext for ServiceContext<'_> {
         self.host.replicas[&self.state.id.shard].applied_index
     }
 
+    fn is_on_all_replicas(&self, index: u64) -> bool {
+        self.host.replication.is_on_all_replicas(self.state.id.shard, self.state.id.term, index)
+    }
+
     fn get_expiry_time_ms(&self) -> i64 {
         self.host.replication.compute_shard_time(self.context, self.state.id.shard).expiry_time_ms
     }

@@ -18,6 +18,7 @@
 //! - Otherwise only the source knows that a copy will never serve. The catalog relays that, in case their link has failed.
 
 mod attempt;
+mod full_replication;
 mod intake;
 mod link_check;
 mod queue;
@@ -26,6 +27,7 @@ mod target;
 
 pub(crate) use attempt::create_transfer_window;
 use bytes::Bytes;
+pub(crate) use full_replication::FullReplication;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
 pub(crate) use queue::MoveQueue;

@@ -124,6 +124,7 @@ pub(crate) struct Progress {
     pub needs_exact_size: bool,
     /// The time of the erasure that a `compact` has requested of the feed.
     pub feed_erasure_time: Option<hearthdb_base::CommitTime>,
+    pub seal_replication: Option<Box<crate::moves::FullReplication>>,
     /// How many sessions of `InheritSessions` are proposed.
     pub inherited_session_count: usize,
 }

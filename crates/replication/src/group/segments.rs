@@ -15,6 +15,12 @@ impl Replication {
         self.groups.get(&shard).map_or(0, |group| group.replicated_index)
     }
 
+    /// Returns whether this replica leads `shard` in `term`, and every follower has acknowledged the entry at `index`.
+    pub fn is_on_all_replicas(&self, shard: ShardId, term: u64, index: u64) -> bool {
+        let group = self.groups.get(&shard).filter(|group| group.get_serving_term() == Some(term));
+        group.is_some_and(|group| group.get_followers().iter().all(|progress| progress.match_index >= index))
+    }
+
     /// Counts a segment that this replica stores like as much entry data: it uses disk space, and an absent voter of a
     /// led `shard` must receive it later.
     pub fn record_segment(&mut self, shard: ShardId, size_bytes: u64) {

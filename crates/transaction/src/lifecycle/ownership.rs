@@ -18,7 +18,7 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DatabaseLocation, Reply};
-use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, LeaderContext};
@@ -64,7 +64,10 @@ pub(crate) struct Alternatives {
 impl OwnershipCheck {
     pub fn owns_call(&self, call: CallId) -> bool {
         match *self {
-            Self::Locating(own) | Self::Resolving(own, _) | Self::FindingSourceCopy(own, _) | Self::OfferingCopy(own, _) => own == call,
+            Self::Locating(own)
+            | Self::Resolving(own, _)
+            | Self::FindingSourceCopy(own, _)
+            | Self::OfferingCopy(own, _) => own == call,
             Self::Idle | Self::Failed { .. } => false,
         }
     }
@@ -157,7 +160,8 @@ impl Database {
                 return self.finish_ownership_check(shard, record);
             }
             (OwnershipCheck::OfferingCopy(_, mut record), Ok(Response::Lifecycle(response))) => {
-                if let (LifecycleResponse::Moved(home), Some((_, keyspace))) = (response, self.record.find_latest_copy())
+                if let (LifecycleResponse::Moved(home), Some((_, keyspace))) =
+                    (response, self.record.find_latest_copy())
                     && home.shard == shard.context.get_shard()
                 {
                     record.activate_copy(keyspace, home.epoch, shard.context.get_applied_index());
@@ -172,6 +176,10 @@ impl Database {
             (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
             _ => "the catalog does not answer".to_owned(),
         };
+        self.fail_ownership_check(shard, reason);
+    }
+
+    fn fail_ownership_check(&mut self, shard: &mut Shard<'_>, reason: String) {
         self.ownership_check = OwnershipCheck::Failed { reason, retry_at: shard.now + RETRY_DELAY };
         self.should_resume = true;
     }
@@ -210,9 +218,15 @@ impl Database {
             && running_move.is_none()
             && activating_source.is_none()
         {
-            let operation = LifecycleOperation::CompleteMove { epoch: home.epoch, source: Home { shard: own_shard, epoch } };
+            if location.has_unread_shard {
+                return self
+                    .fail_ownership_check(shard, "a shard that may have a later copy does not answer".to_owned());
+            }
+            let operation =
+                LifecycleOperation::CompleteMove { epoch: home.epoch, source: Home { shard: own_shard, epoch } };
             let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
-            self.ownership_check = OwnershipCheck::OfferingCopy(start_call(shard, home.shard, request), Box::new(record));
+            self.ownership_check =
+                OwnershipCheck::OfferingCopy(start_call(shard, home.shard, request), Box::new(record));
             return;
         }
         let mut targets = Vec::new();

@@ -66,6 +66,7 @@ pub(super) enum AttemptFailure {
     NoConvergence,
     FreezeTimeout,
     InUse,
+    LaggingReplica,
 }
 
 impl fmt::Display for AttemptFailure {
@@ -76,6 +77,7 @@ impl fmt::Display for AttemptFailure {
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
             Self::InUse => formatter.write_str("a transaction or a cursor is open"),
+            Self::LaggingReplica => formatter.write_str("a replica of the source lags or is down"),
             Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),
             Self::FreezeTimeout => write!(formatter, "the target did not prepare its copy within {FREEZE_TIMEOUT:?}"),
         }

@@ -1,6 +1,7 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
+use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
@@ -34,6 +35,10 @@ pub(crate) struct OutgoingMove {
     move_id: MoveId,
     source_epoch: u64,
     target: ShardId,
+    /// The target is in the same region.
+    is_rebalancing: bool,
+    /// Of the record that names the target of a rebalancing move.
+    record_replication: Option<FullReplication>,
     /// The catalog's unanswered request.
     caller: Option<Caller>,
     requested_at: Instant,
@@ -73,8 +78,10 @@ impl OutgoingMove {
 
     fn record_failure(&mut self, failure: &AttemptFailure, now: Instant) {
         let code = match failure {
+            AttemptFailure::InUse | AttemptFailure::LaggingReplica => Some(ErrorCode::ConflictingOperationInProgress),
+            // No client needs the move, and each further attempt may pause writes.
+            _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
-            AttemptFailure::InUse => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::NoConvergence | AttemptFailure::FreezeTimeout => {
                 self.outpaced_attempt_count += 1;
                 (self.outpaced_attempt_count >= MAX_OUTPACED_ATTEMPT_COUNT)
@@ -88,6 +95,8 @@ impl OutgoingMove {
         };
         self.blocking_error = code.map(|code| Refusal { code: code.get_number(), message: failure.to_string() });
         self.last_failure = Some(failure.to_string());
+        self.deadline = now + self.backoff;
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
     }
 
     fn report_progress(&mut self, shard: &mut Shard<'_>) {
@@ -126,6 +135,8 @@ impl Database {
                 move_id,
                 source_epoch,
                 target,
+                is_rebalancing: target.region == shard.context.get_shard().region,
+                record_replication: None,
                 caller: None,
                 requested_at: shard.now,
                 queue_position: None,
@@ -204,6 +215,24 @@ impl Database {
                 return;
             }
             attempt @ None => {
+                if outgoing.is_rebalancing {
+                    let rebalancing_move = Some((outgoing.move_id, outgoing.target));
+                    if self.record.rebalancing_move != rebalancing_move {
+                        return self.propose_record(shard, DatabaseRecord { rebalancing_move, ..self.record.clone() });
+                    }
+                    match outgoing
+                        .record_replication
+                        .get_or_insert_with(|| FullReplication::new(shard))
+                        .get_status(shard)
+                    {
+                        ReplicationStatus::Complete => {}
+                        ReplicationStatus::Pending { poll_time } => return outgoing.deadline = poll_time,
+                        ReplicationStatus::TimedOut => {
+                            outgoing.queue_position = None;
+                            return outgoing.record_failure(&AttemptFailure::LaggingReplica, shard.now);
+                        }
+                    }
+                }
                 let accounts = shard.resources.get_move_accounts(outgoing.target.region);
                 let position = outgoing.queue_position.take().unwrap_or_else(|| accounts.copy_queue.add_move());
                 let earlier_count = position.count_blocking_copies(accounts.window.borrow().get_size_bytes());
@@ -213,7 +242,7 @@ impl Database {
                     return;
                 }
                 let id = allocate_attempt_id(shard, outgoing.move_id);
-                copy.is_rebalancing = outgoing.target.region == shard.context.get_shard().region;
+                copy.is_rebalancing = outgoing.is_rebalancing;
                 attempt.insert(Attempt::start(shard, copy, id, outgoing.target, position))
             }
         };
@@ -231,8 +260,6 @@ impl Database {
                 shard.resources.failed_move_attempts.increment(1);
                 outgoing.record_failure(&failure, shard.now);
                 outgoing.attempt_bound = allocate_attempt_id(shard, outgoing.move_id);
-                outgoing.deadline = shard.now + outgoing.backoff;
-                outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
                 self.abandon_attempt(shard);
             }
         }

@@ -7,11 +7,12 @@
 //! - The chunks of an attempt are proposed in order, and all of them before its first change and its seal.
 
 use super::extend_checksum;
+use super::full_replication::{FullReplication, ReplicationStatus};
 use crate::resources::Charge;
 use crate::shard::{JobContinuation, Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::{DatabaseRecord, IncomingCopy, Residence};
-use crate::task::Blocked;
+use crate::task::{Blocked, Progress};
 use bytes::Bytes;
 use hearthdb_base::{Instant, JobOutput};
 use hearthdb_protocol::message::Response;
@@ -103,8 +104,26 @@ impl Database {
         shard: &mut Shard<'_>,
         caller: Caller,
         request: &TransferRequest,
+        progress: &mut Progress,
     ) -> Result<(), Blocked> {
-        let response = self.store_part(shard, request)?;
+        let mut response = self.store_part(shard, request)?;
+        let own_region = shard.context.get_shard().region;
+        if response == TransferResponse::Stored
+            && request.part.seal.as_ref().is_some_and(|seal| seal.source.region == own_region)
+        {
+            if self.record_proposal.is_some() {
+                return Err(Blocked::Wait);
+            }
+            match progress
+                .seal_replication
+                .get_or_insert_with(|| Box::new(FullReplication::new(shard)))
+                .get_status(shard)
+            {
+                ReplicationStatus::Complete => {}
+                ReplicationStatus::Pending { poll_time } => return Err(Blocked::WaitUntil(poll_time)),
+                ReplicationStatus::TimedOut => response = TransferResponse::Rejected,
+            }
+        }
         if self.record_proposal.is_some() && self.is_unchecked(shard) {
             // The check with the catalog runs before the first part is confirmed, and so before writes are frozen.
             return Err(Blocked::Wait);

@@ -77,7 +77,6 @@ impl ServingCopy {
             unapplied_step,
             captured_changes,
             drain_deadline,
-            is_rebalancing: _,
             is_frozen,
             is_dropping,
             name_state,

@@ -354,7 +354,7 @@ impl Database {
             TaskKind::Lifecycle(caller, operation) => {
                 self.handle_lifecycle(shard, *caller, operation, &mut task.progress)
             }
-            TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request),
+            TaskKind::Transfer(caller, request) => self.handle_transfer(shard, *caller, request, &mut task.progress),
             TaskKind::Maintain(step) => match &mut self.copy {
                 Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),
                 None => Ok(()),

@@ -79,6 +79,7 @@ pub struct TestContext {
     pub shard: ShardId,
     pub pressure: WritePressure,
     pub is_log_exhausted: bool,
+    pub has_lagging_replica: bool,
     pub bulk_budget: BulkBudget,
     /// If not, all chunks go through the log.
     pub uses_segments: bool,
@@ -179,6 +180,10 @@ impl LeaderContext for TestContext {
         self.get_unix_time_ms() - self.majority_lag_ms
     }
 
+    fn is_on_all_replicas(&self, _index: u64) -> bool {
+        !self.has_lagging_replica
+    }
+
     fn is_log_exhausted(&self) -> bool {
         self.is_log_exhausted
     }
@@ -257,7 +262,10 @@ pub struct TestShard {
 
 impl TestShard {
     pub fn new(region: u16, limits: Limits) -> Self {
-        let shard = ShardId { region: RegionId(region), index: ShardId::FIRST_DATA_INDEX, worker: 0 };
+        Self::with_id(ShardId { region: RegionId(region), index: ShardId::FIRST_DATA_INDEX, worker: 0 }, limits)
+    }
+
+    pub fn with_id(shard: ShardId, limits: Limits) -> Self {
         let mut engine = hearthdb_storage::open_engine(EngineOptions {
             settings: StorageSettings::default(),
             worker_count: 1,
@@ -270,6 +278,7 @@ impl TestShard {
             shard,
             pressure: WritePressure::None,
             is_log_exhausted: false,
+            has_lagging_replica: false,
             bulk_budget: BulkBudget::Available,
             uses_segments: true,
             can_store_segments: true,
@@ -291,7 +300,7 @@ impl TestShard {
             applied_index: 1,
             last_id: 0,
             timer: Some(Instant::default()),
-            random: SmallRng::seed_from_u64(region.into()),
+            random: SmallRng::seed_from_u64(shard.region.0.into()),
             topology: Topology::default(),
         };
         let resources = WorkerResources::new(limits);

@@ -5,6 +5,7 @@ mod commit_times;
 mod drains;
 mod obstacles;
 mod overrides;
+mod rebalancing;
 mod segments;
 
 use crate::harness::TestShard;

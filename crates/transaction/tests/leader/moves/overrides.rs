@@ -20,7 +20,7 @@ fn create_shards() -> (TestShard, TestShard) {
 }
 
 /// Loses the shard's unapplied proposals.
-fn override_quorum(shard: &mut TestShard) {
+pub(super) fn override_quorum(shard: &mut TestShard) {
     let surviving_term = shard.context.term;
     shard.context.term += 1000;
     shard.replace_leader();
@@ -28,18 +28,18 @@ fn override_quorum(shard: &mut TestShard) {
     shard.context.overrides.push(QuorumOverride { term: shard.context.term, surviving_term });
 }
 
-fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
+pub(super) fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
     let (home, last_ended_move) = (Home { shard: shard.context.shard, epoch }, MoveId(last_ended_move));
     DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None, has_unread_shard: false }
 }
 
-fn send_read(shard: &mut TestShard) -> Caller {
+pub(super) fn send_read(shard: &mut TestShard) -> Caller {
     let caller = shard.send_operation(build_read(&build_find(bson::doc! {"_id": 0})));
     shard.run_until_idle();
     caller
 }
 
-fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
+pub(super) fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
     shard.run_until_idle();
     let (call, request) = shard.context.calls.pop_front().expect("the shard calls the catalog");
     assert!(matches!(request, Request::Catalog(_)), "{request:?}");
@@ -47,7 +47,7 @@ fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>
 }
 
 /// Returns the response to a read that starts the check.
-fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
+pub(super) fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
     let read = send_read(shard);
     assert!(shard.get_response(read).is_none());
     answer_catalog_call(shard, location);
@@ -67,7 +67,7 @@ fn check_running_move(source: &mut TestShard, target: &mut TestShard) -> (DataRe
     (source.get_response(read).unwrap(), request)
 }
 
-fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> LifecycleResponse {
+pub(super) fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> LifecycleResponse {
     let caller = shard.send_lifecycle(operation);
     shard.run_until_idle();
     match &shard.context.responses[&caller].0 {
@@ -76,7 +76,7 @@ fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> Lifecy
     }
 }
 
-fn increment_count(shard: &mut TestShard) {
+pub(super) fn increment_count(shard: &mut TestShard) {
     assert_eq!(get_error_code(&Session::new(1).run_write(shard, &build_increment(0))), None);
 }
 
