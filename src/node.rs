@@ -211,7 +211,10 @@ fn prepare_node(
     if let Some(cpus) = &config.cpus {
         cpus.set_affinity().map_err(|error| KeyError::new("cpus", error))?;
     }
-    let options = build_node_options(config, &membership.node, &membership.topology, listen_address)?;
+    let mut options = build_node_options(config, &membership.node, &membership.topology, listen_address)?;
+    if membership.node.role == NodeRole::Store {
+        options.worker_count = crate::workers::raise_worker_count(config, options.worker_count);
+    }
     let factory = match membership.node.role {
         NodeRole::Front => create_front_factory(config, config_path, membership),
         NodeRole::Store | NodeRole::Catalog => {

@@ -39,6 +39,25 @@ pub fn create_front_factory(
     })
 }
 
+/// Returns the threads that a store runs. Its region may have added shards for more than `configured_count`, and a shard
+/// cannot change its thread.
+pub fn raise_worker_count(config: &NodeConfig, configured_count: NonZeroU8) -> NonZeroU8 {
+    // `create_store_factory` reports a directory that cannot be opened.
+    let directory =
+        config.data_dir.as_deref().filter(|path| path.exists()).and_then(|path| DataDirectory::open(path).ok());
+    match directory.and_then(|directory| hearthdb_store::read_required_worker_count(Arc::new(directory))) {
+        Some(required_count) if required_count > configured_count => {
+            tracing::warn!(
+                configured_count,
+                required_count,
+                "the region's shards need more `threads`, so the store runs that many"
+            );
+            required_count
+        }
+        _ => configured_count,
+    }
+}
+
 /// Serves stores and catalog nodes, which run the same worker.
 pub fn create_store_factory(
     config: &NodeConfig,

@@ -73,3 +73,9 @@ def test_added_threads_take_over_databases(tmp_path: Path) -> None:
 
         with run_counter_writers(databases):
             wait_until(lambda: count_moved_databases() >= 4, "the new shards have databases", timeout_s=60)
+        counters = [list(database.counters.find()) for database in databases]
+    # The stores keep running the threads that have shards.
+    with open_cluster(tmp_path / "cluster", [REGION], arguments) as cluster:
+        wait_for_layout(cluster, lambda shards: len(shards) == 2 + 12, "all shards serve again")
+        client = cluster.connect_client()
+        assert [list(client[name].counters.find()) for name in old_shards] == counters

@@ -23,6 +23,7 @@ use hearthdb_protocol::worker::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 use stored_view::StoredView;
@@ -168,6 +169,12 @@ impl WorkerDirectory {
         self.file_system.rename_file(&temporary_path, &self.join_path(name))?;
         self.file_system.sync_directory(&self.path)
     }
+}
+
+/// Returns how many threads the region's shards need, by the cached map in the data directory `file_system`. Blocks.
+pub fn read_required_worker_count(file_system: Arc<dyn FileSystem>) -> Option<NonZeroU8> {
+    let (_, map) = WorkerDirectory::locate(file_system, 0).read_view().ok()?;
+    map.shards.keys().map(|shard| NonZeroU8::MIN.saturating_add(shard.worker)).max()
 }
 
 fn decode_value<T: DeserializeOwned>(contents: &[u8], max_version: u32) -> io::Result<(u32, T)> {
