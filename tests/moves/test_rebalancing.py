@@ -1,11 +1,18 @@
 """A region moves databases between its shards by itself, and no client notices."""
 
-from collections import Counter
+import contextlib
+import shutil
+from collections import Counter, defaultdict
+from datetime import datetime
 from pathlib import Path
 
-from counter_writers import run_counter_writers
-from harness import Cluster, Database, open_cluster, wait_until
-from region_helpers import REGION, create_databases, run_region, wait_for_layout
+import pytest
+from pymongo.errors import OperationFailure
+
+from archives import FAST_UPLOADS, mark_time, read_state, restore_copy, wait_for_archive
+from counter_writers import increment_counter, read_counter, run_counter_writers
+from harness import Cluster, Database, open_cluster, run_cluster, run_hearthdb, wait_until
+from region_helpers import REGION, create_databases, list_stores, run_region, wait_for_layout
 
 SETTINGS = ("placement.rebalance_delay_ms=3000", "placement.min_rebalance_requests_per_second=50")
 MOVE_METRIC = "hearthdb_catalog_rebalanced_databases_total"
@@ -22,6 +29,13 @@ def create_on_one_shard(cluster: Cluster, database_count: int) -> list[Database]
         if get_shard(database) == get_shard(databases[0]):
             databases.append(database)
     return databases
+
+
+def write_until_rebalanced(databases: list[Database]) -> None:
+    """`databases` must be new, and on one shard."""
+    hot_shard = get_shard(databases[0])
+    with run_counter_writers(databases):
+        wait_until(lambda: sum(get_shard(each) != hot_shard for each in databases) >= 3, "three moves", timeout_s=60)
 
 
 def test_hot_shard_gives_up_databases_but_aborts_no_transaction_or_cursor() -> None:
@@ -79,3 +93,67 @@ def test_added_threads_take_over_databases(tmp_path: Path) -> None:
         wait_for_layout(cluster, lambda shards: len(shards) == 2 + 12, "all shards serve again")
         client = cluster.connect_client()
         assert [list(client[name].counters.find()) for name in old_shards] == counters
+
+
+def test_feed_and_archive_continue_across_moves() -> None:
+    arguments = ["--archive", "--fronts", 1, *FAST_UPLOADS, *(f"--set={setting}" for setting in SETTINGS)]
+    with run_cluster([REGION], arguments) as cluster:
+        databases, client = create_on_one_shard(cluster, 6), cluster.connect_client()
+        for database in databases:
+            database.rows.insert_one({"_id": "before"})
+        first_time, first_states = mark_time(), [read_state(database) for database in databases]
+        stage = {"$changeStream": {"allChangesForCluster": True, "region": REGION}}
+        with client.admin.aggregate([stage], maxAwaitTimeMS=100) as feed:
+            write_until_rebalanced(databases)
+            event_count = sum(counter["value"] for database in databases for counter in database.counters.find())
+            events = [feed.next() for _ in range(event_count)]
+            assert feed.try_next() is None
+        assert {event["operationType"] for event in events} == {"insert", "update"}
+        values: dict[tuple[str, str], list[int]] = defaultdict(list)
+        for event in events:
+            fields = event.get("fullDocument") or event["updateDescription"]["updatedFields"]
+            values[event["ns"]["db"], event["documentKey"]["_id"]].append(fields["value"])
+        assert all(sequence == list(range(1, len(sequence) + 1)) for sequence in values.values())
+
+        last_time = mark_time()
+        for database, first_state in zip(databases, first_states, strict=True):
+            wait_for_archive(database, last_time)
+            assert read_state(restore_copy(database, first_time)) == first_state
+            assert read_state(restore_copy(database, last_time)) == read_state(database)
+        moved = max(databases, key=lambda each: client.admin.command("describeDatabase", each.name)["epoch"])
+        times: list[datetime] = [first_time + (last_time - first_time) * step / 8 for step in range(9)]
+        restored_values = [read_counter(restore_copy(moved, at_time)) for at_time in times]
+        assert restored_values == sorted(restored_values)
+        client.admin.command("eraseDatabase", moved.name)
+        with pytest.raises(OperationFailure, match="erased"):
+            restore_copy(moved, first_time)
+
+
+@pytest.mark.slow
+def test_override_on_a_disk_from_before_the_moves_loses_no_database(tmp_path: Path) -> None:
+    with run_region(*SETTINGS) as cluster:
+        databases, (survivor, *lost_stores) = create_on_one_shard(cluster, 6), list_stores(cluster)
+        for database in databases:
+            database.rows.insert_one({"_id": "before"})
+        data_directory = cluster.get_node(survivor).data_dir
+        # The store catches up after a restart, so its copy has all commits so far.
+        cluster.restart_node(survivor)
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(survivor)
+        shutil.copytree(data_directory, tmp_path / "old")
+        cluster.restart_node(survivor)
+        write_until_rebalanced(databases)
+        cluster.kill_nodes(survivor, *lost_stores)
+        shutil.rmtree(data_directory)
+        shutil.copytree(tmp_path / "old", data_directory)
+        run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
+
+        def read_rows() -> list[list[str]] | None:
+            with contextlib.suppress(OperationFailure):
+                return [database.rows.distinct("_id") for database in databases]
+            return None
+
+        assert wait_until(read_rows, "all databases serve") == [["before"]] * 6
+        assert [increment_counter(database) for database in databases] == [1] * 6
+        for database in databases:
+            database.command("dropDatabase")

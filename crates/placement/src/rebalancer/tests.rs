@@ -2,8 +2,11 @@
 
 use super::distribution::{Distribution, START_DEVIATION, STOP_DEVIATION, ShardUsage, weight_shards};
 use super::*;
+use crate::recording_context::RecordingContext;
 use hearthdb_base::{NodeId, RegionId};
 use hearthdb_protocol::activity::DatabaseSample;
+use hearthdb_protocol::catalog::{CatalogResponse, RebalancingMove, Reply};
+use hearthdb_protocol::data::Home;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeSet;
@@ -139,4 +142,117 @@ fn empty_a_shard_down_to_its_part_of_a_small_disk_and_give_it_no_new_database() 
     assert_eq!(open_shards, Vec::from_iter((1..SHARD_COUNT).map(build_shard)));
     model.run_episode();
     assert!(model.list_usage()[0].live_bytes <= model.capacities[0] * (1.0 + STOP_DEVIATION));
+}
+
+/// Returns `move_count` moves from store 0 to other stores.
+fn build_queue(move_count: u64, stored_bytes: u64, deadline: Instant) -> MoveQueue {
+    let build_move = |id| {
+        let source = Home { shard: build_shard(0), epoch: 1 };
+        let request = RebalancingMove { name: String::new(), database: DatabaseId(id), source, target: build_shard(1) };
+        PlannedMove { request, stored_bytes, stores: [NodeId(0), NodeId(1 + id % 5)], gain: 1.0 }
+    };
+    MoveQueue::new((0..move_count).map(build_move).collect(), 4 << 20, deadline)
+}
+
+/// Completes each move at the next tick. Returns the number of moves, and when the queue has finished.
+fn run_queue(mut queue: MoveQueue) -> (u64, Duration) {
+    let (mut context, mut answered_count) = (RecordingContext::default(), 0);
+    while !queue.is_finished(context.now) {
+        queue.start_due_moves(&mut context);
+        context.now = context.now + Duration::from_millis(100);
+        while answered_count < context.call_count {
+            answered_count += 1;
+            let response = Response::Catalog(CatalogResponse::Completed(Ok(Reply::Done)));
+            let (_, result) = queue.handle_response(&mut context, CallId(answered_count), Some(response)).unwrap();
+            assert_eq!(result, MoveResult::Moved);
+        }
+    }
+    (answered_count, context.now - Instant::default())
+}
+
+#[test]
+fn limit_the_bytes_per_second_of_a_store() {
+    let deadline = Instant::default() + Duration::from_secs(3600);
+    // Each case is 40 MiB at 4 MiB/s. A small database counts as `MIN_MOVE_BYTES`.
+    for (move_count, stored_bytes) in [(20, 2 << 20), (1, 40 << 20), (160, 100)] {
+        let (moved_count, duration) = run_queue(build_queue(move_count, stored_bytes, deadline));
+        assert_eq!((moved_count, duration), (move_count, Duration::from_millis(9500)));
+    }
+}
+
+#[test]
+fn start_no_move_after_the_deadline_or_beyond_the_limit_of_a_store() {
+    let deadline = Instant::default() + Duration::from_secs(5);
+    assert_eq!(run_queue(build_queue(100, 4 << 20, deadline)).0, 6);
+
+    let (mut queue, mut context) = (build_queue(100, 100, deadline), RecordingContext::default());
+    for _ in 0..4 {
+        queue.start_due_moves(&mut context);
+        context.now = context.now + Duration::from_secs(1);
+    }
+    assert_eq!(context.call_count, 8);
+    assert_eq!(queue.handle_response(&mut context, CallId(1), None).unwrap().1, MoveResult::Unknown);
+}
+
+/// A rebalancer with the default settings, whose windows all measure a given distribution.
+struct Windows {
+    rebalancer: Rebalancer,
+    now: Instant,
+}
+
+impl Windows {
+    fn new() -> Self {
+        Self { rebalancer: Rebalancer::new(&PlacementSettings::default(), Instant::default()), now: Instant::default() }
+    }
+
+    fn finish_window(&mut self, distribution: &Distribution) -> bool {
+        self.now = self.now + self.rebalancer.delay / WINDOW_DIVISOR;
+        self.rebalancer.should_start_episode(distribution, self.now)
+    }
+
+    fn count_seconds_until_episode(&mut self, distribution: &Distribution) -> u64 {
+        let start_time = self.now;
+        (0..1000).find(|_| self.finish_window(distribution)).expect("an episode starts");
+        (self.now - start_time).as_secs()
+    }
+
+    /// Runs rounds whose moves change nothing, and returns their number.
+    fn run_ineffective_episode(&mut self, distribution: &Distribution) -> usize {
+        let round_cost = distribution.compute_cost();
+        self.rebalancer.episode = Some(Episode { round_cost, round_gain: round_cost, ..Episode::default() });
+        (1..100).find(|_| !self.rebalancer.continue_episode(distribution, self.now)).expect("the episode ends")
+    }
+}
+
+/// One shard has `factor` times the requests of each other.
+fn build_skewed_distribution(factor: f64) -> Distribution {
+    Model::new(2400, |id| (id % SHARD_COUNT, if id % SHARD_COUNT == 0 { 5.0 * factor } else { 5.0 }))
+        .build_distribution()
+}
+
+#[test]
+fn start_only_after_the_delay_and_three_consecutive_windows_of_imbalance() {
+    let (balanced, skewed) = (build_skewed_distribution(1.0), build_skewed_distribution(3.0));
+    assert_eq!(Windows::new().count_seconds_until_episode(&skewed), 60);
+
+    let mut windows = Windows::new();
+    for distribution in [&skewed, &skewed, &balanced].repeat(20) {
+        assert!(!windows.finish_window(distribution));
+    }
+    assert_eq!(windows.count_seconds_until_episode(&skewed), 30);
+}
+
+#[test]
+fn double_the_delay_after_each_ineffective_episode_until_the_imbalance_changes() {
+    let (mut windows, skewed) = (Windows::new(), build_skewed_distribution(3.0));
+    for expected_minutes in [2, 4, 8, 16, 32, 64, 64] {
+        assert_eq!(windows.run_ineffective_episode(&skewed), 3);
+        assert_eq!(windows.count_seconds_until_episode(&skewed), 60 * expected_minutes);
+    }
+    windows.run_ineffective_episode(&skewed);
+    assert_eq!(windows.count_seconds_until_episode(&build_skewed_distribution(10.0)), 60);
+
+    assert_eq!(windows.run_ineffective_episode(&build_skewed_distribution(1.0)), 1);
+    windows.run_ineffective_episode(&skewed);
+    assert_eq!(windows.count_seconds_until_episode(&skewed), 120);
 }

@@ -1,13 +1,10 @@
 //! The order of an operator's changes, and store names that two regions use.
 
 use super::*;
+use crate::recording_context::RecordingContext;
 use hearthdb_base::{Address, ShardId};
 use hearthdb_protocol::region_map::DiskId;
-use hearthdb_protocol::service::WritePressure;
-use hearthdb_protocol::topology::{NodeRole, Topology};
-use hearthdb_protocol::worker::Environment;
-use hearthdb_storage::{KeyspaceId, Snapshot, WriteBatch};
-use std::sync::Arc;
+use hearthdb_protocol::topology::NodeRole;
 
 const CONFIG: RegionConfig = RegionConfig {
     replica_count: 3,
@@ -17,74 +14,6 @@ const CONFIG: RegionConfig = RegionConfig {
     worker_count: 1,
     min_shard_count: 1,
 };
-
-#[derive(Default)]
-struct RecordingContext {
-    writes: WriteBatch,
-    proposal_count: u64,
-    topology: Topology,
-}
-
-impl Environment for RecordingContext {
-    fn get_time(&self) -> Instant {
-        Instant::default()
-    }
-
-    fn get_unix_time_ms(&self) -> i64 {
-        0
-    }
-
-    fn generate_random(&mut self) -> u64 {
-        0
-    }
-}
-
-impl LeaderContext for RecordingContext {
-    fn get_shard(&self) -> ShardId {
-        ShardId::for_placement(RegionId(1))
-    }
-
-    fn get_term(&self) -> u64 {
-        1
-    }
-
-    fn get_applied_index(&self) -> u64 {
-        0
-    }
-
-    fn get_write_pressure(&self) -> WritePressure {
-        WritePressure::None
-    }
-
-    fn get_snapshot(&mut self, _: KeyspaceId) -> Arc<dyn Snapshot> {
-        unreachable!("a change reads no snapshot")
-    }
-
-    fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
-        self.proposal_count += 1;
-        (ProposalId(self.proposal_count), &mut self.writes)
-    }
-
-    fn send_response(&mut self, _: Caller, _: Response) {}
-
-    fn send_unconfirmed_response(&mut self, _: Caller, _: Response) {}
-
-    fn start_call(&mut self, _: ShardId, _: Request, _: Duration) -> CallId {
-        unreachable!("a change starts no call")
-    }
-
-    fn spawn_job(&mut self, _: Job) -> JobId {
-        unreachable!("a change spawns no job")
-    }
-
-    fn set_timer(&mut self, _: Instant) {}
-
-    fn get_topology(&self) -> &Topology {
-        &self.topology
-    }
-
-    fn update_topology(&mut self, _: &Topology) {}
-}
 
 #[test]
 fn a_duplicate_of_a_refused_change_does_not_run_later() {
