@@ -47,7 +47,19 @@ ran beside a test suite and a compiler on the same 4 cores. It was even after 18
 the generator's connections and were not sent. In 120 seeds of the simulator,
 405 databases were rebalanced, and no promise was broken.
 
+## What a default move must not risk
+
+The first version treated these moves like a client's. But a client chooses its move's risks, and both shards of this one fail together.
+
+| Exposure | Options | Choice |
+| --- | --- | --- |
+| A quorum override lost a whole database whose move overlapped the survivor's isolation. | Delay the source's deletion until all replicas of the target have the copy: the catalog's task would block drops for as long as one is down. Delay the seal's confirmation: a failed replica pauses one database's writes. | The second, for at most 250 ms, and without another attempt. |
+| A survivor on an old disk deleted its copy at the source, and had none at the target. | Leave it, because old disks are outside the guarantees. Offer the copy to the home first. | The second. It reuses the return of a lost move. |
+| A catalog that had lost commits confirmed a source as the home while the target was silent. | Wait for every shard of the region: a placement shard without a survivor would block all databases forever. Record the target at the source. | The second, on all replicas before the copy starts. Only that database waits. |
+| A store that returned to its former `threads` exited, after a growth that nobody had asked for. | Make the growth an operator's command. Run the threads that have shards. | The second, from the cached map. |
+
 ## Open
 
-A quorum override can lose a database whose move began just before its survivors were cut off, as it can after a client's move. Without
-the move it would have lost only its latest commits. The target could confirm the copy only once all its voters have it.
+- A feed's consumer that lags by over a minute gets `historyLost` for a moved database. Keeping the events at the old shard would need a drop or a
+  `compact` to erase them there.
+- A store that stops within a second of the growth has no new shard in its cached map, and exits if it then starts with its former count.
