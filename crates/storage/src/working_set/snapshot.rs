@@ -3,7 +3,7 @@
 use super::WorkingSet;
 use super::rows::Version;
 use crate::layered_snapshot::LayeredSnapshot;
-use crate::{ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
+use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, ScanRange, Snapshot};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -51,7 +51,8 @@ impl ResidentSnapshot {
         if !self.working_set.spend_spare_credit(NEIGHBOUR_SEARCH_COST) {
             return;
         }
-        let (upper_bound, mut rows) = (find_prefix_end(first_byte).unwrap_or_default(), Vec::new());
+        let (upper_bound, mut rows) =
+            (find_prefix_end(first_byte).unwrap_or_default(), Vec::with_capacity(MAX_NEIGHBOUR_COUNT));
         for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
             let mut range = ScanRange { start, end, is_reverse, limit: MAX_NEIGHBOUR_COUNT };
             rows.clear();
@@ -94,6 +95,16 @@ impl Snapshot for ResidentSnapshot {
             Some(value) => Ok(value),
             None => self.load_group(&key[..prefix_length], mode).and_then(|()| self.get(key, mode)),
         }
+    }
+
+    fn get_excerpt(&self, key: &[u8], request: ExcerptRequest<'_>, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
+        if let Some(value) = self.working_set.read_rows(|rows| rows.get_excerpt(key, request, self.version)) {
+            return Ok(value);
+        }
+        let value = self.layered.get(key, mode)?;
+        self.working_set.fill_rows(1, |rows| rows.add_excerpt(key, value.as_deref(), request, self.version));
+        self.load_neighbours(key, key, value.as_ref().map_or(0, Bytes::len));
+        Ok(value)
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
