@@ -54,7 +54,7 @@ The first version treated these moves like a client's. But a client chooses its 
 | Exposure | Options | Choice |
 | --- | --- | --- |
 | A quorum override lost a whole database whose move overlapped the survivor's isolation. | Delay the source's deletion until all replicas of the target have the copy: the catalog's task would block drops for as long as one is down. Delay the seal's confirmation: a failed replica pauses one database's writes. | The second, for at most 250 ms, and without another attempt. |
-| A survivor on an old disk deleted its copy at the source, and had none at the target. | Leave it, because old disks are outside the guarantees. Offer the copy to the home first. | The second. It reuses the return of a lost move. |
+| A survivor on an old disk deleted its copy at the source, and had none at the target. | Leave it, because old disks are outside the guarantees. Offer the copy to the home first. | The second, which reuses the return of a lost move. Only for a copy that is one move behind: with any older one, the simulator silently lost the commits of a stay in another region. |
 | A catalog that had lost commits confirmed a source as the home while the target was silent. | Wait for every shard of the region: a placement shard without a survivor would block all databases forever. Record the target at the source. | The second, on all replicas before the copy starts. Only that database waits. |
 | A store that returned to its former `threads` exited, after a growth that nobody had asked for. | Make the growth an operator's command. Run the threads that have shards. | The second, from the cached map. |
 

@@ -130,7 +130,7 @@ def test_feed_and_archive_continue_across_moves() -> None:
 
 
 @pytest.mark.slow
-def test_override_on_a_disk_from_before_the_moves_loses_no_database(tmp_path: Path) -> None:
+def test_override_on_a_disk_from_before_a_move_loses_no_database(tmp_path: Path) -> None:
     with run_region(*SETTINGS) as cluster:
         databases, (survivor, *lost_stores) = create_on_one_shard(cluster, 6), list_stores(cluster)
         for database in databases:

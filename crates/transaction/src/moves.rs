@@ -25,7 +25,7 @@ mod queue;
 mod source;
 mod target;
 
-pub(crate) use attempt::create_transfer_window;
+pub(crate) use attempt::{compute_next_epoch, create_transfer_window};
 use bytes::Bytes;
 pub(crate) use full_replication::FullReplication;
 use hearthdb_protocol::transfer::TransferPart;

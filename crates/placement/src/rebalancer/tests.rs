@@ -176,7 +176,9 @@ fn limit_the_bytes_per_second_of_a_store() {
     // Each case is 40 MiB at 4 MiB/s. A small database counts as `MIN_MOVE_BYTES`.
     for (move_count, stored_bytes) in [(20, 2 << 20), (1, 40 << 20), (160, 100)] {
         let (moved_count, duration) = run_queue(build_queue(move_count, stored_bytes, deadline));
-        assert_eq!((moved_count, duration), (move_count, Duration::from_millis(9500)));
+        assert_eq!(moved_count, move_count);
+        // The burst saves 500 ms, and the last response can take one tick.
+        assert!((9500..=9600).contains(&duration.as_millis()), "{duration:?}");
     }
 }
 

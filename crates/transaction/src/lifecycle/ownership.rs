@@ -9,6 +9,7 @@
 //!   includes a record that is created afterwards, whose request may be a delayed duplicate.
 //! - The check ends with one record change, so a later leader either has its result or repeats it.
 
+use crate::moves::compute_next_epoch;
 use crate::recovery::reconcile_record;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
@@ -211,7 +212,8 @@ impl Database {
         }
         if let Some((epoch, keyspace)) = self.record.find_latest_copy()
             && record.list_keyspaces().all(|kept| kept != keyspace)
-            && epoch < home.epoch
+            // After more moves, the copy may lack commits that another region has acknowledged.
+            && home.epoch == compute_next_epoch(epoch, self.count_checked_overrides(shard))
             && home.shard != own_shard
             && home.shard.region == own_shard.region
             // The other shard of an unfinished move may have a later copy.
@@ -259,6 +261,11 @@ impl Database {
             targets.push((target, attempts));
         }
         self.ask_next_target(shard, Box::new(Resolution { record, targets }));
+    }
+
+    fn count_checked_overrides(&self, shard: &Shard<'_>) -> usize {
+        let overrides = shard.context.list_quorum_overrides().iter();
+        overrides.filter(|other| other.term <= self.record.checked_override_term).count()
     }
 
     fn ask_next_target(&mut self, shard: &mut Shard<'_>, mut resolution: Box<Resolution>) {

@@ -144,8 +144,8 @@ pub(super) struct Attempt {
 
 /// A decision that was lost in a quorum override may have revealed an epoch, and a request for that epoch would
 /// activate an undecided copy. So each override adds one to the step.
-fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
-    epoch + 1 + shard.context.list_quorum_overrides().len() as u64
+pub(crate) fn compute_next_epoch(epoch: u64, override_count: usize) -> u64 {
+    epoch + 1 + override_count as u64
 }
 
 impl Attempt {
@@ -161,7 +161,10 @@ impl Attempt {
         let accounts = shard.resources.get_move_accounts(target.region);
         Self {
             id,
-            home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
+            home: Home {
+                shard: target,
+                epoch: compute_next_epoch(copy.get_epoch(), shard.context.list_quorum_overrides().len()),
+            },
             name: Some(copy.get_name().to_owned()),
             phase: Phase::Snapshot {
                 snapshot: copy.start_change_capture(shard),

@@ -147,3 +147,11 @@ fn serve_the_old_copy_only_if_the_target_has_missed_the_move_too() {
         }
     }
 }
+
+#[test]
+fn offer_no_copy_of_a_database_that_may_have_been_in_another_region() {
+    let (source, target) = &mut create_shards();
+    override_quorum(source);
+    let location = build_location(target, 3, 2);
+    assert!(matches!(check_with_catalog(source, Some(location)), DataResponse::Moved(home) if home == location.home));
+}
