@@ -44,8 +44,9 @@ impl Counters {
         (self.segment_step_counts.each_ref().map(take_count), take_count(&self.missing_segment_count))
     }
 
-    pub fn get_unverified_commit_count(&self) -> u64 {
-        self.unverified_commit_count.load(Ordering::Relaxed)
+    /// Returns the number of commits without a verified claim since the last call.
+    pub fn take_unverified_commit_count(&self) -> u64 {
+        self.unverified_commit_count.swap(0, Ordering::Relaxed)
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = (String, u64)> {
