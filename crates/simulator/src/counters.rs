@@ -11,6 +11,7 @@ const UNVERIFIED_COMMITS: &str = "hearthdb_front_unverified_commits_total";
 /// A set of seeds that leaves one of these at zero has missed a code path.
 pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_background_statements_total",
+    "hearthdb_catalog_rebalanced_databases_total",
     "hearthdb_log_write_errors_total",
     "hearthdb_recoveries_during_suspension_total",
     "hearthdb_repairs_total",
