@@ -55,6 +55,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Shared `$unwind` outputs and read-ahead](queries/large-reads.md): linear time beside a second array, and scans in place of fetches.
 - [Covered queries](queries/covered-queries.md): where the types that a key loses are kept.
 - [Searches, long arrays and decimals](queries/remaining-gaps.md): early termination, detached fields and fixed-point functions, and why GridFS uploads looked slow.
+- [Borrowed rows for searches](queries/borrowed-scans.md): one merge for all scans, and what still takes over 2 ms.
 - [Text search as index rows](queries/text-search.md): why no search engine, and where the score is kept.
 - [Geospatial indexes on one grid](queries/geospatial-indexes.md): what the `s2` crate does, and what it gets wrong.
 - [Regular expressions on PCRE2](queries/regular-expressions.md): why translating patterns was given up.

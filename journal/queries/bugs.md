@@ -321,3 +321,14 @@ This bug is open. No fix was attempted.
 - **Fix:** one rule for all operators, and a table of the four negative periods, because the bundled data marks the other half of the year.
 - **Result:** of 50,205 inputs in 293 zones, each with 15 expressions, 6 differ. All are skipped local times of 2007-03-11 in
   `America/Indiana/Winamac`, whose clocks advanced by two hours. We did not find the cause.
+
+## A search ignored the stop words of a document's language
+
+- **Found by** the differential test with new seeds: 1 difference in 40 seeds, and after its fix 6 in 200.
+- **Symptom.** `-will` did not exclude a German document with `will`, and a case-sensitive search for `run will` did not match `will RUN` in one.
+- **Cause.** The index lacks a document's stop words, and its tokens for the sensitive comparison lacked them too. MongoDB tests negated and
+  sensitive words against all the words of the document.
+- **Fix.** That comparison keeps stop words. If a negated term is a stop word in some language, the candidates are fetched, and their strings in
+  that language are tokenized. 400 seeds then had no difference.
+- **Open.** Only the term itself is looked up in the lists. Their stems would need 3,500 calls of the stemmers before the first search.
+- **Test.** `crates/query/tests/differential/listed/text.txt`.

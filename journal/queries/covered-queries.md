@@ -20,6 +20,9 @@ A write that changes only a type or the order must now replace the entry. That i
 A zero double is not covered, because the writer skips an index whose fields are `==`, and `0.0 == -0.0`. The statistics leave headers out,
 because a deletion does not read the entry, and so cannot know whether it has one.
 
+In a profile of the main workload with 2,000 databases, the functions that build and compare headers had under 0.1% of the servers' samples.
+The CPU time per transaction varies by more than that between runs.
+
 ## Results
 
 10,000 strings in an order unrelated to `_id`, from 100,000 documents, through PyMongo on a loaded machine: 12 to 13 ms covered, against
