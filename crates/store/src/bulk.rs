@@ -23,7 +23,7 @@ pub(crate) use budget::BulkWindow;
 use bytes::Bytes;
 use gate::AppendGate;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
-use hearthdb_protocol::replication::ReplicationMessage;
+use hearthdb_protocol::replication::{DiskSpace, ReplicationMessage};
 use hearthdb_protocol::store::{SegmentMessage, StoreMessage};
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::{LogProgress, SegmentId, SegmentWrite};
@@ -151,7 +151,8 @@ impl SegmentReplication {
 
 /// Tells the engine how far each replica's log has come.
 fn review_segments(host: &mut Host) {
-    let is_disk_full = host.is_disk_full();
+    // Segments that only a lagging replica may need must not stop moves or writes.
+    let is_space_low = host.is_disk_full() || host.replication.get_disk_health().space >= DiskSpace::Low;
     for (&shard, replica) in &host.replicas {
         let (Some(last), Some(applied)) =
             (host.replication.get_last_position(shard), host.replication.get_snapshot_metadata(shard))
@@ -163,7 +164,7 @@ fn review_segments(host: &mut Host) {
             last_index: last.index,
             applied_index: replica.applied_index,
             applied_term: applied.position.term,
-            replicated_index: if is_disk_full { u64::MAX } else { host.replication.get_replicated_index(shard) },
+            replicated_index: if is_space_low { u64::MAX } else { host.replication.get_replicated_index(shard) },
         };
         host.engine.review_segments(shard, log);
     }

@@ -4,7 +4,8 @@
 //! - A file has its final name only once it is complete and synced, in a generation that has a manifest. So a restart
 //!   finds every segment that the log names after the checkpoint, without reading it.
 //! - A stored segment that no entry has ingested is deleted only if no entry of the log can still ingest it.
-//! - An ingested segment that has become obsolete stays no longer than the log keeps its entry.
+//! - An ingested segment that has become obsolete stays no longer than the log keeps its entry. Beyond a minimum, such
+//!   segments together are no larger than the replica, because a snapshot then costs less than fetching them.
 //! - At most one job writes or deletes a number at a time.
 
 use super::replica::Role;
@@ -33,6 +34,8 @@ const MAX_RUNNING_JOB_COUNT: usize = 2;
 /// One write of this size is in the device's queue at a time, which bounds what a sync of the Raft log waits for.
 const WRITE_BYTES: usize = 256 << 10;
 const READ_BYTES: u64 = 512 << 10;
+/// A replica may retain the bytes of this many tables in obsolete segments, however small it is.
+const MIN_RETAINED_TABLE_COUNT: u64 = 128;
 /// The `max_log_index` of a segment from before the start, until `review_segments` reports the end of the log.
 const UNKNOWN_LOG_INDEX: u64 = u64::MAX;
 
@@ -120,6 +123,23 @@ impl ReceivedSegments {
                 _ => paths.push(path),
             }
         }
+    }
+
+    /// Returns the log index up to which obsolete segments must go, so that the later ones have at most `max_bytes`.
+    fn find_last_excess_index(&self, max_bytes: u64) -> u64 {
+        let mut segments = Vec::from_iter(self.states.values().filter_map(|state| match state {
+            SegmentState::Ingested {
+                log_index, obsolete_path: Some(ObsoletePath::Segment { size_bytes, .. }), ..
+            } => Some((*log_index, *size_bytes)),
+            _ => None,
+        }));
+        segments.sort_unstable();
+        let mut retained_bytes = 0;
+        let last_excess = segments.into_iter().rfind(|(_, size_bytes)| {
+            retained_bytes += size_bytes;
+            retained_bytes > max_bytes
+        });
+        last_excess.map_or(0, |(log_index, _)| log_index)
     }
 
     /// Deletes the orphans, and forgets the ingested segments up to `checkpoint_index` that no replica will request.
@@ -346,10 +366,13 @@ impl SegmentStore for Host {
         })
     }
 
-    fn review_segments(&mut self, shard: ShardId, log: LogProgress) {
+    fn review_segments(&mut self, shard: ShardId, mut log: LogProgress) {
         let replica = find_replica(&mut self.replicas, shard);
         // A damaged replica discards what is applied, so a restart needs the segments again.
         if !replica.received.states.is_empty() && replica.directory.get_damage().is_none() {
+            let min_bytes = MIN_RETAINED_TABLE_COUNT * self.resources.sizes.table_bytes as u64;
+            let excess_index = replica.received.find_last_excess_index(replica.get_size_bytes().max(min_bytes));
+            log.replicated_index = log.replicated_index.max(excess_index);
             let checkpoint_index = replica.written.applied_index;
             let paths = replica.received.release_segments(&replica.directory, log, checkpoint_index, self.clock.now);
             self.cleanup.delete_later(paths);

@@ -12,8 +12,7 @@ const ERASURE_DEADLINE_SECONDS: u64 = 300;
 
 type Rows = Vec<(Bytes, Bytes)>;
 
-/// Returns a segment of term 1 that spans two extents, and its rows.
-fn create_segment() -> (EncodedSegment, Rows) {
+fn create_chunks() -> (Vec<Bytes>, Rows) {
     let mut source = Driver::open(get_options(&MemoryFileSystem::new(0), BUDGET_BYTES));
     let mut random = SmallRng::seed_from_u64(0);
     source.apply_batch(|batch| {
@@ -21,7 +20,13 @@ fn create_segment() -> (EncodedSegment, Rows) {
     });
     let snapshot = source.engine.get_snapshot(SHARD, KEYSPACE);
     let chunks = collect_chunks(|position| snapshot.export_chunk(position, 256 << 10));
-    (encode_segment(1, 1, KEYSPACE, &chunks).unwrap(), source.read_keyspace(KEYSPACE.0).unwrap())
+    (chunks, source.read_keyspace(KEYSPACE.0).unwrap())
+}
+
+/// Returns a segment of term 1 that spans two extents, and its rows.
+fn create_segment() -> (EncodedSegment, Rows) {
+    let (chunks, rows) = create_chunks();
+    (encode_segment(1, 1, KEYSPACE, &chunks).unwrap(), rows)
 }
 
 fn open_target(seed: u64) -> (Driver, MemoryFileSystem) {
@@ -125,6 +130,30 @@ fn serve_a_dropped_segment_to_a_lagging_replica_and_still_erase_it() {
     assert_eq!(disk.find_files_containing(&rows[0].1[..32]), [""; 0]);
     assert!(matches!(driver.engine.prepare_segment_read(SHARD, segment.id)(), Err(ReadError::Damaged(_))));
     assert_eq!(driver.count_damage_events(), 0);
+}
+
+#[test]
+fn retain_only_the_newest_obsolete_segments() {
+    const SEGMENT_COUNT: u64 = 70;
+    let (chunks, (mut driver, _disk)) = (create_chunks().0, open_target(0));
+    let segment_ids = Vec::from_iter((0..SEGMENT_COUNT).map(|serial| {
+        let segment = encode_segment(1, serial, KEYSPACE, &chunks).unwrap();
+        assert!(write_segment(&mut driver, &segment));
+        driver.apply_batch(|_| {});
+        driver.engine.apply(SHARD, 2 * serial + 1, &segment.entry).unwrap();
+        driver.apply_batch(|batch| batch.drop_keyspace(KEYSPACE));
+        segment.id
+    }));
+    driver.write_checkpoint();
+    let last_index = 2 * SEGMENT_COUNT;
+    let log =
+        LogProgress { has_leader: true, last_index, applied_index: last_index, applied_term: 1, replicated_index: 0 };
+    driver.engine.review_segments(SHARD, log);
+    driver.advance_time(2);
+    let retained_count = ((64 << 20) / segment_ids[0].size_bytes) as usize;
+    for (index, id) in segment_ids.iter().rev().enumerate() {
+        assert_eq!(driver.engine.prepare_segment_read(SHARD, *id)().is_ok(), index < retained_count, "index={index}");
+    }
 }
 
 #[test]
