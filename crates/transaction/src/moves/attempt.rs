@@ -32,6 +32,10 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
+/// A chunk grows to this many times `PART_BYTES`, which saves jobs, messages and repeated reads of its tables.
+const MAX_CHUNK_SCALE: usize = 4;
+/// It grows only as far as the window holds this many chunks.
+const MIN_LARGE_CHUNK_COUNT: usize = 4;
 /// Per attempt. The target stores one segment while the next one arrives.
 const MAX_PARTS_IN_FLIGHT: usize = 32;
 /// One round of changes has at most this many parts.
@@ -248,11 +252,12 @@ impl Attempt {
                 let waiter = window_position.get_or_insert_with(|| self.accounts.window_queue.add_move());
                 if self.accounts.transfer_bytes.get_total() + waiter.count_earlier_moves() * PART_BYTES < window_bytes {
                     *window_position = None;
-                    *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
+                    let scale = (window_bytes / (MIN_LARGE_CHUNK_COUNT * PART_BYTES)).clamp(1, MAX_CHUNK_SCALE);
+                    *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES * scale));
                     let (snapshot, position) = (snapshot.clone(), position.take());
                     let sizes = shard.context.get_segment_context().map(|context| context.get_move_sizes());
                     let chunk_bytes =
-                        sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes).min(PART_BYTES).min(window_bytes);
+                        sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes).min(PART_BYTES).min(window_bytes) * scale;
                     let export = move || -> ExportResult { snapshot.export_chunk(position, chunk_bytes) };
                     shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
                 } else {

@@ -62,16 +62,29 @@ fn run_attempt(
 
 #[test]
 fn log_only_the_chunks_that_are_too_small_for_a_segment() {
-    // No segment; one; one and a remainder in the log; three.
-    for (document_count, logged_count) in [(4, 4), (40, 0), (86, 2), (222, 0)] {
+    let count_logged_documents = |document_count| {
         let (source, target) = &mut create_shards(document_count);
         let responses = run_attempt(source, target, |_| {});
         assert!(responses.iter().all(|response| *response == TransferResponse::Stored), "{responses:?}");
-        assert_eq!(target.context.applied_bytes / DOCUMENT_BYTES, logged_count, "document_count={document_count}");
+        let logged_count = target.context.applied_bytes / DOCUMENT_BYTES;
         target.replace_leader();
         target.route_epoch = 2;
         (1..=document_count).for_each(|id| assert_eq!(read_count(target, id), id));
-    }
+        logged_count
+    };
+    // No segment; one; three.
+    assert_eq!([4, 40, 222].map(count_logged_documents), [4, 0, 0]);
+    // The first segment ends with a chunk, and so within 21 documents of its full size. Up to 5 documents are too small.
+    let logged_counts = Vec::from_iter((84..=108).step_by(4).map(count_logged_documents));
+    assert!((1..=5).contains(logged_counts.iter().max().unwrap()), "{logged_counts:?}");
+}
+
+#[test]
+fn grow_the_chunks_with_the_window() {
+    let ((source, target), mut chunk_sizes) = (&mut create_shards(222), Vec::new());
+    run_attempt(source, target, |request| chunk_sizes.extend(request.part.chunk.as_ref().map(|chunk| chunk.len())));
+    let scales = [chunk_sizes[0], *chunk_sizes.iter().max().unwrap()].map(|size_bytes| size_bytes / (256 << 10));
+    assert_eq!(scales, [1, 4], "{chunk_sizes:?}");
 }
 
 #[test]
