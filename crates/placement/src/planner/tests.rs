@@ -110,6 +110,7 @@ impl Model {
             term: 1,
             membership_position: Some(Default::default()),
             size_bytes,
+            live_bytes: size_bytes,
             requests_per_second: 0,
             replicas: replicas.collect(),
         })
@@ -122,6 +123,11 @@ impl Model {
         let mut reports: Vec<_> =
             self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
         reports.append(&mut self.unlisted_reports);
+        // A shard's report comes from its first store that is not silent.
+        let find_leader = |shard: &ShardId| {
+            let target = &self.state.shards.get(shard)?.record.target;
+            target.iter().copied().find(|node| !self.silent_stores.contains(node))
+        };
         for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
             for worker in 0..self.config.worker_count {
                 let report = WorkerReport {
@@ -136,7 +142,9 @@ impl Model {
                     declaration_age: self.declaration_age,
                     spare_disk_bytes: self.spare_disk_bytes,
                     is_stopping: false,
-                    led_shards: std::mem::take(&mut reports),
+                    led_shards: reports
+                        .extract_if(.., |report| find_leader(&report.shard).is_none_or(|leader| leader == *node))
+                        .collect(),
                 };
                 self.liveness.record_report(Address { node: *node, worker }, report);
             }
@@ -264,12 +272,14 @@ fn change_the_replica_count_in_both_directions() {
 #[test]
 fn add_and_open_new_shards_as_data_grows() {
     let mut model = Model::new(3, 3, 1);
-    model.first_generation_size_bytes = 9 << 30;
+    (model.first_generation_size_bytes, model.spare_disk_bytes) = (9 << 30, 1 << 40);
     model.run_until_stable();
     let open_shards = model.get_planner().list_open_shards(|_| true);
-    assert_eq!(open_shards.len(), 6);
-    assert!(open_shards.iter().all(|shard| model.state.shards[shard].generation == 2));
-    assert_eq!(model.get_planner().list_open_shards(|shard| shard != open_shards[0]).len(), 12);
+    let is_new = |shard: &&ShardId| model.state.shards[shard].generation == 2;
+    assert_eq!(BTreeSet::from_iter(&open_shards).len(), 18);
+    assert_eq!((open_shards.iter().filter(is_new).count(), open_shards.len()), (4 * 6, 4 * 6 + 12));
+    let new_shard = *open_shards.iter().find(is_new).unwrap();
+    assert_eq!(model.get_planner().list_open_shards(|shard| shard != new_shard).len(), 12);
 }
 
 #[test]
@@ -486,11 +496,51 @@ fn restore_the_leaders_and_successors_after_a_failure() {
 
 #[test]
 fn spread_the_leaders_of_a_region_that_has_grown() {
-    let mut model = Model::with_workers(3, 3, 1, 8);
-    for index in 3..12 {
-        model.set_store(index, false);
-        model.run_until_stable();
+    let mut failures = Vec::new();
+    for (worker_count, min_shard_count) in [(1, 1), (2, 1), (4, 1), (8, 1), (1, 192)] {
+        let mut model = Model::with_workers(3, 3, min_shard_count, worker_count);
+        for store_count in 4..=24 {
+            model.set_store(store_count - 1, false);
+            model.run_until_stable();
+            model.assert_spread(1);
+            if (worker_count, min_shard_count, store_count) == (1, 1, 12) {
+                let count_replicas =
+                    |node| model.iterate_data_targets().filter(|target| target.contains(&node)).count();
+                assert_eq!(Vec::from_iter((0..12).map(get_node).map(count_replicas)), [6; 12]);
+            }
+            let mut counts = BTreeMap::<NodeId, BTreeMap<NodeId, u32>>::new();
+            for target in model.iterate_data_targets() {
+                *counts.entry(target[0]).or_default().entry(target[1]).or_default() += 1;
+            }
+            for (leader, successors) in &counts {
+                let share = f64::from(successors.values().sum::<u32>()) / (store_count - 1) as f64;
+                let max_count = f64::from(*successors.values().max().unwrap());
+                // Only the stores of other zones can be successors.
+                let get_zone = |node| &model.state.stores[node].node.zone;
+                let peer_count = model.state.stores.keys().filter(|node| get_zone(node) != get_zone(leader)).count();
+                let min_count = (share * (store_count - 1) as f64 / peer_count as f64 - 1e-9).ceil();
+                if max_count > (2.0 * share).max(share + 1.0).max(min_count) {
+                    failures.push((worker_count, min_shard_count, store_count, max_count, share));
+                }
+            }
+        }
     }
-    // Each store leads about 16 shards.
-    assert!(model.count_max_successions() <= 4);
+    // No single exchange helps in three of the 105 layouts, where one successor has 2 leaders instead of 1.
+    assert!(failures.len() <= 3 && failures.iter().all(|failure| failure.3 == 2.0), "{failures:?}");
+}
+
+#[test]
+fn add_shards_for_more_threads_once_every_store_runs_them() {
+    let mut model = Model::with_workers(3, 3, 1, 1);
+    let config = model.config;
+    model.config.worker_count = 3;
+    model.silent_stores.push(get_node(0));
+    model.run_round();
+    assert_eq!(model.get_planner().plan_worker_count(config), None);
+    model.silent_stores.clear();
+    model.run_until_stable();
+    assert_eq!(model.get_planner().plan_worker_count(config), Some(Record::Config(model.config)));
+    let count_shards =
+        |worker| model.state.shards.keys().filter(|shard| shard.is_data() && shard.worker == worker).count();
+    assert_eq!([0, 1, 2].map(count_shards), [6; 3]);
 }

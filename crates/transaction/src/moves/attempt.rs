@@ -70,6 +70,7 @@ pub(super) enum AttemptFailure {
     NoConvergence,
     FreezeTimeout,
     InUse,
+    LaggingReplica,
 }
 
 impl fmt::Display for AttemptFailure {
@@ -80,6 +81,7 @@ impl fmt::Display for AttemptFailure {
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
             Self::InUse => formatter.write_str("a transaction or a cursor is open"),
+            Self::LaggingReplica => formatter.write_str("a replica of the source lags or is down"),
             Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),
             Self::FreezeTimeout => write!(formatter, "the target did not prepare its copy within {FREEZE_TIMEOUT:?}"),
         }
@@ -146,8 +148,8 @@ pub(super) struct Attempt {
 
 /// A decision that was lost in a quorum override may have revealed an epoch, and a request for that epoch would
 /// activate an undecided copy. So each override adds one to the step.
-fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
-    epoch + 1 + shard.context.list_quorum_overrides().len() as u64
+pub(crate) fn compute_next_epoch(epoch: u64, override_count: usize) -> u64 {
+    epoch + 1 + override_count as u64
 }
 
 impl Attempt {
@@ -163,7 +165,10 @@ impl Attempt {
         let accounts = shard.resources.get_move_accounts(target.region);
         Self {
             id,
-            home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
+            home: Home {
+                shard: target,
+                epoch: compute_next_epoch(copy.get_epoch(), shard.context.list_quorum_overrides().len()),
+            },
             name: Some(copy.get_name().to_owned()),
             phase: Phase::Snapshot {
                 snapshot: copy.start_change_capture(shard),
