@@ -47,6 +47,45 @@ replicas would start without the database in their page cache, so it is not used
 At 5,100 moves a minute, half in each direction, no write paused for more than 251 ms, or 442 ms with a store killed for 4 s. Some
 moves took 6 s in that run. The other databases' p99 of 64 ms says little: the generator shared those 4 cores.
 
+## A second profile
+
+With two threads per store and 150 ms between the regions, 69% of the stores' time was in system calls.
+
+| Part | Share |
+| --- | --- |
+| Three writes into tmpfs, mostly the allocation of pages | 27% |
+| Sending and receiving | 18% |
+| Context switches | 15% |
+| Checksums | about 3% |
+| Copies in user space | 3% |
+
+We had expected to find rows being decoded and compressed again. An export copies every unchanged block as it is, and
+neither was among the top 40 symbols. So removing all copies and checksums would save 2 ms, and we left them.
+
+Chunks of up to 1 MiB, instead of 256 KiB, are the only change. Five passes of 400 databases in one direction, one run per
+binary, on 4 cores beside a test run:
+
+| Chunks | CPU per move, ms | Context switches per move | Moves/s |
+| --- | --- | --- | --- |
+| 256 KiB | 29, 28, 23, 43, 31 | 274, 272, 188, 272, 197 | 96, 99, 132, 81, 104 |
+| Up to 1 MiB | 34, 25, 22, 27, 25 | 263, 248, 177, 201, 186 | 84, 106, 127, 121, 120 |
+
+The gain in CPU time is within the noise, and two alternating pairs with 150 databases showed none. A move still makes 125 to 150
+socket writes, including background traffic. We estimate that 40 are acknowledgements of 192 KiB each; fewer of those remain to be tried.
+
+Both regions on 4 cores cannot carry 5,000 moves a minute in each direction: with concurrent writes they saturated at about 4,000 in
+all. With a store killed for 5 s at that rate, the longest write pause was 800 ms. Moves took up to 8 s after its restart, while the budget
+waits for its catch-up. The injected delay does not apply to TCP or to a connection's window, so a real link may be slower.
+
+## Retention for lagging replicas
+
+A file that a checkpoint has replaced stayed for a lagging replica, bounded only by time. Reading the code showed two faults of that.
+
+| Fault | Fix |
+| --- | --- |
+| With a store down, databases that arrive and leave again stay for 210 s: up to 45 GB at 5,000 moves a minute. They would stop moves for lack of space, and the returning store would fetch them all. | The oldest go once they exceed the replica's size, at which a snapshot is cheaper, and all go when the disk lacks its margin. |
+| A replica copy that takes over 210 s can end at an entry whose file is gone, and start again for as long as moves arrive. | After one such fallback, moves into the shard use the log until the copy is installed. Keeping the files open without a name, as the log does, would take a descriptor per move. |
+
 ## Pacing
 
 Holding parts until the budget opens took the traffic beside a follower of 100 Mbit/s from 12.2 to 1.2 times the data.
