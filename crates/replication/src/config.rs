@@ -33,6 +33,8 @@ pub struct ReplicationConfig {
     pub max_retained_log_bytes: u64,
     /// Entries leave the log's files after this long, even if a replica lacks them. That replica then gets a snapshot.
     pub max_log_age: Duration,
+    /// Returns whether an entry's data names a file that exists only beside a checkpoint of its replica.
+    pub names_replica_file: fn(&[u8]) -> bool,
     /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
     pub max_sync_interval: Duration,
     /// Whether data shards measure their links, and slow down while a voter behind a slow one is absent.
@@ -60,6 +62,7 @@ impl ReplicationConfig {
             checkpoint_log_bytes: 768 << 20,
             max_retained_log_bytes: 1 << 30,
             max_log_age: Duration::from_secs(210),
+            names_replica_file: |_| false,
             max_sync_interval: Duration::from_millis(2),
             paces_outages: false,
             worker_count: 1,

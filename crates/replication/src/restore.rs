@@ -20,6 +20,8 @@ pub struct StoredGroup {
     pub entries: EntryLog,
     pub commit_index: u64,
     pub checkpoint: SnapshotMetadata,
+    /// The replica has no checkpoint, and so none of the files that its entries name.
+    lacks_named_files: bool,
 }
 
 impl StoredGroup {
@@ -27,6 +29,7 @@ impl StoredGroup {
     pub fn is_complete(&self) -> bool {
         self.state.as_ref().is_some_and(|(_, state)| state.base == *self.entries.get_base())
             && self.entries.get_term(self.checkpoint.position.index).is_some()
+            && !self.lacks_named_files
     }
 
     /// Keeps the entries of a replica that was recorded as empty because an earlier start could not read its checkpoint.
@@ -233,6 +236,13 @@ pub fn restore_groups(
             stored_groups.entry(shard).or_default().apply_record(frame, record);
         }
     })?;
+    // A crash can follow the deletion of a discarded replica's files, and precede the record of that in the log.
+    for (shard, stored) in &mut stored_groups {
+        let indexes = stored.entries.get_base_index() + 1..=stored.entries.get_last_index();
+        let mut entries = indexes.filter_map(|index| stored.entries.get_cached_entry(index));
+        stored.lacks_named_files = checkpoints.iter().all(|(other, _)| other != shard)
+            && entries.any(|entry| (config.names_replica_file)(&entry.data));
+    }
     if let Some(shard) = check_sole_voters(context.get_address().node, &mut stored_groups, &replayed, &directory)? {
         let message = format!(
             "the log is corrupt ({}) and shard {shard} has no other voter to repair it from. If other nodes vote in all \

@@ -286,7 +286,6 @@ impl Injector {
                 self.replace_disk(bad_disk_node, old_disk);
             }
             Fault::FlippedBit => {
-                simulation.get_world().has_flipped_bits = true;
                 let position = self.get_disk(bad_disk_node).flip_random_bit("");
                 tracing::warn!(?position, "flipped a bit");
                 if simulation.draw_bool(0.5) {

@@ -38,7 +38,6 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub segment_crash: Option<SegmentCrash>,
-    pub has_flipped_bits: bool,
     pub counters: Counters,
     /// By front, the commits that have proceeded without a verified claim.
     pub unverified_commit_counts: BTreeMap<NodeIndex, u64>,
@@ -63,7 +62,6 @@ impl World {
             connections: BTreeMap::new(),
             last_connection_id: 0,
             segment_crash: None,
-            has_flipped_bits: false,
             unverified_commit_counts: BTreeMap::new(),
             counters,
             layout,

@@ -10,7 +10,7 @@ use hearthdb_placement::PlacementSettings;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, Topology};
 use hearthdb_replication::{LinkMeter, ReplicationConfig};
-use hearthdb_storage::StorageSettings;
+use hearthdb_storage::{StorageSettings, find_named_segment};
 use hearthdb_transaction::StoreMemory;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -79,6 +79,7 @@ impl StoreSettings {
             max_cached_bytes: (self.storage.memory_budget_bytes as u64 / 16 / u64::from(self.worker_count))
                 .min(64 << 20),
             max_log_age: self.storage.get_max_log_age(),
+            names_replica_file: |entry| find_named_segment(entry).is_some(),
             paces_outages: true,
             link_meter: self.link_meter.clone(),
             worker_count: self.worker_count,

@@ -22,12 +22,7 @@ impl World {
     pub(super) fn check_segment_steps(&mut self, index: NodeIndex) {
         let (steps, is_segment_missing) = self.counters.take_segment_steps();
         let descriptor = &self.nodes[index].descriptor;
-        // A replica whose manifest is damaged replays its log from the start, without the files that it had.
-        assert!(
-            !is_segment_missing || self.has_flipped_bits,
-            "{} has applied an entry without the segment that it names",
-            descriptor.name
-        );
+        assert!(!is_segment_missing, "{} has applied an entry without the segment that it names", descriptor.name);
         if let Some(SegmentCrash::Armed { step_index, is_power_loss, includes_group }) = self.segment_crash
             && steps[step_index]
         {

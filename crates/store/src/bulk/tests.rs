@@ -2,6 +2,7 @@
 
 use crate::test_store::{REGION, TestStore, get_store_address};
 use bytes::Bytes;
+use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{MemoryFileSystem, ShardId};
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::replication::{
@@ -31,6 +32,10 @@ struct Replies {
     is_snapshot_rejected: bool,
 }
 
+fn get_position(index: u64) -> LogPosition {
+    LogPosition { term: if index == 0 { 0 } else { TERM }, index }
+}
+
 struct Follower {
     store: TestStore,
     disk: Arc<MemoryFileSystem>,
@@ -42,6 +47,10 @@ struct Follower {
 impl Follower {
     /// Returns a replica whose log ends at index 1.
     fn start() -> Self {
+        Self::start_at_index(1)
+    }
+
+    fn start_at_index(index: u64) -> Self {
         let (file_system, directory) = (Arc::new(MemoryFileSystem::new(0)), "engine".to_owned());
         let options = EngineOptions { settings: Default::default(), worker_count: 1, file_system, directory };
         let (mut source, mut batch) = (open_engine(options).unwrap(), WriteBatch::default());
@@ -53,7 +62,7 @@ impl Follower {
         let segment = encode_segment(TERM, 0, KEYSPACE, &[chunk.data]).unwrap();
         let disk = Arc::new(MemoryFileSystem::new(1));
         let mut follower = Self { store: TestStore::open_store(&disk), disk, segment, snapshot_data };
-        assert!(follower.send_snapshot(1).is_snapshot_installed);
+        assert!(follower.send_snapshot(index).is_snapshot_installed);
         follower
     }
 
@@ -103,7 +112,7 @@ impl Follower {
         let chunk = SnapshotChunk {
             shard: SHARD,
             transfer_id: index,
-            metadata: SnapshotMetadata { position: LogPosition { term: TERM, index }, membership },
+            metadata: SnapshotMetadata { position: get_position(index), membership },
             size_bytes: 0,
             index: 0,
             data: self.snapshot_data.clone(),
@@ -114,7 +123,7 @@ impl Follower {
 
     fn send_append(&mut self, previous_index: u64, payloads: &[Bytes]) -> Replies {
         let entries = payloads.iter().map(|data| Entry { term: TERM, data: data.clone(), membership: None }).collect();
-        let previous = LogPosition { term: TERM, index: previous_index };
+        let previous = get_position(previous_index);
         let body = MessageBody::Append(Append { previous, previous_history_id: 0, entries, commit_index: 1 });
         let messages = vec![GroupMessage { shard: SHARD, term: TERM, body }];
         let batch = ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages };
@@ -203,4 +212,21 @@ fn fetch_a_segment_again_that_an_installation_has_deleted() {
     assert!(follower.send_snapshot(2).is_snapshot_installed);
     let replies = follower.send_append(2, &[follower.segment.entry.clone()]);
     assert_eq!((replies.accepted_index, replies.fetch_peers), (None, vec![LEADER]));
+}
+
+#[test]
+fn start_empty_if_the_log_names_a_segment_and_the_files_are_gone() {
+    for names_segment in [false, true] {
+        let mut follower = Follower::start_at_index(0);
+        follower.send_segment(LEADER);
+        let payload = if names_segment { follower.segment.entry.clone() } else { Bytes::new() };
+        assert_eq!(follower.send_append(0, &[Bytes::new(), payload]).accepted_index, Some(2));
+        follower.disk.remove_directory("worker-0/engine").unwrap();
+        follower.store = TestStore::open_store(&follower.disk);
+        let replies = follower.send_append(2, &[]);
+        assert_eq!(
+            (replies.is_append_rejected, replies.accepted_index),
+            (names_segment, (!names_segment).then_some(2))
+        );
+    }
 }
