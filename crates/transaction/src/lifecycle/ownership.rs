@@ -13,7 +13,7 @@ use crate::moves::compute_next_epoch;
 use crate::recovery::reconcile_record;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
-use crate::state::record::{DatabaseRecord, Residence};
+use crate::state::record::{ActivatedCopy, DatabaseRecord, Residence};
 use crate::task::{Blocked, TaskKind};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, ShardId};
@@ -161,8 +161,8 @@ impl Database {
                 return self.finish_ownership_check(shard, record);
             }
             (OwnershipCheck::OfferingCopy(_, mut record), Ok(Response::Lifecycle(response))) => {
-                if let (LifecycleResponse::Moved(home), Some((_, keyspace))) =
-                    (response, self.record.find_latest_copy())
+                if let (LifecycleResponse::Moved(home), Some(ActivatedCopy { keyspace, .. })) =
+                    (response, self.record.get_activated_copy())
                     && home.shard == shard.context.get_shard()
                 {
                     record.activate_copy(keyspace, home.epoch, shard.context.get_applied_index());
@@ -210,7 +210,7 @@ impl Database {
                 return;
             }
         }
-        if let Some((epoch, keyspace)) = self.record.find_latest_copy()
+        if let Some(ActivatedCopy { epoch, keyspace, .. }) = self.record.get_activated_copy()
             && record.list_keyspaces().all(|kept| kept != keyspace)
             // After more moves, the copy may lack commits that another region has acknowledged.
             && home.epoch == compute_next_epoch(epoch, self.count_checked_overrides(shard))

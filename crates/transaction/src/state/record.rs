@@ -90,10 +90,9 @@ impl DatabaseRecord {
         self.incoming.and_then(|copy| Some((copy.prepared_epoch?, copy.keyspace)))
     }
 
-    /// Returns the epoch and the keyspace of the complete copy with the highest epoch.
-    pub fn find_latest_copy(&self) -> Option<(u64, KeyspaceId)> {
-        let activated_copies = self.get_serving_copy().into_iter().chain(self.retired);
-        activated_copies.map(|copy| (copy.epoch, copy.keyspace)).chain(self.get_prepared_copy()).max()
+    /// Returns the copy that serves, or else the one that served last.
+    pub fn get_activated_copy(&self) -> Option<ActivatedCopy> {
+        self.get_serving_copy().or(self.retired)
     }
 
     /// Returns whether there is an incoming copy that is not complete.
@@ -120,7 +119,7 @@ impl DatabaseRecord {
 
     /// Records that the database has moved to `home`, and keeps the serving copy until the catalog releases it.
     pub fn retire_copy(&mut self, home: Home) {
-        self.retired = self.get_serving_copy().or(self.retired);
+        self.retired = self.get_activated_copy();
         (self.residence, self.rebalancing_move) = (Residence::Moved(home), None);
     }
 

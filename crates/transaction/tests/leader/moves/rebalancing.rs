@@ -155,3 +155,14 @@ fn offer_no_copy_of_a_database_that_may_have_been_in_another_region() {
     let location = build_location(target, 3, 2);
     assert!(matches!(check_with_catalog(source, Some(location)), DataResponse::Moved(home) if home == location.home));
 }
+
+#[test]
+fn offer_no_copy_of_an_undecided_attempt() {
+    let (source, target) = &mut create_shards();
+    start_move(source, target, 1);
+    source.advance_time(Duration::from_millis(100));
+    transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+    override_quorum(target);
+    let location = build_location(source, 3, 3);
+    assert!(matches!(check_with_catalog(target, Some(location)), DataResponse::Moved(home) if home == location.home));
+}
