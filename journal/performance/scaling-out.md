@@ -25,3 +25,30 @@ their packets passed through a tunnel in user space, which shares their cores.
   default is now 15 s. While the other 21 ran, the tunnel's thread was 97 to 99% busy on both machines that we sampled.
 - The latency limit cannot be tested there. At 15,000/s on 3 stores, the workload's round trips over bare TCP had a p50 of 32 ms and a p99
   of 62 ms. HearthDB had 50 and 122 ms.
+
+## With relayed messages
+
+Commit 4f8723d9, which also has admission at the store and automatic rebalancing. The layout was that of the third row, on new machines.
+Each cluster ran three closed loops of 20 s in a row, and then passed `verify`. No transaction failed. The clusters of 3, 6 and 12 stores
+ran at the same time. The costs are per transaction, in the first loop.
+
+| Stores | Transactions/s | CPU us: stores, fronts | Messages: stores, fronts | Socket writes: stores, fronts | Syncs |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 47,700; 44,900; 44,600 | 149, 179 | 7.0, 7.3 | 0.3, 1.9 | 0.02 |
+| 3 | 48,100; 45,400; 41,200 | 150, 179 | 6.5, 6.7 | 0.4, 1.4 | 0.03 |
+| 6 | 86,000; 69,100; 76,500 | 161, 195 | 8.2, 8.6 | 0.4, 2.8 | 0.02 |
+| 12 | 137,200; 128,800; 118,700 | 192, 244 | 11.0, 11.4 | 0.9, 5.4 | 0.03 |
+| 24 | 119,000; 103,400; 117,800 | 428, 507 | 16.0, 15.8 | 6.8, 11.7 | 0.27 |
+
+The answer is no: 6 stores keep 85% of linear throughput, 12 keep 71%, and 24 keep 33% and are slower than 12.
+
+- The socket writes count only those between nodes. With 24 stores a front made 33,000 to 67,000 a second, and the one tunnel thread that
+  we sampled was 99% busy, while the workers were busy for about two thirds of the time. So packets were the limit, not a thread of ours.
+- That feeds on itself. Workers that wait for the network have short iterations, so each write carries one message, which costs more packets.
+  Relaying combines only what one thread sends in one iteration.
+- A front sends 16 messages per transaction once none are shared: about 4.6 statements, a probe for each and the hedges of late ones, and
+  the claims. Probes through the leader, which has few peers and all fronts' reads, would remove a third or more. So would less frequent
+  writes while a connection's round trip is several milliseconds. Neither is built.
+- We expected relaying to raise the figure for 12 stores, and it did not show: 156,700 before, on other hosts. Old and new never ran on the
+  same machines, whose speeds differ by up to 2 times.
+- With 24 stores, admission refused first statements in the second and third loop, which the generator retried.
