@@ -18,8 +18,8 @@ use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::{LogId, StreamId};
 use hearthdb_storage::Snapshot;
 
-/// Before compression. A restore proposes one part at a time.
-pub(crate) const PART_BYTES: usize = 2 << 20;
+/// Before compression.
+const PART_BYTES: usize = 2 << 20;
 /// Parts of this total size are uploaded together.
 const UPLOAD_BATCH_BYTES: usize = 16 << 20;
 /// Follows every key of a database, whose first byte is a small tag.

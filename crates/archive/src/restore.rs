@@ -3,7 +3,7 @@
 //! The commits are merged in batches of bounded size. The first batch is merged with the base image too, so most restores
 //! write each row once. The chunks of a later batch overwrite and delete the rows of earlier ones.
 
-use crate::base_image::{BasePart, PART_BYTES};
+use crate::base_image::BasePart;
 use crate::crypto::{Cipher, build_decoding_error};
 use crate::error::{ArchiveError, Result};
 use crate::history::read_streams;
@@ -20,6 +20,8 @@ use std::ops::Range;
 /// The groups that are read together.
 const MAX_READ_GROUP_COUNT: usize = 256;
 const MAX_READ_BYTES: u64 = 4 << 20;
+/// Before compression. A typical database fits, and so becomes one file.
+const CHUNK_BYTES: usize = 6 << 20;
 /// A batch ends with the commit with which it reaches this size.
 const BATCH_BYTES: usize = 8 << 20;
 /// The memory of an entry of `Changes`, apart from its key and value.
@@ -178,7 +180,7 @@ impl RestoreReader {
             (self.changes, self.is_first_batch) = (changes.ok_or_else(build_missing_parts_error)?, false);
         }
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
-        while size_bytes < PART_BYTES {
+        while size_bytes < CHUNK_BYTES {
             if self.base_rows.is_empty()
                 && let Some(part_index) = self.unread_parts.next()
             {
@@ -204,6 +206,11 @@ impl RestoreReader {
             }
         }
         Ok(rows)
+    }
+
+    /// Returns whether the latest chunk has no deletion, and follows all earlier ones in the order of the keys.
+    pub fn is_first_batch(&self) -> bool {
+        self.is_first_batch
     }
 
     fn has_returned_batch(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Fills a new keyspace from the archive, one large commit at a time, for a staged database of the shard.
+//! Fills a new keyspace from the archive, one chunk at a time, for a staged database of the shard.
 //!
 //! # Invariants
 //! - The keyspace is in `ShardRoot::partial_copies` until it serves or is dropped.
@@ -16,19 +16,26 @@ use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::archive::{ArchiveResponse, RestorePlan};
 use hearthdb_protocol::catalog::Refusal;
-use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId, WritePressure};
-use hearthdb_storage::{KeyspaceId, ReadMode, encode_staged_parts};
+use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentResult};
+use hearthdb_storage::{KeyspaceId, ReadMode, encode_row_chunks, encode_staged_parts};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Per shard. Each holds about 30 MiB, and the largest of its commits.
+/// Per shard. Each holds about 40 MiB, and the largest of its commits.
 const MAX_RUNNING_COUNT: usize = 8;
 /// The caller then renews the lease of the staged database, and asks again.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
-const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+enum Writes {
+    /// Arguments of `WriteBatch::ingest_chunk`.
+    Tables(Vec<Bytes>),
+    /// Arguments of `WriteBatch::stage_part`.
+    Parts(Vec<Bytes>),
+}
 
 struct Chunk {
-    parts: Vec<Bytes>,
+    writes: Writes,
     /// `None` after the last chunk.
     reader: Option<Box<RestoreReader>>,
 }
@@ -38,18 +45,22 @@ fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Opt
     for (key, value) in &mut rows {
         value.iter_mut().for_each(|value| (format.adapt_row)(key, value));
     }
-    let parts = match rows.is_empty() {
-        true => Vec::new(),
-        false => encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], value.as_deref()))),
+    let writes = match reader.is_first_batch() || rows.is_empty() {
+        true => Writes::Tables(encode_row_chunks(
+            rows.iter().map(|(key, value)| (&key[..], value.as_deref().expect("the first batch has no deletion"))),
+        )),
+        false => Writes::Parts(encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], value.as_deref())))),
     };
-    Ok(Some(Chunk { parts, reader: (!reader.is_finished()).then_some(reader) }))
+    Ok(Some(Chunk { writes, reader: (!reader.is_finished()).then_some(reader) }))
 }
 
 enum Stage {
     Queued(Box<RestorePlan>),
     Reading(JobId),
-    /// Waits for the previous chunk, and for room in the log.
+    /// Waits for the previous chunk, and for the shard's `BulkBudget`.
     Loaded(Chunk),
+    /// The replicas are storing the chunk's tables as a file.
+    Replicating(JobId, Chunk),
     /// Waits until the last chunk is applied.
     Written,
     Installing,
@@ -91,19 +102,45 @@ impl Restore {
         self.stage = Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)));
     }
 
-    fn write_chunk(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, Chunk { parts, reader }: Chunk) {
+    /// Large tables reach the replicas as a file, and everything else through the log.
+    fn write_chunk(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, chunk: Chunk) {
         let keyspace = *self.keyspace.get_or_insert_with(|| {
             let keyspace = spool.allocate_keyspace();
             spool.root.partial_copies.push(keyspace);
             spool.propose_root(context, |_| {});
             keyspace
         });
-        let term = context.get_term();
-        for (part_index, part) in parts.iter().enumerate() {
-            spool.propose(context, |batch| batch.stage_part(keyspace, term, part_index, part));
+        if let (Writes::Tables(tables), Some(segments)) = (&chunk.writes, context.get_segment_context())
+            && tables.iter().map(Bytes::len).sum::<usize>() >= segments.get_move_sizes().min_segment_bytes
+        {
+            self.stage = Stage::Replicating(segments.replicate_segment(keyspace, tables.clone()), chunk);
+        } else {
+            self.propose_chunk(context, spool, chunk, None);
         }
-        if !parts.is_empty() {
-            self.last_proposal = spool.propose(context, |batch| batch.commit_staged(keyspace, parts.len()));
+    }
+
+    /// `segment` has the chunk's tables, unless their replication was omitted or has failed.
+    fn propose_chunk(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        spool: &mut Spool,
+        Chunk { writes, reader }: Chunk,
+        segment: SegmentResult,
+    ) {
+        let (keyspace, term) = (self.keyspace.expect("write_chunk has allocated the keyspace"), context.get_term());
+        match (segment.zip(context.get_segment_context()), writes) {
+            (Some((entry, segments)), _) => self.last_proposal = spool.propose_segment(segments, entry),
+            (None, Writes::Tables(tables)) => {
+                for table in &tables {
+                    self.last_proposal = spool.propose(context, |batch| batch.ingest_chunk(keyspace, table));
+                }
+            }
+            (None, Writes::Parts(parts)) => {
+                for (part_index, part) in parts.iter().enumerate() {
+                    spool.propose(context, |batch| batch.stage_part(keyspace, term, part_index, part));
+                }
+                self.last_proposal = spool.propose(context, |batch| batch.commit_staged(keyspace, parts.len()));
+            }
         }
         let format = spool.format;
         let start_job = |reader| {
@@ -144,8 +181,11 @@ impl Restores {
     }
 
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, job: JobId, output: JobOutput) {
-        let is_owner = |restore: &&mut Restore| matches!(restore.stage, Stage::Reading(own) if own == job);
+        let is_owner = |restore: &&mut Restore| matches!(restore.stage, Stage::Reading(own) | Stage::Replicating(own, _) if own == job);
         let Some(restore) = self.restores.values_mut().find(is_owner) else { return };
+        if let Stage::Replicating(_, chunk) = std::mem::replace(&mut restore.stage, Stage::Written) {
+            return restore.propose_chunk(context, spool, chunk, take_output(output));
+        }
         match take_output::<Result<Option<Chunk>>>(output) {
             Ok(Some(chunk)) => restore.stage = Stage::Loaded(chunk),
             Ok(None) => restore.stage = Stage::Finished(ArchiveResponse::Done),
@@ -158,12 +198,12 @@ impl Restores {
         let (mut running_count, now) = (self.restores.values().filter(is_running).count(), context.get_time());
         self.restores.retain(|database, restore| {
             let is_applied = spool.is_applied(restore.last_proposal);
-            match (std::mem::replace(&mut restore.stage, Stage::Installing), context.get_write_pressure()) {
+            match (std::mem::replace(&mut restore.stage, Stage::Installing), context.get_bulk_budget()) {
                 (Stage::Queued(plan), _) if running_count < MAX_RUNNING_COUNT => {
                     running_count += 1;
                     restore.start_reading(context, spool, *database, plan);
                 }
-                (Stage::Loaded(_), WritePressure::DiskFull) => {
+                (Stage::Loaded(_), BulkBudget::NoDiskSpace) => {
                     let message = "the stores of the region have no disk space for the restored database".to_owned();
                     restore.fail_restore(
                         context,
@@ -171,7 +211,9 @@ impl Restores {
                         Refusal { code: ErrorCode::OutOfDiskSpace.get_number(), message },
                     );
                 }
-                (Stage::Loaded(chunk), WritePressure::None) if is_applied => restore.write_chunk(context, spool, chunk),
+                (Stage::Loaded(chunk), BulkBudget::Available) if is_applied => {
+                    restore.write_chunk(context, spool, chunk)
+                }
                 (Stage::Written, _) if is_applied => {
                     self.restored_copies.extend(restore.keyspace.map(|keyspace| (*database, keyspace)))
                 }
@@ -179,9 +221,9 @@ impl Restores {
                     restore.caller.inspect(|(caller, _)| send_response(context, *caller, response));
                     return false;
                 }
-                (stage, pressure) => {
-                    if matches!(stage, Stage::Loaded(_)) && pressure != WritePressure::None {
-                        context.set_timer(now + PRESSURE_POLL_INTERVAL);
+                (stage, budget) => {
+                    if matches!(stage, Stage::Loaded(_)) && budget == BulkBudget::Exhausted {
+                        context.set_timer(now + BUDGET_POLL_INTERVAL);
                     }
                     restore.stage = stage;
                 }

@@ -15,7 +15,7 @@ use crate::state::{
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Job, JobClass, JobId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, StreamId};
-use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
+use hearthdb_protocol::service::{LeaderContext, ProposalId, SegmentContext, WritePressure};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -131,6 +131,12 @@ impl Spool {
         write(batch);
         self.last_proposal = proposal;
         proposal
+    }
+
+    /// Like `propose`, for the entry of a `SegmentResult`.
+    pub fn propose_segment(&mut self, context: &mut dyn SegmentContext, entry: Bytes) -> ProposalId {
+        self.last_proposal = context.propose_segment(entry);
+        self.last_proposal
     }
 
     /// Like `propose`, and stores `root` atomically with it.
@@ -279,13 +285,14 @@ impl Spool {
 
     /// Also returns the first base image of a copy that starts with data.
     pub fn prepare_copy_change(
-        &self,
+        &mut self,
         context: &mut dyn LeaderContext,
         change: CopyChange,
     ) -> (CopyChangeRows, Option<PendingBase>) {
         let (mut rows, mut base) = (CopyChangeRows::default(), None);
-        let Some(log) = self.get_log().filter(|log| log.is_recording) else { return (rows, base) };
+        let Some(log) = self.root.log.as_ref().filter(|log| log.is_recording) else { return (rows, base) };
         if let Some((stream, reason)) = change.ended {
+            self.streams_with_parts.remove(&stream);
             rows.0.push((log.rows, build_stream_key(END_TAG, stream), encode_value(&(change.time, reason))));
         }
         if let Some(copy) = change.started {

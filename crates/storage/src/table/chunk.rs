@@ -3,7 +3,7 @@
 //! A chunk is a version byte, then each table's `TableSummary` and contents, then a CRC-32C.
 
 use super::builder::{RunBuilder, TableBuffers, TableOutput};
-use super::merge::{MergeInput, merge_inputs};
+use super::merge::{MergeInput, MergeOutput, merge_inputs};
 use super::{Table, TableSource, TableSummary, slice_checked};
 use crate::codec::{Decoder, append_checksum, verify_checksum};
 use crate::error::Result;
@@ -22,6 +22,23 @@ impl TableOutput for ChunkOutput {
         summary.encode(&mut self.0);
         self.0.reserve(contents.len() + size_of::<u32>());
         self.0.extend_from_slice(contents);
+        Ok(())
+    }
+
+    fn get_shared_tables(&mut self) -> Option<&mut Vec<Table>> {
+        None
+    }
+}
+
+/// Makes a chunk of each table.
+struct TableChunks(Vec<Bytes>);
+
+impl TableOutput for TableChunks {
+    fn write_table(&mut self, summary: TableSummary, contents: &[u8]) -> Result<()> {
+        let mut chunk = ChunkOutput(vec![FORMAT_VERSION]);
+        chunk.write_table(summary, contents)?;
+        append_checksum(&mut chunk.0, 0);
+        self.0.push(chunk.0.into());
         Ok(())
     }
 
@@ -57,6 +74,24 @@ pub(crate) fn encode_chunk(inputs: Vec<MergeInput<'_>>, sizes: Sizes, target_byt
     let ChunkOutput(mut data) = builder.finish()?;
     append_checksum(&mut data, 0);
     Ok(ExportChunk { data: data.into(), next_position })
+}
+
+/// Returns arguments of `WriteBatch::ingest_chunk`. Keys must be ascending and distinct. Call it from a job.
+pub fn encode_row_chunks<'a>(rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Vec<Bytes> {
+    let mut builder = RunBuilder {
+        buffers: &mut TableBuffers::default(),
+        output: TableChunks(Vec::new()),
+        sizes: Sizes::for_standard_tables(),
+        is_oldest: true,
+        should_compress: true,
+        remaining_bytes: usize::MAX,
+    };
+    let mut previous_key = None;
+    for (key, value) in rows {
+        assert!(previous_key.replace(key) < Some(key), "the keys of a chunk must be ascending");
+        builder.add_row(key, Some(value)).expect("TableChunks does not fail");
+    }
+    builder.finish().expect("TableChunks does not fail").0
 }
 
 pub(crate) fn decode_chunk(chunk: &Bytes, cache_id: u64) -> Result<Vec<Table>, FormatError> {
