@@ -134,6 +134,26 @@ def test_restore_many_batches_of_changes(tmp_path: Path) -> None:
         assert copy.entries.count_documents({"round": {"$gte": 0}}, hint="round_1") == len(state["entries"][2])
 
 
+def test_restore_files_beside_a_dead_store_and_across_restarts(tmp_path: Path) -> None:
+    with run_cluster([REGION], FAST_UPLOADS) as cluster:
+        database = cluster.create_database()
+        database.entries.insert_many({"_id": index, "data": os.urandom(1000)} for index in range(14_000))
+        start_archive(cluster, tmp_path)
+        at_time, state = mark_time(), read_state(database)
+        first_store, second_store, _ = (node.name for node in cluster.list_nodes("store"))
+        cluster.kill_nodes(first_store)
+        copy = restore_copy(database, at_time)
+        cluster.restart_node(first_store)
+        assert cluster.sum_metric("hearthdb_store_replicated_segments_total", "store") == 3
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(second_store)
+        assert read_state(restore_copy(copy, mark_time())) == state
+        cluster.stop_nodes()
+        cluster.start_nodes()
+        assert read_state(cluster.connect_client()[copy.name]) == state
+        assert cluster.sum_metric("hearthdb_store_damaged_replicas_total", "store") == 0
+
+
 def test_refuse_the_times_while_the_archive_was_stopped(tmp_path: Path) -> None:
     with run_cluster([REGION], FAST_UPLOADS) as cluster:
         kept, dropped = cluster.create_database(), cluster.create_database()

@@ -46,6 +46,8 @@ def test_restore_a_region_into_a_new_cluster(tmp_path: Path, monkeypatch: pytest
                 wait_for_archive(database, last_time)
             key_path = shutil.copy(cluster.directory / "archive.key", tmp_path)
 
+        monkeypatch.setenv("AWS_ENDPOINT", server.https_endpoint)
+        monkeypatch.setenv("SSL_CERT_FILE", str(server.authority_path))
         with run_cluster(["us-east"]) as cluster:
             client = cluster.connect_client()
             command = ["restore", "--archive", URL, "--region", REGION, "--to-region", "us-east", "--json"]
@@ -69,5 +71,8 @@ def test_restore_a_region_into_a_new_cluster(tmp_path: Path, monkeypatch: pytest
             run_hearthdb(*command, key_path, "--at", first_time.isoformat())
             assert {name: read_state(client[name]) for name in client.list_database_names()} == first_states
 
+            run_hearthdb("generate-certificate", "other", "--dir", tmp_path, "--hosts", "127.0.0.1")
+            monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+            assert "invalid peer certificate" in run_hearthdb(*command, key_path, check=False).stderr
             monkeypatch.delenv("AWS_ACCESS_KEY_ID")
             assert "needs AWS_ACCESS_KEY_ID" in run_hearthdb(*command, key_path, check=False).stderr

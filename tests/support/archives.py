@@ -15,7 +15,16 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
-from harness import REPOSITORY_DIRECTORY, Client, Database, Document, generate_name, reserve_ports, wait_until
+from harness import (
+    REPOSITORY_DIRECTORY,
+    Client,
+    Database,
+    Document,
+    generate_name,
+    reserve_ports,
+    run_hearthdb,
+    wait_until,
+)
 
 BUCKET = "hearthdb"
 FAST_UPLOADS = ["--set", "archive.upload_interval_ms=200"]
@@ -26,6 +35,8 @@ ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 class S3Server:
     process: subprocess.Popen[bytes]
     endpoint: str
+    https_endpoint: str
+    authority_path: Path
 
     def build_environment(self, secret_key: str = SECRET_KEY) -> dict[str, str]:
         """Returns variables under which a client has no other address than this server's."""
@@ -65,6 +76,12 @@ def run_s3_server() -> Iterator[S3Server]:
         Path(directory, "s3.json").write_text(json.dumps({"identities": [identity]}))
         command = [program, "server", f"-dir={directory}", "-ip=127.0.0.1", "-master.telemetry=false", "-s3"]
         command += [f"-s3.config={directory}/s3.json", "-s3.port.iceberg=0", "-volume.max=64", "-master.peers=none"]
+        run_hearthdb("generate-certificate", "s3", "--dir", directory, "--hosts", "127.0.0.1")
+        command += [
+            f"-s3.port.https={port + 8}",
+            f"-s3.cert.file={directory}/s3.crt",
+            f"-s3.key.file={directory}/s3.key",
+        ]
         for index, service in enumerate(["s3", "master", "volume", "filer"]):
             command += [f"-{service}.port={port + 2 * index}", f"-{service}.port.grpc={port + 2 * index + 1}"]
         with Path(directory, "server.log").open("w") as log_file:
@@ -75,7 +92,9 @@ def run_s3_server() -> Iterator[S3Server]:
             script = f"s3.bucket.create -name {BUCKET}\n".encode()
             subprocess.run(shell, input=script, capture_output=True, check=True, timeout=60, cwd=directory)
             wait_until(lambda: create_volume(port + 2), "the S3 server accepts writes")
-            yield S3Server(process, f"http://127.0.0.1:{port}")
+            yield S3Server(
+                process, f"http://127.0.0.1:{port}", f"https://127.0.0.1:{port + 8}", Path(directory, "ca.pem")
+            )
         finally:
             process.kill()
             process.wait()
