@@ -44,7 +44,33 @@ Three stores and their fronts on three or four shared cores of a busy machine, t
 | A region of 50 databases of 4 MB | 2.3 s, and 3.7 s of CPU time in the three stores together: 55 MB/s per core, where the goal was 100. From SeaweedFS, 3.0 and 5.1 s. |
 
 Page faults were 22% of the samples of a large restore. Each row is also decompressed, merged and compressed again. Base images in the
-storage engine's own format would avoid that, but could not omit the outcome records. The lag at the peak rate was not measured.
+storage engine's own format would avoid that, but could not omit the outcome records.
+
+Later, on the same cores:
+
+| Case | Result |
+| --- | --- |
+| The lag of the slowest shard at saturation, 8,900 transactions/s on 4,000 databases, sampled for 30 s | 2.0 s in the median and 3.3 s at most, with uploads every 3 s |
+| Samples of all nodes in the archive's functions and threads, in that run | 1,440 of 73,041. That omits the replication of the spool. |
+| The same without an archive | 37 of 55,656, or 0.07%. The machine has no instruction counter. |
+
+## Restores as files
+
+A restore first wrote large commits. Each replica logged them, kept them in memory, and decoded them again for its checkpoint, which took
+30% of the samples, and the log 13%. Base images now take the [path of a move](../moves/bulk-transfer.md). 100 databases of 4 MB from a
+directory, six runs each, half of them alternating:
+
+| | Large commits | Files |
+| --- | --- | --- |
+| User CPU time of the three stores | 2.8 to 3.5 s | 1.9 to 2.5 s |
+| System CPU time | 2.8 to 7.1 s | 1.8 to 7.9 s |
+| CPU time in the next 3 s | 0.5 to 1.1 s | 0.15 to 0.3 s |
+| MB/s per core | 40, 45, 46, 62, 67, 71 | 41, 43, 62, 62, 101, 109 |
+| Resident memory of a store afterwards | 204 to 275 MB | 64 to 97 MB |
+
+The system time varies with the cost of zeroing new pages, up to 40% of a profile on this virtual machine. So only two runs met the goal
+of 100 MB/s. Databases of 150 KB still go through the log, and stay at 25 to 42 MB/s, or about 4 ms each. Thread switches for a dozen
+object requests per database lead that profile.
 
 ## What failed
 
@@ -56,3 +82,9 @@ storage engine's own format would avoid that, but could not omit the outcome rec
   have skipped the rollback without an error.
 - The simulator found an erased value in a spool, on stores that had lost their quorum before the upload. Dropping a spool needs a log
   entry, so the erasure deadlines now start with the upload. Encrypting the spool would hide the value, but its key is on the same machine.
+- A region restore took the end of a stream by a move for a departure from the region. With moves between a region's shards, it would have
+  omitted every database that was moving at the time of the loss. The simulator accepts any refusal of a past time, so only reading found it.
+- A large commit that spanned the start of a log had lost its first parts, and blocked every restore of its database until the next base image.
+- An index merge read the last 16 segments, so one damaged segment failed every later upload. The shard now starts a new log.
+- A restore merged all commits in memory, up to the size of the database. Several passes over key ranges would have bounded that too, but
+  read the log once per pass. Later batches now overwrite earlier ones.
