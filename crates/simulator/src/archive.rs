@@ -28,6 +28,8 @@ const TIME_MARGIN_MS: i64 = 1500;
 
 pub struct RestoreRecord {
     time_ms: i64,
+    /// When the copy had been read.
+    end_time: u64,
     lists: Lists,
     /// Every shard had uploaded everything. Otherwise the source of a move may have answered for the first moments of
     /// its target, whose clock can be behind.
@@ -129,8 +131,8 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64) -> O
 
 async fn record_restore(driver: &mut Driver, name: &str, time_ms: i64, is_final: bool) {
     if let Some(lists) = read_restored_lists(driver, name, time_ms).await {
-        let mut history = driver.simulation.history.borrow_mut();
-        history.databases.get_mut(name).unwrap().restores.push(RestoreRecord { time_ms, lists, is_final });
+        let (end_time, mut history) = (driver.simulation.get_time(), driver.simulation.history.borrow_mut());
+        history.databases.get_mut(name).unwrap().restores.push(RestoreRecord { time_ms, end_time, lists, is_final });
     }
 }
 
@@ -176,10 +178,20 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
     database.restores.retain(|_| !may_differ);
     let predicate = Predicate { first_key: 0, last_key: database.last_value + 10, min_length: 1 };
     let convert_time = |time_ms: i64| (time_ms - compute_unix_time_ms(0)).max(0) as u64 * MILLISECOND;
-    for RestoreRecord { time_ms, lists, .. } in &database.restores {
+    for RestoreRecord { time_ms, end_time, lists, .. } in &database.restores {
+        // A commit gets its time when it is proposed, and an outage can hide it from reads for any time after that. So a
+        // read after `time_ms` may lack a restored commit, but no restored commit has started later.
+        let max_start_time = if has_wrong_clock { u64::MAX } else { convert_time(time_ms + TIME_MARGIN_MS) };
+        let later_attempts = database.attempts.iter().filter(|attempt| attempt.start_time > max_start_time);
+        for operation in later_attempts.flat_map(|attempt| &attempt.operations) {
+            if let Operation::Append(key, value) = operation {
+                let is_restored = lists.get(key).is_some_and(|values| values.contains(value));
+                assert!(!is_restored, "the restore of {name} to {time_ms} has a later append: key={key} value={value}");
+            }
+        }
         database.attempts.push(Attempt {
             start_time: if has_wrong_clock { 0 } else { convert_time(time_ms - TIME_MARGIN_MS) },
-            end_time: if has_wrong_clock { u64::MAX } else { convert_time(time_ms + TIME_MARGIN_MS) },
+            end_time: max_start_time.max(*end_time),
             operations: vec![Operation::Read(predicate, lists.clone())],
             outcome: Outcome::Committed,
             is_single_write: false,
@@ -193,7 +205,7 @@ pub fn check_restore_times(simulation: &Simulation, name: &str, events: impl Ite
     let mut has_checked = false;
     for (time, key, index) in events {
         let commit_ms = CommitTime(u64::from(time.time) << 32 | u64::from(time.increment)).to_unix_ms();
-        for RestoreRecord { time_ms, lists, is_final } in &simulation.history.borrow().databases[name].restores {
+        for RestoreRecord { time_ms, lists, is_final, .. } in &simulation.history.borrow().databases[name].restores {
             let is_restored = lists.get(&key).is_some_and(|values| index < values.len());
             assert!(
                 is_restored == (commit_ms <= *time_ms) || !(is_restored || *is_final),
