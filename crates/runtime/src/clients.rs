@@ -138,6 +138,11 @@ impl Clients {
         self.clients.get(index).inspect(|client| prefetch_memory(*client));
     }
 
+    /// Call this one system call before the client's own, which then hides the cache misses.
+    pub fn prefetch_tls_state(&self, index: usize) {
+        self.clients.get(index).inspect(|client| client.stream.prefetch_tls_state());
+    }
+
     /// Handles an epoll event. Returns the client's id if input was appended to the empty buffer `input`.
     pub fn handle_readiness(&mut self, index: usize, flags: EventFlags, input: &mut Vec<u8>) -> Option<ConnectionId> {
         let client = self.clients.get_mut(index)?;
@@ -218,7 +223,8 @@ impl Clients {
         let mut indexes = mem::take(&mut self.pending_indexes);
         let max_part_bytes =
             (PART_BYTES_PER_ITERATION / mem::take(&mut self.part_writer_count).max(1)).max(MIN_WRITE_BYTES);
-        for index in indexes.drain(..) {
+        for (position, &index) in indexes.iter().enumerate() {
+            indexes.get(position + 1).inspect(|next_index| self.prefetch_tls_state(**next_index));
             let Some(client) = self.clients.get_mut(index) else { continue };
             client.is_pending = false;
             self.output_bytes -= client.get_buffered_length();
@@ -231,6 +237,7 @@ impl Clients {
                 self.remove_client(index);
             }
         }
+        indexes.clear();
         self.pending_indexes = indexes;
         while self.output_bytes > self.max_output_bytes {
             let buffering_clients = self.clients.iter().filter(|(_, client)| client.get_buffered_length() > 0);

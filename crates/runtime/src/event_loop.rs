@@ -75,9 +75,13 @@ impl EventLoop {
                 }
             }
             // Commands follow the socket events, because a new connection may reuse the index that an event names.
-            for epoll::Event { data, flags, .. } in events.drain(..) {
+            for (position, &epoll::Event { data, flags, .. }) in events.iter().enumerate() {
+                if let Some(Token::Client(index)) = events.get(position + 1).map(|event| event.data.into()) {
+                    self.context.clients.prefetch_tls_state(index);
+                }
                 self.handle_readiness(data.into(), flags);
             }
+            events.clear();
             for command in commands.drain(..) {
                 self.handle_command(command);
             }

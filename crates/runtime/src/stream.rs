@@ -1,12 +1,12 @@
 //! An established non-blocking TCP connection, with or without TLS, and its unsent output.
 
-use hearthdb_base::cpu_cache::prefetch_memory;
+use hearthdb_base::cpu_cache::{prefetch_memory, prefetch_start};
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, send, sendmsg};
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
@@ -14,6 +14,7 @@ use tokio_rustls::TlsStream;
 
 /// The most ciphertext that one read takes.
 const MAX_TLS_READ_BYTES: usize = 64 << 10;
+const TYPICAL_REQUEST_BYTES: usize = 512;
 
 /// Identifies the source of an epoll event.
 #[derive(Clone, Copy)]
@@ -71,6 +72,11 @@ impl Stream {
             }
         };
         Ok(Self { tls: Some(Box::new(connection)), ..Self::from_tcp(socket)? })
+    }
+
+    /// Starts to load the TLS state, which the other connections have evicted from the CPU cache.
+    pub fn prefetch_tls_state(&self) {
+        self.tls.as_deref().inspect(|tls| prefetch_memory(*tls));
     }
 
     /// Returns the buffer to which the caller appends output.
@@ -204,11 +210,21 @@ fn get_received_data<T>(result: Result<(T, usize), Errno>) -> io::Result<Option<
     }
 }
 
+/// Has no input, but starts to load the buffer to which rustls will copy the next record.
+struct BufferPrefetcher;
+
+impl Read for BufferPrefetcher {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        prefetch_start(buffer, TYPICAL_REQUEST_BYTES);
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
 // Not inlined, so that plaintext reads do not probe the large stack frame.
 #[inline(never)]
 fn read_tls_input(socket: &TcpStream, tls: &mut rustls::Connection, input: &mut Vec<u8>) -> io::Result<()> {
-    // The system call hides the cache misses.
-    prefetch_memory(tls);
+    // The system call hides the cache misses. Any other error than `WouldBlock` recurs in `decrypt_input`.
+    let _ = tls.read_tls(&mut BufferPrefetcher);
     // rustls reads 4 KiB at a time, so it is given a buffer instead of the socket.
     let mut buffer = [MaybeUninit::<u8>::uninit(); MAX_TLS_READ_BYTES];
     let length = input.spare_capacity_mut().len().min(MAX_TLS_READ_BYTES);
