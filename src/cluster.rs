@@ -16,6 +16,7 @@ mod control;
 mod files;
 mod launcher;
 mod layout;
+mod pinning;
 mod process;
 
 use crate::config::{CpuList, Override, parse_name, parse_range};

@@ -6,6 +6,7 @@ use super::StartArgs;
 use super::control::{self, ControlRequest};
 use super::files::ClusterFiles;
 use super::layout::{Layout, LocalNode};
+use super::pinning::WorkerPinning;
 use super::process::{NodeProcess, POLL_INTERVAL};
 use crate::admin::build_add_region_command;
 use crate::config::ConfigSource;
@@ -26,7 +27,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 use tokio::net::UnixListener;
 use tokio::time::{Instant, sleep, timeout};
@@ -87,6 +88,9 @@ impl Launcher {
             println!("{region}: {}", self.build_region_uri(region));
         }
         self.update_description()?;
+        if let Some(pinning) = WorkerPinning::new() {
+            tokio::task::spawn_local(Self::pin_busy_workers(Rc::downgrade(self), pinning));
+        }
         let mut requests = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -98,6 +102,21 @@ impl Launcher {
                 }
             }
         }
+    }
+
+    async fn pin_busy_workers(launcher: Weak<Self>, mut pinning: WorkerPinning) {
+        while let Some(processes) = launcher.upgrade().map(|launcher| launcher.list_running_processes()) {
+            sleep(pinning.update_affinities(&processes)).await;
+        }
+    }
+
+    /// Returns the id and the role of each.
+    fn list_running_processes(&self) -> Vec<(u32, NodeRole)> {
+        let processes = self.processes.borrow();
+        let find_process = |node: &LocalNode| {
+            processes.get(&node.name).filter(|process| process.is_running()).map(|process| (process.pid, node.role))
+        };
+        self.layout.borrow().nodes.iter().filter_map(find_process).collect()
     }
 
     /// The nodes of a killed launcher exit shortly after it. After the timeout, the start reports what is still in use.
