@@ -8,7 +8,7 @@
 //!   than the last one reported. The caller replays its log from there.
 //! - A shard without any checkpoint does not exist after a crash.
 
-use crate::{ExportChunk, KeyspaceId, ReadError, Snapshot};
+use crate::{ExportChunk, KeyspaceId, ReadError, SegmentStore, Snapshot};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ pub trait ShardExport: Send + Sync {
 }
 
 /// Methods that name a shard panic if it does not exist, except those that create, remove or import one.
-pub trait Engine: Send {
+pub trait Engine: SegmentStore + Send {
     /// Returns each shard with its last durable checkpoint, in ascending order. A shard whose checkpoint is unreadable
     /// is listed with the default one, and a `Damaged` event is pending.
     fn list_shards(&self) -> Vec<(ShardId, Checkpoint)>;
@@ -140,6 +140,9 @@ pub trait Engine: Send {
 
     /// Returns the bytes that the shard occupies on disk, plus its unwritten changes.
     fn get_shard_size_bytes(&self, shard: ShardId) -> u64;
+
+    /// Returns the compressed size of the tables that the shard's last checkpoint refers to.
+    fn get_shard_live_bytes(&self, shard: ShardId) -> u64;
 
     /// Returns the applied state of the whole shard.
     fn export_shard(&mut self, shard: ShardId) -> Arc<dyn ShardExport>;

@@ -298,7 +298,7 @@ impl Database {
 
     fn cancel_move(&mut self, shard: &mut Shard<'_>, move_id: MoveId) -> Result<(), Blocked> {
         self.update_record(shard, |record| {
-            record.last_cancelled_move = record.last_cancelled_move.max(move_id);
+            record.cancel_moves(move_id);
             if record.last_attempt.is_some_and(|attempt| attempt.move_id == move_id) {
                 record.incoming = None;
             }
@@ -324,6 +324,7 @@ impl Database {
         let copy =
             self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
+            previous.discard_staged_events(shard);
             self.handle_copy_replaced(shard, previous);
         }
     }

@@ -1,6 +1,6 @@
 //! Dispatches a data shard's events to its active databases, and summarizes or evicts the idle ones.
 
-use crate::activity::{DiskUsageScan, KillRequest, list_operations, select_largest};
+use crate::activity::{DatabaseSampler, DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::feed::FeedServer;
 use crate::moves::TransferIntake;
 use crate::resources::WorkerResources;
@@ -19,7 +19,6 @@ use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{
     CallError, Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ProposalId, ShardService,
 };
-use hearthdb_protocol::transfer::TransferResponse;
 use hearthdb_storage::Engine;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -65,6 +64,7 @@ pub struct DataService {
     summaries: Summaries,
     intake: TransferIntake,
     disk_usage_scan: DiskUsageScan,
+    sampler: DatabaseSampler,
     kill_requests: Vec<KillRequest>,
     next_kill_pass_at: Instant,
     schema_reporter: SchemaReporter,
@@ -89,6 +89,7 @@ impl DataService {
             timers: BinaryHeap::new(),
             intake: TransferIntake::default(),
             disk_usage_scan: DiskUsageScan::default(),
+            sampler: DatabaseSampler::default(),
             kill_requests: Vec::new(),
             next_kill_pass_at: Instant::default(),
             schema_reporter: SchemaReporter::default(),
@@ -169,7 +170,7 @@ impl DataService {
     }
 
     fn store_queued_parts(&mut self, context: &mut dyn LeaderContext) {
-        while let Some((caller, request)) = self.intake.take_part(self.state.applied_proposal) {
+        while let Some((caller, request)) = self.intake.take_part(context, self.state.applied_proposal) {
             let (id, task) = (request.database, Task::new(TaskKind::Transfer(caller, request)));
             self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
             self.intake.record_proposal(self.state.last_proposal);
@@ -284,6 +285,9 @@ impl DataService {
             ActivityRequest::ListUsage { resource: Resource::Memory, max_count } => {
                 ActivityResponse::Usage(select_largest(databases.filter_map(Database::compute_memory_usage), max_count))
             }
+            ActivityRequest::SampleDatabases { duration } => {
+                return self.sampler.handle_request(context, caller, duration);
+            }
             ActivityRequest::ListUsage { resource: Resource::Disk, max_count } => {
                 return self.disk_usage_scan.handle_request(context, caller, max_count);
             }
@@ -352,12 +356,13 @@ impl ShardService for DataService {
 
     fn handle_request(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: Request) {
         let (id, kind) = match request {
-            Request::Data(request) => (request.database, TaskKind::Data(caller, request)),
+            Request::Data(request) => {
+                self.sampler.record_request(&request);
+                (request.database, TaskKind::Data(caller, request))
+            }
             Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
-            Request::Transfer(request) if request.is_bulk() => {
-                if !self.intake.add_part(caller, request) {
-                    context.send_response(caller, Response::Transfer(TransferResponse::Busy));
-                }
+            Request::Transfer(request) if request.is_bulk() && !request.part.is_heartbeat() => {
+                self.intake.add_part(context, caller, request);
                 return self.store_queued_parts(context);
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
@@ -429,8 +434,11 @@ impl ShardService for DataService {
     fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
         if let Some((id, continuation)) = self.state.jobs.remove(&job) {
             self.dispatch_event(context, id, |database, shard| database.handle_job(shard, continuation, output));
+            self.store_queued_parts(context);
         } else if self.disk_usage_scan.job == Some(job) {
             self.disk_usage_scan.handle_job(context, output);
+        } else if self.sampler.owns_job(job) {
+            self.sampler.handle_job(context, output);
         } else if self.schema_reporter.owns_job(job) {
             self.schema_reporter.handle_job(context, output);
         } else if self.feed.owns_job(job) {
@@ -465,12 +473,14 @@ impl ShardService for DataService {
             context.set_timer(self.next_maintenance_at);
         }
         self.schema_reporter.handle_timer(context);
+        self.sampler.handle_timer(context);
         self.feed.handle_timer(context, &mut self.state, &self.resources.0.limits);
         if self.resources.0.archive.get().is_some() {
             self.state.start_archiver(context, &self.resources.0);
         }
         self.call_archiver(context, Archiver::handle_timer);
         self.run_kill_pass(context);
+        self.store_queued_parts(context);
         self.resume_watchers(context);
     }
 
@@ -503,6 +513,7 @@ impl ShardService for DataService {
         callers.extend(state.archiver.into_iter().flat_map(|archiver| archiver.stop()));
         callers.extend(state.watchers.into_callers());
         callers.extend(disk_usage_scan.callers.into_keys());
+        callers.extend(self.sampler.into_callers());
         callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(feed.list_callers());
         callers.extend(intake.into_callers());

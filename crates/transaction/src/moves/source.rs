@@ -1,6 +1,8 @@
 //! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
 
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
+use super::full_replication::{FullReplication, ReplicationStatus};
+use super::queue::QueuePosition;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
@@ -25,17 +27,23 @@ const MAX_BACKOFF: Duration = Duration::from_secs(8);
 const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
 /// So is a move of which this many attempts could not catch up with the database's writes.
 const MAX_OUTPACED_ATTEMPT_COUNT: u32 = 3;
-/// For each target region.
-const MAX_WORKER_ATTEMPT_COUNT: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A queued move checks its position after this long for each move that it waits for.
+const QUEUE_POLL_STEP: Duration = Duration::from_millis(1);
 
 pub(crate) struct OutgoingMove {
     move_id: MoveId,
     source_epoch: u64,
     target: ShardId,
+    /// The target is in the same region.
+    is_rebalancing: bool,
+    /// Of the record that names the target of a rebalancing move.
+    record_replication: Option<FullReplication>,
     /// The catalog's unanswered request.
     caller: Option<Caller>,
     requested_at: Instant,
+    /// Present while the next attempt waits for other moves.
+    queue_position: Option<QueuePosition>,
     attempt: Option<Attempt>,
     /// Above every attempt that has failed or belongs to an earlier leader, and below every other.
     attempt_bound: AttemptId,
@@ -70,6 +78,9 @@ impl OutgoingMove {
 
     fn record_failure(&mut self, failure: &AttemptFailure, now: Instant) {
         let code = match failure {
+            AttemptFailure::InUse | AttemptFailure::LaggingReplica => Some(ErrorCode::ConflictingOperationInProgress),
+            // No client needs the move, and each further attempt may pause writes.
+            _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
             AttemptFailure::NoConvergence | AttemptFailure::FreezeTimeout => {
                 self.outpaced_attempt_count += 1;
@@ -84,6 +95,8 @@ impl OutgoingMove {
         };
         self.blocking_error = code.map(|code| Refusal { code: code.get_number(), message: failure.to_string() });
         self.last_failure = Some(failure.to_string());
+        self.deadline = now + self.backoff;
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
     }
 
     fn report_progress(&mut self, shard: &mut Shard<'_>) {
@@ -122,8 +135,11 @@ impl Database {
                 move_id,
                 source_epoch,
                 target,
+                is_rebalancing: target.region == shard.context.get_shard().region,
+                record_replication: None,
                 caller: None,
                 requested_at: shard.now,
+                queue_position: None,
                 attempt: None,
                 attempt_bound: allocate_attempt_id(shard, move_id),
                 deadline: shard.now,
@@ -194,19 +210,44 @@ impl Database {
         let attempt = match &mut outgoing.attempt {
             Some(attempt) => attempt,
             None if shard.now < outgoing.deadline => return,
-            None if shard.state.is_draining
-                || shard.resources.get_move_accounts(outgoing.target.region).attempts.get_total()
-                    >= MAX_WORKER_ATTEMPT_COUNT =>
-            {
-                outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL;
+            None if shard.state.is_draining => {
+                (outgoing.queue_position, outgoing.deadline) = (None, shard.now + QUEUE_POLL_INTERVAL);
                 return;
             }
             attempt @ None => {
+                if outgoing.is_rebalancing {
+                    let rebalancing_move = Some((outgoing.move_id, outgoing.target));
+                    if self.record.rebalancing_move != rebalancing_move {
+                        return self.propose_record(shard, DatabaseRecord { rebalancing_move, ..self.record.clone() });
+                    }
+                    match outgoing
+                        .record_replication
+                        .get_or_insert_with(|| FullReplication::new(shard))
+                        .get_status(shard)
+                    {
+                        ReplicationStatus::Complete => {}
+                        ReplicationStatus::Pending { poll_time } => return outgoing.deadline = poll_time,
+                        ReplicationStatus::TimedOut => {
+                            outgoing.queue_position = None;
+                            return outgoing.record_failure(&AttemptFailure::LaggingReplica, shard.now);
+                        }
+                    }
+                }
+                let accounts = shard.resources.get_move_accounts(outgoing.target.region);
+                let position = outgoing.queue_position.take().unwrap_or_else(|| accounts.copy_queue.add_move());
+                let earlier_count = position.count_blocking_copies(accounts.window.borrow().get_size_bytes());
+                if earlier_count > 0 {
+                    outgoing.deadline = shard.now + QUEUE_POLL_STEP * earlier_count as u32;
+                    outgoing.queue_position = Some(position);
+                    return;
+                }
                 let id = allocate_attempt_id(shard, outgoing.move_id);
-                attempt.insert(Attempt::start(shard, copy, id, outgoing.target))
+                copy.is_rebalancing = outgoing.is_rebalancing;
+                attempt.insert(Attempt::start(shard, copy, id, outgoing.target, position))
             }
         };
-        match attempt.advance(shard, copy) {
+        let is_in_use = copy.prevents_rebalancing(shard.now);
+        match if is_in_use { Err(AttemptFailure::InUse) } else { attempt.advance(shard, copy) } {
             Ok(AttemptStatus::Running { deadline }) => outgoing.deadline = deadline.unwrap_or(shard.now + POLL_TIMEOUT),
             Ok(AttemptStatus::Prepared) => {
                 let mut record = self.record.clone();
@@ -219,8 +260,6 @@ impl Database {
                 shard.resources.failed_move_attempts.increment(1);
                 outgoing.record_failure(&failure, shard.now);
                 outgoing.attempt_bound = allocate_attempt_id(shard, outgoing.move_id);
-                outgoing.deadline = shard.now + outgoing.backoff;
-                outgoing.backoff = (outgoing.backoff * 2).min(MAX_BACKOFF);
                 self.abandon_attempt(shard);
             }
         }

@@ -10,7 +10,7 @@ use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, Lifecyc
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::replication::QuorumOverride;
-use hearthdb_protocol::service::{CallError, Caller, ShardService, WritePressure};
+use hearthdb_protocol::service::{BulkBudget, CallError, Caller, ShardService, WritePressure};
 use hearthdb_protocol::transfer::TransferResponse;
 use hearthdb_transaction::{OverriddenDataService, WorkerResources};
 use std::time::Duration;
@@ -20,7 +20,7 @@ fn create_shards() -> (TestShard, TestShard) {
 }
 
 /// Loses the shard's unapplied proposals.
-fn override_quorum(shard: &mut TestShard) {
+pub(super) fn override_quorum(shard: &mut TestShard) {
     let surviving_term = shard.context.term;
     shard.context.term += 1000;
     shard.replace_leader();
@@ -28,18 +28,18 @@ fn override_quorum(shard: &mut TestShard) {
     shard.context.overrides.push(QuorumOverride { term: shard.context.term, surviving_term });
 }
 
-fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
+pub(super) fn build_location(shard: &TestShard, epoch: u64, last_ended_move: u64) -> DatabaseLocation {
     let (home, last_ended_move) = (Home { shard: shard.context.shard, epoch }, MoveId(last_ended_move));
-    DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None }
+    DatabaseLocation { home, running_move: None, last_ended_move, activating_source: None, has_unread_shard: false }
 }
 
-fn send_read(shard: &mut TestShard) -> Caller {
+pub(super) fn send_read(shard: &mut TestShard) -> Caller {
     let caller = shard.send_operation(build_read(&build_find(bson::doc! {"_id": 0})));
     shard.run_until_idle();
     caller
 }
 
-fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
+pub(super) fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
     shard.run_until_idle();
     let (call, request) = shard.context.calls.pop_front().expect("the shard calls the catalog");
     assert!(matches!(request, Request::Catalog(_)), "{request:?}");
@@ -47,7 +47,7 @@ fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>
 }
 
 /// Returns the response to a read that starts the check.
-fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
+pub(super) fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
     let read = send_read(shard);
     assert!(shard.get_response(read).is_none());
     answer_catalog_call(shard, location);
@@ -67,7 +67,7 @@ fn check_running_move(source: &mut TestShard, target: &mut TestShard) -> (DataRe
     (source.get_response(read).unwrap(), request)
 }
 
-fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> LifecycleResponse {
+pub(super) fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> LifecycleResponse {
     let caller = shard.send_lifecycle(operation);
     shard.run_until_idle();
     match &shard.context.responses[&caller].0 {
@@ -76,7 +76,7 @@ fn run_lifecycle(shard: &mut TestShard, operation: LifecycleOperation) -> Lifecy
     }
 }
 
-fn increment_count(shard: &mut TestShard) {
+pub(super) fn increment_count(shard: &mut TestShard) {
     assert_eq!(get_error_code(&Session::new(1).run_write(shard, &build_increment(0))), None);
 }
 
@@ -375,7 +375,7 @@ fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
     let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
     let steps = [(0, true), (0, false), (0, true), (1, false), (0, true), (1, true)];
     let responses = steps.map(|(serial_offset, has_room_for_moves)| {
-        target.context.has_room_for_moves = has_room_for_moves;
+        target.context.bulk_budget = if has_room_for_moves { BulkBudget::Available } else { BulkBudget::NoDiskSpace };
         let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
         request.attempt.serial += serial_offset;
         let caller = target.send_request(Request::Transfer(request));
@@ -385,24 +385,4 @@ fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
     });
     // A repeated part is `Stored` while its copy exists, and `Rejected` after the deletion.
     assert!(matches!(responses, [Stored, Busy, Stored, Busy, Rejected, Stored]), "{responses:?}");
-}
-
-#[test]
-fn refuse_parts_while_the_move_window_is_full() {
-    use TransferResponse::{Busy, Stored};
-    let (source, target) = &mut create_shards();
-    start_move(source, target, 1);
-    let mut requests = source.context.calls.iter().map(|(_, request)| request);
-    let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
-    target.context.remaining_move_window_bytes = 0;
-    let responses = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(serial_offset, released_bytes)| {
-        target.context.remaining_move_window_bytes += released_bytes;
-        let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
-        request.attempt.serial += serial_offset;
-        let caller = target.send_request(Request::Transfer(request));
-        target.run_until_idle();
-        let Response::Transfer(response) = target.context.responses[&caller].0.clone() else { unreachable!() };
-        response
-    });
-    assert!(matches!(responses, [Busy, Stored, Busy, Stored]), "{responses:?}");
 }
