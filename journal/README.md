@@ -152,7 +152,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
 - [One region on 3 to 24 separate stores](performance/scaling-out.md): which costs grow with the number of machines.
-- [Thread counts and pinning on nine cores](performance/thread-placement.md): why the default layout stays.
+- [Thread counts and pinning on nine cores](performance/thread-placement.md): why the default layout stays, and the launcher pins store workers.
+- [The cost of TLS](performance/tls.md): cache misses on the fronts, and little on the stores.
 - [One write per remote node](performance/relayed-messages.md): relaying between the workers of a node.
 - [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.

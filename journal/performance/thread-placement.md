@@ -38,11 +38,39 @@ the virtual CPUs waited 500 s in the run of `wide` and 117 s in that of `warm`. 
 | `warm` at 21,600/s | 13.9/31 | 14.7/30 | 13.1/26 |
 | The same with five front threads | 17.9/42 | 12.4/28 | 11.4/25 |
 
-All other threads ran on the remaining CPUs. Pinning lowered the p99 in every row, and mostly through the stores' workers. **It is not built.**
-Quiet hosts have shown no consistent gain, and a fixed assignment would harm clusters that share cores: it would have to be withdrawn when a
-pinned worker waits for its CPU, or when the other threads need more than the remaining ones.
+All other threads ran on the remaining CPUs. Pinning lowered the p99 in every row, and mostly through the stores' workers.
 
-## What showed no consistent effect
+A repetition on `wide`, with 52 s of waiting for the host, seemed to refute that. An unpinned store worker waited for a CPU only 1 to 2% of the
+time, and we took that for the most that placement could gain. The host's speed drifted far more than the effects: three steps at 22,500/s had a p99
+of 19, 46 and 160 ms. So a third run, on a quiet host (6 s), compared the variants within 26 blocks, in each of which each ran for 1 s in a random order.
+
+| Variant | Second run: saturated | At 19,900/s | At 22,500/s | Third run: saturated | Gain per block, with its standard error |
+| --- | --- | --- | --- | --- | --- |
+| Unpinned | 27,100 | 6.8/17 | 15.6/46 | 32,387 | |
+| A CPU for each store worker | 28,100 | 7.5/17 | 13.5/37 | 35,264 | 9.9 +- 2.6% |
+| For each front worker too | 27,600 | 7.0/16 | 12.6/34 | 34,694 | 8.4 +- 3.0% |
+| Store workers pinned, but the other threads on all CPUs | 27,900 | 7.5/18 | 13.8/53 | | |
+| Background threads in `SCHED_BATCH` | 27,300 | 7.8/17 | 13.1/35 | 34,077 | 6.7 +- 3.3% |
+| Background threads in `SCHED_IDLE` | 28,400 | 7.1/17 | 11.4/34 | 35,784 | 11.6 +- 2.6% |
+
+In the second run the class was drawn independently of the pinning, and the normal class gave 27,400, 7.1/17 and 15.6/49.
+
+**The launcher of a local cluster pins busy store workers.** The idle class gains as much, and would also serve separate nodes. But an unprivileged thread
+[cannot leave it](idle-class.md), so any other busy program would starve checkpoints, and with them all writes. An affinity can be withdrawn, which
+the launcher does when a pinned worker waits 10% of the time, the fronts' workers 15%, or the other threads two CPUs' worth. Those limits were chosen, not tuned.
+On a machine with three runnable threads per CPU it pinned nothing, and beside an idle cluster it used 0.03% of a CPU.
+
+The finished mechanism was switched on and off every 3 s, twelve times per load, on a somewhat disturbed host (30 s). It gained less than the third run had shown:
+
+| `wide` | Off | On |
+| --- | --- | --- |
+| Saturated | 28,405 | 29,357, or 3.6 +- 3.0% more |
+| At 19,900/s: median and worst p99 of a second | 20, 59 | 19, 41 |
+| At 22,700/s | 36, 99 | 30, 107 |
+
+All three workers were pinned in 103 of 108 samples, and none 250 ms after nine busy processes had started on the same CPUs. **The goal of 35,000/s within 25 ms is still missed by far.**
+
+## What showed no consistent effect in the first run
 
 | Switch | p99 on `wide`, off and on | On `warm` |
 | --- | --- | --- |
@@ -50,9 +78,3 @@ pinned worker waits for its CPU, or when the other threads need more than the re
 | Time slices of 100 us for log and read threads, and 500 us for workers | 79, 36 | 26, 32 |
 | Reno in place of BBR | 43, 48 | 28, 29 |
 | At least 120 us between a polling front's iterations | 43, 45 | 29, 28 |
-
-## TLS
-
-In the same session, TLS lowered the saturated rate of `hearthdb bench` on 5,000 databases by 17%, 26% and 30%, **above the goal of 20%**. In a front's
-profile, encryption itself took about 5%. About as much went to rustls's buffers, which belong to a connection and so have left the CPU cache. Its
-unbuffered interface would avoid those, and was not tried.

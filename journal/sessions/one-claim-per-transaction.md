@@ -90,3 +90,9 @@ Only the chosen ones were built.
   region. That is the listed known issue. Relaying the verification through the home region would cover this seed, but not a region that is
   split between its two fronts; only refusing every commit of such a front would, and that ends its service for other regions' databases.
   So it stays open. Fronts now count these commits, and the simulator accepts a split commit only while the counter of the transaction's own front rises.
+
+## Claiming at a quorum first
+
+A claim could go to two voters, and to the third only after a delay. That was not built. The registry takes 1.4% of a store worker's time in a
+profile, so it would save about 0.5%. It would also cost availability: a `Verify` needs a majority that has the claim, so the loss of
+either voter would fail every transaction that outlives its lease. Sending the claim to the third voter later would save only the reply.

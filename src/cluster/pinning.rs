@@ -282,6 +282,30 @@ mod tests {
     }
 
     #[test]
+    fn assign_distinct_cpus_starting_with_the_one_of_the_worker() {
+        let run_worker = || {
+            let (id, mut affinity) = (rustix::thread::gettid().as_raw_nonzero().get(), CpuSet::new());
+            let cpu = rustix::thread::sched_getcpu();
+            affinity.set(cpu);
+            sched_setaffinity(None, &affinity).unwrap();
+            let kinds = [NodeRole::Store, NodeRole::Catalog].map(|role| read_thread_times(id, role).unwrap().kind);
+            assert_eq!(kinds, [ThreadKind::StoreWorker, ThreadKind::Other]);
+
+            let mut pinning = WorkerPinning::new().unwrap();
+            let [second_cpu, third_cpu] = if cpu < 2 { [2, 3] } else { [0, 1] };
+            pinning.cpus.set(second_cpu);
+            pinning.cpus.set(third_cpu);
+            pinning.policy.pinned_ids = vec![id, i32::MAX];
+            let shared_cpus = pinning.assign_cpus();
+            assert_eq!(pinning.pinned_cpus, BTreeMap::from([(id, cpu), (i32::MAX, second_cpu)]));
+            assert!(shared_cpus.count() == 1 && shared_cpus.is_set(third_cpu));
+            pinning.policy.pinned_ids.clear();
+            assert!(pinning.assign_cpus() == pinning.cpus);
+        };
+        std::thread::Builder::new().name("worker-0".to_owned()).spawn(run_worker).unwrap().join().unwrap();
+    }
+
+    #[test]
     fn retry_rarely_if_only_pinned_workers_wait() {
         let (mut policy, start_time) = (PinningPolicy::default(), Instant::now());
         let is_pinned_after = |second: &u64| {
