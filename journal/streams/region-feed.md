@@ -68,8 +68,10 @@ suggested +40%. So two clusters ran at the same time on the same two cores, whic
 | No feed, against one consumer of all events | 285, 297, 281, 289 us | 291, 317, 310, 302 us |
 | The previous commit, against an unused feed | 274, 242, 261, 251 us | 289, 244, 284, 246 us |
 
-The consumer costs 6% on average. The second row's 3% is within its noise, so it neither shows nor excludes the goal of 2%. An unused feed
-adds only tests of flags.
+The consumer costs 6% on average. The second row's 3% is within its noise, so we counted instructions instead: with Callgrind, inside the
+leader's handlers, for a transaction of a `find`, an `update` and an `insert` (`quick` profile, the difference between 3,000 and 1,000 transactions).
+It takes 63,233 with an unused feed, and 62,505 with the feed's calls and its fields of the write set deleted. That is 1.2%, of a part that excludes the
+front, the network, replication and the application of the log.
 
 ## What failed
 
