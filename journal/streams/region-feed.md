@@ -37,6 +37,7 @@ the existing check of positions report the gap. A token has a hash of the roles:
 Refusing a 65th pattern would let one user block all others, so similar patterns are merged instead.
 
 Feed reads have no database, so admission control could not count them. A front paces them per user, and a store queues and schedules them per user.
+With 48 shards, 250 idle feeds of one user raised the servers' CPU time from 0.06 to 0.48 cores without the pacing, and to 0.14 with it (one run each).
 
 The erasure of a drop or a move still needs a quorum 60 to 120 s later, and the name stays in the notices. Erasing at once would take the last
 events from a consumer that lags by one poll. Erasing without a commit needs a keyspace per database, which is the second option above. A

@@ -241,12 +241,15 @@ def test_deliver_each_commit_across_a_crash_and_new_shards() -> None:
     with run_cluster(["us-east"]) as cluster:
         database = cluster.create_database()
         client = cluster.connect_client(front_index=0)
+        # The new shards must inherit this user's pattern.
+        client.admin.command("createUser", "reader", pwd="password", roles=[{"role": "read", "db": "user_*"}])
+        reader = cluster.connect_client(front_index=0, username="reader", password="password")
         database.counters.insert_one({"_id": 1, "count": 0})
         with database.client.start_session() as session, session.start_transaction():
             database.counters.update_one({}, {"$inc": {"count": 1}}, session=session)
-            feed = Feed(client)
+            feed = Feed(reader)
         with pytest.raises(OperationFailure, match="did not record its changes"):
-            client.watch(start_at_operation_time=Timestamp(1, 1))
+            reader.watch(start_at_operation_time=Timestamp(1, 1))
 
         def list_shards() -> set[str]:
             return {shard["id"] for shard in client.admin.command("describeRegion", "us-east")["shards"]}
