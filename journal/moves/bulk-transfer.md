@@ -105,3 +105,10 @@ for the window in order.
 
 `move_window`, the limit of 256 attempts and the immediate `Busy` are gone. The disk margin, the outage pacer and the write pressure
 remain, because commits or restores need them too, but a move now sees them only through one budget.
+
+## A log without its files
+
+A discarded replica's files and the log's record of that become durable independently. We reasoned that a crash between them
+was harmless: the replay reaches a missing segment, and the replica is damaged and rebuilt. The simulator then found that sequence
+after a failed sync. Until that entry, the replica counts toward quorums for data that it lacks, which the design rules out. So a
+replica that has no checkpoint, and whose log names a segment, now starts empty. Ordering the two writes would not have covered a damaged manifest.
