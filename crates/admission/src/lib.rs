@@ -184,6 +184,14 @@ impl<T> AdmissionControl<T> {
         self.is_congested
     }
 
+    pub fn is_limiting_sequential_databases(&self) -> bool {
+        self.limiters.as_ref().is_some_and(|limiters| limiters.sequential.has_waiters())
+    }
+
+    pub fn is_database_concurrent(&self, now: Instant, database: DatabaseId) -> bool {
+        self.concurrent_until.get(&database).is_some_and(|until| now < *until)
+    }
+
     fn list_queues(&self) -> impl Iterator<Item = &FairQueue<T>> {
         self.limiters.iter().flat_map(|limiters| [&limiters.sequential.queue, &limiters.concurrent.queue])
     }
@@ -207,7 +215,7 @@ impl<T> AdmissionControl<T> {
         if in_progress_count + waiting_count >= CONCURRENT_REQUEST_COUNT {
             self.concurrent_until.insert(database, now + HISTORY_DURATION);
         }
-        let is_concurrent = self.concurrent_until.get(&database).is_some_and(|until| now < *until);
+        let is_concurrent = self.is_database_concurrent(now, database);
         let decision = match &mut self.limiters {
             None => Decision::Admitted(request),
             Some(limiters) => {

@@ -6,6 +6,7 @@ use crate::write_inquiry::{Numbering, WriteAttempt};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Where a database lives. A home is revealed only after the previous one has durably given the database up, so a
 /// request that names a home also proves the move to it. A front therefore never takes a home from a client.
@@ -56,6 +57,8 @@ pub struct Statement {
     pub copy_token: u64,
     /// Set for a write with a `txnNumber` from the driver.
     pub retry_identity: Option<RetryIdentity>,
+    /// How long new work has waited for its shard's leader. A new leader starts the oldest first.
+    pub wait_ms: u16,
 }
 
 /// Matches a retryable write to the outcome record of an earlier attempt.
@@ -84,6 +87,7 @@ impl Statement {
             uses_staged_name: false,
             copy_token: 0,
             retry_identity: None,
+            wait_ms: 0,
         }
     }
 }
@@ -172,6 +176,13 @@ impl DataOperation {
         match self {
             Self::Read { schema, .. } | Self::Write { schema, .. } | Self::Begin { schema, .. } => Some(schema),
             _ => None,
+        }
+    }
+
+    /// Adds `duration` to the `Statement::wait_ms` of new work.
+    pub fn add_wait(&mut self, duration: Duration) {
+        if let Self::Read { statement, .. } | Self::Write { statement, .. } | Self::Begin { statement, .. } = self {
+            statement.wait_ms = statement.wait_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u16::MAX));
         }
     }
 

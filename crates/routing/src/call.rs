@@ -113,6 +113,11 @@ impl<T> Call<T> {
     }
 
     pub fn send_request(&mut self, context: &mut dyn Context, route: &Route, node: NodeId, now: Instant) {
+        if now > self.last_send_time
+            && let Message::Request { request: Request::Data(request), .. } = &mut self.message
+        {
+            request.operation.add_wait(now - self.last_send_time);
+        }
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
         self.silent_holder.take_if(|(holder, _)| *holder == node);

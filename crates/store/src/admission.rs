@@ -8,12 +8,15 @@
 //! - A request that has waited for `MAX_UNCONFIRMED_WAIT` does not run. Its front gets `DataResponse::Admitted` instead, and
 //!   checks the credential and the client again before it resends the request.
 
+mod backlog;
+
 use crate::settings::StoreSettings;
+use backlog::{BATCH_SIZE, Backlog};
 use hearthdb_admission::{
     AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RefusalCause, RequestCounts,
 };
 use hearthdb_base::{DatabaseId, Instant, ShardId};
-use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse};
+use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, SessionKey};
 use hearthdb_protocol::service::Caller;
 use metrics::{Counter, Gauge, counter, gauge};
 use rustc_hash::FxHashMap;
@@ -27,6 +30,8 @@ const MAX_QUEUED_COMMAND_BYTES: usize = 64 << 10;
 const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(500);
 /// How long the resend after `DataResponse::Admitted` is awaited.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The backlog advances by this many requests per iteration even if no front resends its granted requests.
+const MIN_BATCH_SIZE: usize = 4;
 const QUEUE_BUDGET_DIVISOR: usize = 16;
 const MIN_QUEUE_LIMIT_BYTES: usize = 8 << 20;
 
@@ -65,6 +70,7 @@ impl Verdict {
 
 pub(crate) struct StoreAdmission {
     control: AdmissionControl<ClientRequest>,
+    backlog: Backlog,
     /// With their arrival times. Lacks the callers of cancelled requests that `control` still holds.
     waiting_callers: FxHashMap<Caller, Instant>,
     /// The statements that were answered with `DataResponse::Admitted`, and when.
@@ -93,6 +99,7 @@ impl StoreAdmission {
     fn with_budget(settings: AdmissionSettings, budget_bytes: usize) -> Self {
         Self {
             control: AdmissionControl::new(settings, MAX_DATABASE_QUEUE_LENGTH),
+            backlog: Backlog::default(),
             waiting_callers: FxHashMap::default(),
             grants: FxHashMap::default(),
             waiting_bytes: 0,
@@ -109,13 +116,22 @@ impl StoreAdmission {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.control.is_congested()
+        self.control.is_congested() || self.backlog.get_request_count() > 0
     }
 
     /// Returns when `poll_verdicts` must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let needs_control = !self.control.is_idle() || self.published_waiter_count > 0 || !self.grants.is_empty();
+        if self.backlog.get_request_count() > 0 {
+            return Some(Instant::default());
+        }
+        let is_idle = self.control.is_idle() && self.backlog.is_idle() && self.grants.is_empty();
+        let needs_control = !is_idle || self.published_waiter_count > 0;
         self.control.get_deadline().or(needs_control.then_some(self.next_control_time))
+    }
+
+    /// Called for a request of a transaction that an earlier leader has begun. Its retry does not wait.
+    pub fn record_interruption(&mut self, now: Instant, session: SessionKey) {
+        self.backlog.record_interruption(now, session);
     }
 
     /// `in_progress_count` is the result of `ShardService::count_work_before_admission`.
@@ -129,7 +145,8 @@ impl StoreAdmission {
         let Some(in_progress_count) = in_progress_count.filter(|_| size_bytes <= MAX_QUEUED_COMMAND_BYTES) else {
             return self.start_request(client);
         };
-        if !self.grants.is_empty() && self.grants.remove(&client.get_statement_key()).is_some() {
+        let is_granted = !self.grants.is_empty() && self.grants.remove(&client.get_statement_key()).is_some();
+        if is_granted || self.backlog.take_interruption(&client) {
             return self.start_request(client);
         }
         // Half of the memory is kept for databases that have nothing waiting.
@@ -141,7 +158,13 @@ impl StoreAdmission {
         }
         // A read that finishes at once is in progress until its iteration ends.
         let in_progress_count = in_progress_count.max(self.current_requests.get_count(database));
-        match self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client) {
+        let decision = if self.belongs_to_backlog(now, &client, in_progress_count) {
+            self.backlog.push_request(now, client);
+            Decision::Queued
+        } else {
+            self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client)
+        };
+        match decision {
             Decision::Admitted(client) => self.start_request(client),
             Decision::Refused(_, cause) => self.refuse_request(caller, cause),
             Decision::Queued => {
@@ -152,13 +175,28 @@ impl StoreAdmission {
         }
     }
 
+    /// An overload that `control` already handles stays with it, and so does the fairness to concurrent databases.
+    fn belongs_to_backlog(&self, now: Instant, client: &ClientRequest, in_progress_count: usize) -> bool {
+        let is_delayed = Backlog::is_delayed(client);
+        (is_delayed || self.backlog.is_ordering(now))
+            && !self.control.is_limiting_sequential_databases()
+            && !self.control.is_database_concurrent(now, client.request.database)
+            && (is_delayed || in_progress_count == 0)
+    }
+
     /// Called once at the end of each iteration. Returns the verdicts of the requests whose wait has ended.
     pub fn poll_verdicts(&mut self, now: Instant, queue_delay: Duration) -> Vec<Verdict> {
         let [newer, older] = self.previous_counts;
         let queue_delay = self.has_previous_requests.then_some(queue_delay);
-        let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count: newer.1.max(older.1) };
+        // While the backlog paces the sequential databases, a rate limit would only leave the thread idle afterwards.
+        let database_count = if self.backlog.is_ordering(now) { 0 } else { newer.1.max(older.1) };
+        let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count };
+        let mut clients = self.control.poll_admitted(now, load);
+        // A granted request runs when it returns.
+        let batch_size = BATCH_SIZE.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
+        clients.extend(std::iter::from_fn(|| self.backlog.pop_request()).take(batch_size));
         let mut verdicts = Vec::new();
-        for client in self.control.poll_admitted(now, load) {
+        for client in clients {
             match self.end_wait(&client) {
                 Some(arrival_time) if now - arrival_time < MAX_UNCONFIRMED_WAIT => {
                     verdicts.push(self.start_request(client))
@@ -178,7 +216,8 @@ impl StoreAdmission {
                     .extend(self.end_wait(&client).map(|_| self.refuse_request(client.caller, RefusalCause::Database)));
             }
             self.grants.retain(|_, time| now - *time < GRANT_TIMEOUT);
-            let waiter_count = self.control.get_waiting_count();
+            self.backlog.remove_expired_interruptions(now);
+            let waiter_count = self.control.get_waiting_count() + self.backlog.get_request_count();
             let previous_count = std::mem::replace(&mut self.published_waiter_count, waiter_count);
             self.waiters.increment(waiter_count as f64 - previous_count as f64);
         }
@@ -193,7 +232,8 @@ impl StoreAdmission {
 
     /// Discards the waiting requests for `shard`, and returns their callers.
     pub fn remove_shard(&mut self, shard: ShardId) -> Vec<Caller> {
-        let clients = self.control.remove_matching(|client| client.shard == shard);
+        let mut clients = self.control.remove_matching(|client| client.shard == shard);
+        clients.extend(self.backlog.remove_matching(|client| client.shard == shard));
         clients.into_iter().filter(|client| self.end_wait(client).is_some()).map(|client| client.caller).collect()
     }
 

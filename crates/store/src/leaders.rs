@@ -7,6 +7,7 @@ use crate::settings::StoreSettings;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_catalog::{CatalogService, DirectoryService};
 use hearthdb_placement::PlacementService;
+use hearthdb_protocol::data::DataOperation;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{Message, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, MAX_PREFETCHED_REQUEST_COUNT, PrefetchStep, ShardService};
@@ -192,8 +193,15 @@ impl Leaders {
         self.prefetch_requests(host, batch.iter());
         let now = context.get_time();
         for client in batch.drain(..) {
-            let service = self.get_service(client.shard);
-            let count = service.and_then(|service| service.count_work_before_admission(client.caller, &client.request));
+            let count = self.leaders.get(&client.shard).and_then(|Leader { service, state, .. }| {
+                if let DataOperation::Continue { id, handle, .. } | DataOperation::Commit { id, handle, .. } =
+                    &client.request.operation
+                    && handle.term < state.id.term
+                {
+                    self.admission.record_interruption(now, id.session);
+                }
+                service.count_work_before_admission(client.caller, &client.request)
+            });
             let verdict = self.admission.submit_request(now, client, count);
             self.apply_verdict(context, host, verdict);
         }
@@ -235,8 +243,14 @@ impl Leaders {
 
     pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
         for (shard, caller, request) in std::mem::take(&mut self.held_requests) {
-            self.handle_request(context, host, shard, caller, request);
+            match request {
+                Request::Data(request) if self.leaders.contains_key(&shard) => {
+                    self.batch_request(context, host, ClientRequest { shard, caller, request })
+                }
+                request => self.handle_request(context, host, shard, caller, request),
+            }
         }
+        self.handle_request_batch(context, host);
     }
 
     /// Tells the shard's service which of its proposals the replica has applied.

@@ -391,7 +391,15 @@ impl FrontWorker {
                 self.record_copy_token(route.database, copy_token);
                 self.send_operation(context, operation, route);
             }
-            DataResponse::StaleTerm | DataResponse::RepeatedWrite { .. } | DataResponse::Admitted => {
+            DataResponse::StaleTerm => {
+                // The write keeps its position in the new leader's backlog.
+                if let DataOperation::Write { statement, term: 1.., .. } = &mut operation.action {
+                    statement.wait_ms = 0;
+                    operation.action.add_wait(self.now - operation.request.arrival_time);
+                }
+                self.send_operation(context, operation, route)
+            }
+            DataResponse::RepeatedWrite { .. } | DataResponse::Admitted => {
                 self.send_operation(context, operation, route)
             }
             DataResponse::Overloaded => self.shed_operation(context, operation),
