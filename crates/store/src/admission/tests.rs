@@ -4,7 +4,7 @@ use super::*;
 use bytes::Bytes;
 use hearthdb_base::{Address, DatabaseId, NodeId, RegionId};
 use hearthdb_protocol::catalog::UserId;
-use hearthdb_protocol::data::Statement;
+use hearthdb_protocol::data::{Statement, TransactionId};
 use hearthdb_protocol::message::CallId;
 
 const REQUEST_COST_US: u64 = 40;
@@ -195,4 +195,68 @@ fn bound_the_queue_memory_and_keep_half_for_databases_without_a_waiting_request(
     assert!(matches!(result, (Some(DataResponse::Overloaded), 50)), "{result:?}");
     let result = fill_queue(1);
     assert!(matches!(result, (Some(DataResponse::WorkerOverloaded), 100)), "{result:?}");
+}
+
+fn build_delayed_read(serial: u64, wait_ms: u64) -> ClientRequest {
+    let mut client = build_read(serial, 100);
+    client.request.operation.add_wait(Duration::from_millis(wait_ms));
+    client
+}
+
+impl Model {
+    /// Returns a model with `request_count` delayed requests. A higher serial has waited longer.
+    fn start_failover(request_count: u64) -> Self {
+        let mut model = Self { now_us: 100_000_000, last_serial: request_count, ..Self::new() };
+        for serial in 1..=request_count {
+            assert!(matches!(model.submit_request(build_delayed_read(serial, 50 + serial), Some(0)), Verdict::Wait));
+        }
+        model
+    }
+}
+
+#[test]
+fn start_the_backlog_of_a_failover_in_batches_and_oldest_first() {
+    let mut model = Model::start_failover(2000);
+    assert!(
+        model.admission.is_congested() && model.admission.get_deadline() <= Some(Instant::from_micros(model.now_us))
+    );
+    assert_eq!(model.run_load(0, 1).run_serials.len(), BATCH_SIZE);
+    let Report { run_serials, refusal_count, .. } = model.run_load(70, 1000);
+    let (delayed_serials, later_serials) = run_serials.split_at(2000 - BATCH_SIZE);
+    assert!(delayed_serials.iter().copied().eq((1..=2000 - BATCH_SIZE as u64).rev()));
+    assert!(later_serials.is_sorted() && refusal_count == 0);
+    assert_eq!(model.run_load(70, 100).queued_at_us, None);
+    model.run_load(0, 3000);
+    assert_eq!((model.admission.get_deadline(), model.admission.waiting_bytes), (None, 0));
+}
+
+#[test]
+fn refuse_an_overload_that_follows_a_failover() {
+    let mut model = Model::start_failover(2000);
+    model.run_load(200, 12_000);
+    let Report { run_serials, refusal_count, .. } = model.run_load(200, 1000);
+    assert!(run_serials.len() as u64 >= CAPACITY * 9 / 10 && refusal_count > 0, "refusal_count={refusal_count}");
+    assert_eq!(model.admission.backlog.get_request_count(), 0);
+}
+
+#[test]
+fn start_the_retry_of_an_interrupted_transaction_before_the_backlog() {
+    let mut model = Model::start_failover(100);
+    let session = SessionKey([1; 16]);
+    model.admission.record_interruption(Instant::from_micros(model.now_us), session);
+    let mut submit_begin = |serial| {
+        let mut client = build_read(serial, 100);
+        let statement = client.request.operation.get_statement().expect("a read has a statement").clone();
+        let id = TransactionId { session, number: serial };
+        client.request.operation = DataOperation::Begin { id, statement, schema: Default::default() };
+        model.submit_request(client, Some(0))
+    };
+    assert!(matches!((submit_begin(1000), submit_begin(1001)), (Verdict::Run(_), Verdict::Wait)));
+}
+
+#[test]
+fn return_the_backlog_of_a_shard_that_is_no_longer_led() {
+    let mut model = Model::start_failover(2 * SHARD_COUNT);
+    assert_eq!(model.admission.remove_shard(build_read(5, 0).shard).len(), 2);
+    assert_eq!(model.run_load(0, 100).run_serials.len() as u64, 2 * SHARD_COUNT - 2);
 }
