@@ -13,7 +13,7 @@ use crate::task::{Blocked, Progress, Reservation, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::data::{DataResponse, Statement, TransactionId, TransactionState};
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use hearthdb_query::{Maintenance, StatementOutput, get_command_properties};
 use std::time::Duration;
 
@@ -92,7 +92,7 @@ impl ServingCopy {
         if statement.uses_staged_name
             && properties.stores_documents
             && progress.finished.is_none()
-            && !shard.context.has_room_for_moves()
+            && shard.context.get_bulk_budget() == BulkBudget::NoDiskSpace
         {
             shard.resources.rejected_writes.borrow_mut().add_write(id);
         }
@@ -109,7 +109,7 @@ impl ServingCopy {
             is_retryable_write: has_driver_id,
             reply_session: Some(id.session),
             schema: self.build_expiry_context(shard),
-            ..build_program(shard, ProgramKind::Command, &statement.command, statement.cursor_id)
+            ..build_program(shard, &self.executor, ProgramKind::Command, &statement.command, statement.cursor_id)
         };
         let (mut output, mut writes) = self.run_on_newest_state(shard, view, &program, progress)?;
         // A command gets a record even if it wrote nothing, so that a delayed duplicate cannot write later. A full disk
