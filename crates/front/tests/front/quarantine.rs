@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use bson::doc;
-use hearthdb_protocol::data::{DataResponse, Home, TransactionHandle, TransactionState};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::Response;
 
 #[test]
@@ -12,7 +12,10 @@ fn resend_ordinary_write_at_every_separate_failover() {
         front.send_command(connection, build_insert());
         let first_delivery = format!("{:?}", front.store_calls[0].operation);
         front.replace_leader();
-        assert_eq!(format!("{:?}", front.answer_call(build_closed()).operation), first_delivery);
+        let mut resend = front.answer_call(build_closed()).operation;
+        let DataOperation::Write { statement, .. } = &mut resend else { panic!("resend={resend:?} is no write") };
+        assert!(std::mem::take(&mut statement.wait_ms) > 0, "the resend does not report its wait for the leader");
+        assert_eq!(format!("{resend:?}"), first_delivery);
         assert_success(&front.poll_reply(connection).unwrap());
     }
 }
