@@ -88,10 +88,30 @@ the burst, their share of that cluster's saturation, and the most requests that 
 
 A sole store on a whole core reached 87% and 97% at 8 ms, but no request waited, so those runs did not overload it.
 
+### The delay in CPU time
+
+An iteration above 2.5 ms now counts with its CPU time, which the loop already read. On a busy machine, with 32 fronts and three stores on one
+core, that raised the mean goodput of three bursts from 5,552 to 7,253/s; without admission control it was 8,367/s. On an idle machine, each
+cell is one cluster's saturation and then its goodput under two to four times that load, in thousands per second. Several clusters ran at
+once on separate cores, with 6,000 or 12,000 databases of 16 KB.
+
+| Layout | 8 ms | 16 ms | No admission control |
+| --- | --- | --- | --- |
+| 9 cores, default | 37.8, 38.5; 41.0, 39.2 | 38.1, 36.3 | 39.0, 34.6 |
+| 9 cores, 192 shards | 41.0, 33.4; 36.0, 33.0 | 38.0, 31.6 | 31.8, 31.0 |
+| 9 cores, 32 fronts | 19.6, 25.0 | | 19.9, 26.1 |
+| Stores on one core, 192 shards | 9.4, 7.6; 11.8, 9.2 | 8.5, 7.1; 10.2, 9.8 | 8.7, 7.9; 10.4, 10.6 |
+| Stores on one core, 32 fronts | 9.0, 9.8; 10.0, 9.0 | 9.1, 9.1; 10.4, 10.2 | 8.2, 8.4; 10.5, 9.8 |
+
+The `overload` scenario on 9 cores gave 96% with 192 shards and 114% with 32 fronts. In one run of `append`, the bystanders' p99 was 19 ms
+beside 5,632 appends/s, and no second exceeded 28 ms. That build also avoids [page faults](../storage/page-faults.md) on the store's thread,
+which may have caused the earlier spikes; we did not separate the two changes.
+
 ## Decision
 
-Restored at 8 ms, because it limits the load in layouts in which the fronts' limiters did not act. **A goodput of 90% is shown only for the default
-layout.** A store with a third of a core misses it at the default target. 192 shards and 32 fronts remain to be measured on dedicated cores.
+Restored at 8 ms of CPU time, because it limits the load in layouts in which the fronts' limiters did not act. A target of 16 ms is no better.
+**With 192 shards, three of five runs miss a goodput of 90%,** at 78 to 81%. Two of them had the stores on one core, where goodput is also 9% below that without
+admission control.
 
 | Finding of the first review | Resolution |
 | --- | --- |

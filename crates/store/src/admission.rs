@@ -1,6 +1,7 @@
 //! Protects a store worker's event loop with `AdmissionControl`, for all fronts and shards together.
 //!
 //! Background work gives way first, through `is_congested`. New work then waits here, and is refused last.
+//! The work that has waited for a new leader waits in `Backlog` instead, which needs no rate limit.
 //!
 //! # Invariants
 //! - No service has seen a waiting request, so waiting is like a delay in the network.
