@@ -149,6 +149,10 @@ impl ImageShard {
         result
     }
 
+    pub fn get_live_bytes(&self) -> u64 {
+        self.segments.values().map(|(_, usage)| usage.live_bytes).sum()
+    }
+
     pub fn contains_segment(&self, number: u64) -> bool {
         self.segments.contains_key(&number)
     }

@@ -18,14 +18,16 @@
 //! - Otherwise only the source knows that a copy will never serve. The catalog relays that, in case their link has failed.
 
 mod attempt;
+mod full_replication;
 mod intake;
 mod link_check;
 mod queue;
 mod source;
 mod target;
 
-pub(crate) use attempt::create_transfer_window;
+pub(crate) use attempt::{compute_next_epoch, create_transfer_window};
 use bytes::Bytes;
+pub(crate) use full_replication::FullReplication;
 use hearthdb_protocol::transfer::TransferPart;
 pub(crate) use intake::TransferIntake;
 pub(crate) use queue::MoveQueue;
