@@ -68,6 +68,9 @@ The finished mechanism was switched on and off every 3 s, twelve times per load,
 | At 19,900/s: median and worst p99 of a second | 20, 59 | 19, 41 |
 | At 22,700/s | 36, 99 | 30, 107 |
 
+Fronts stay unpinned. In another run at 25,700/s on a quiet host, pinning all workers doubled the share of transactions above 25 ms, and a sync took 2.3 ms in place of 0.9.
+A layout in which store workers take most of the CPUs may behave alike, and was not measured.
+
 All three workers were pinned in 103 of 108 samples, and none 250 ms after nine busy processes had started on the same CPUs. **The goal of 35,000/s within 25 ms is still missed by far.**
 
 ## What showed no consistent effect in the first run
