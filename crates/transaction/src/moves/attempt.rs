@@ -1,6 +1,8 @@
 //! One attempt of the source to bring the target's copy to the prepared state.
 
 use super::extend_checksum;
+use super::link_check::{LinkCheck, start_probe};
+use super::queue::QueuePosition;
 use crate::resources::{Charge, MoveAccounts};
 use crate::serving::ServingCopy;
 use crate::shard::{JobContinuation, Shard};
@@ -8,7 +10,6 @@ use bytes::Bytes;
 use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::CallError;
 use hearthdb_protocol::transfer::{AttemptId, TransferPart, TransferRequest, TransferResponse, TransferSeal};
@@ -22,16 +23,23 @@ const FREEZE_TIMEOUT: Duration = Duration::from_secs(1);
 const PART_TIMEOUT: Duration = Duration::from_secs(20);
 /// A quarter of the target's `ABANDON_TIMEOUT`.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-const BUSY_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The delay after `Busy` is the part's age within these bounds, so it doubles.
+const MIN_BUSY_DELAY: Duration = Duration::from_millis(50);
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// How often an attempt checks whether the transactions that have written have ended.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often an attempt checks whether the worker has bandwidth for it.
-const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const BANDWIDTH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Also the most that remains to be sent when writes freeze, unless they outpace the copy.
 const PART_BYTES: usize = 256 << 10;
-const MAX_PARTS_IN_FLIGHT: usize = 16;
+/// Per attempt. The target stores one segment while the next one arrives.
+const MAX_PARTS_IN_FLIGHT: usize = 32;
+/// One round of changes has at most this many parts.
+const MAX_CHANGE_PART_COUNT: usize = 24;
+/// A window below `PART_BYTES` also limits the size of a chunk, so that a slow link's queue stays short.
+const MIN_WINDOW_BYTES: usize = 32 << 10;
 /// Limits the rate of all moves from one worker to one region to this much per round trip.
-const MAX_WORKER_BYTES_IN_FLIGHT: usize = 6 << 20;
+const MAX_WORKER_BYTES_IN_FLIGHT: usize = 32 << 20;
 /// Fewer bytes are in flight if parts wait for longer than this, so that a slow link does not cause `PART_TIMEOUT`.
 const MAX_PART_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 /// After this long on changes alone, writes freeze with up to `MAX_SEAL_BYTES` left to send, unless that shrinks.
@@ -45,7 +53,7 @@ const MIN_PROGRESS_BYTES: usize = 1 << 20;
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 
 pub(crate) fn create_transfer_window() -> AdaptiveWindow {
-    AdaptiveWindow::new(PART_BYTES, PART_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
+    AdaptiveWindow::new(PART_BYTES, MIN_WINDOW_BYTES..=MAX_WORKER_BYTES_IN_FLIGHT, MAX_PART_QUEUE_DELAY)
 }
 
 pub(super) type ExportResult = Result<ExportChunk, ReadError>;
@@ -57,6 +65,7 @@ pub(super) enum AttemptFailure {
     TargetUnreachable,
     NoConvergence,
     FreezeTimeout,
+    InUse,
 }
 
 impl fmt::Display for AttemptFailure {
@@ -66,6 +75,7 @@ impl fmt::Display for AttemptFailure {
             Self::TargetBusy => formatter.write_str("the target is overloaded or its disk is full"),
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
+            Self::InUse => formatter.write_str("a transaction or a cursor is open"),
             Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),
             Self::FreezeTimeout => write!(formatter, "the target did not prepare its copy within {FREEZE_TIMEOUT:?}"),
         }
@@ -78,6 +88,9 @@ enum Phase {
         snapshot: Arc<dyn Snapshot>,
         position: Option<Bytes>,
         reservation: Option<Charge>,
+        /// Present while the next chunk waits for the window.
+        window_position: Option<QueuePosition>,
+        _queue_position: QueuePosition,
     },
     Changes {
         started_at: Instant,
@@ -122,6 +135,7 @@ pub(super) struct Attempt {
     next_heartbeat_at: Instant,
     checksum: u32,
     failure: Option<AttemptFailure>,
+    link_check: LinkCheck,
     accounts: MoveAccounts,
     _count: Charge,
 }
@@ -133,22 +147,33 @@ fn compute_next_epoch(shard: &Shard<'_>, epoch: u64) -> u64 {
 }
 
 impl Attempt {
-    pub fn start(shard: &mut Shard<'_>, copy: &mut ServingCopy, id: AttemptId, target: ShardId) -> Self {
+    pub fn start(
+        shard: &mut Shard<'_>,
+        copy: &mut ServingCopy,
+        id: AttemptId,
+        target: ShardId,
+        queue_position: QueuePosition,
+    ) -> Self {
         // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
-        let request =
-            LifecycleRequest { database: shard.database, operation: LifecycleOperation::Describe { epoch: 0 } };
-        shard.context.start_call(target, Request::Lifecycle(request), PART_TIMEOUT);
+        start_probe(shard, target);
         let accounts = shard.resources.get_move_accounts(target.region);
         Self {
             id,
             home: Home { shard: target, epoch: compute_next_epoch(shard, copy.get_epoch()) },
             name: Some(copy.get_name().to_owned()),
-            phase: Phase::Snapshot { snapshot: copy.start_change_capture(shard), position: None, reservation: None },
+            phase: Phase::Snapshot {
+                snapshot: copy.start_change_capture(shard),
+                position: None,
+                reservation: None,
+                window_position: None,
+                _queue_position: queue_position,
+            },
             unconfirmed_parts: Vec::new(),
             next_part_index: 0,
             next_heartbeat_at: shard.now + HEARTBEAT_INTERVAL,
             checksum: 0,
             failure: None,
+            link_check: LinkCheck::default(),
             _count: accounts.attempts.add_charge(1),
             accounts,
         }
@@ -163,6 +188,7 @@ impl Attempt {
             Ok(chunk) => chunk,
             Err(error) => return self.failure = Some(AttemptFailure::Export(error)),
         };
+        let is_last_chunk = chunk.next_position.is_none();
         match (&mut self.phase, chunk.next_position) {
             (Phase::Snapshot { position, reservation, .. }, next_position @ Some(_)) => {
                 (*position, *reservation) = (next_position, None);
@@ -170,14 +196,22 @@ impl Attempt {
             _ => self.phase = Phase::Changes { started_at: shard.now, last_progress: (usize::MAX, shard.now) },
         }
         let (size_bytes, name) = (chunk.data.len(), self.name.take());
-        self.add_part(shard, size_bytes, TransferPart { name, chunk: Some(chunk.data), ..TransferPart::default() });
+        self.add_part(
+            shard,
+            size_bytes,
+            TransferPart { name, chunk: Some(chunk.data), is_last_chunk, ..TransferPart::default() },
+        );
     }
 
     pub fn handle_response(&mut self, call: CallId, result: Result<Response, CallError>, now: Instant) {
+        if self.link_check.handle_response(call, &self.accounts, now) {
+            return self.failure = result.err().map(|_| AttemptFailure::TargetUnreachable);
+        }
         let is_match = |part: &UnconfirmedPart| matches!(part.delivery, Delivery::Sent(sent) if sent == call);
         let Some(index) = self.unconfirmed_parts.iter().position(is_match) else { return };
         let UnconfirmedPart { created_at, size_bytes, .. } = self.unconfirmed_parts[index];
         let age = now - created_at;
+        self.link_check.record_part(age);
         if age >= PART_TIMEOUT || matches!(result, Ok(Response::Transfer(TransferResponse::Stored))) {
             let in_flight_bytes = self.accounts.transfer_bytes.get_total();
             self.accounts.window.borrow_mut().record_acknowledgement(size_bytes, in_flight_bytes, age);
@@ -185,7 +219,8 @@ impl Attempt {
         match result {
             Ok(Response::Transfer(TransferResponse::Stored)) => drop(self.unconfirmed_parts.remove(index)),
             Ok(Response::Transfer(TransferResponse::Busy)) if age < PART_TIMEOUT => {
-                self.unconfirmed_parts[index].delivery = Delivery::RetryAt(now + BUSY_RETRY_DELAY);
+                self.unconfirmed_parts[index].delivery =
+                    Delivery::RetryAt(now + age.clamp(MIN_BUSY_DELAY, MAX_BUSY_DELAY));
             }
             Ok(Response::Transfer(TransferResponse::Busy)) => {
                 self.failure = Some(AttemptFailure::TargetBusy);
@@ -205,13 +240,20 @@ impl Attempt {
         }
         let mut deadline = None;
         match &mut self.phase {
-            Phase::Snapshot { snapshot, position, reservation: reservation @ None }
+            Phase::Snapshot { snapshot, position, reservation: reservation @ None, window_position, .. }
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
-                if self.accounts.transfer_bytes.get_total() < self.accounts.window.borrow().get_size_bytes() {
+                let window_bytes = self.accounts.window.borrow().get_size_bytes();
+                // Otherwise the copy that receives a response would always take the room that it frees.
+                let waiter = window_position.get_or_insert_with(|| self.accounts.window_queue.add_move());
+                if self.accounts.transfer_bytes.get_total() + waiter.count_earlier_moves() * PART_BYTES < window_bytes {
+                    *window_position = None;
                     *reservation = Some(self.accounts.transfer_bytes.add_charge(PART_BYTES));
                     let (snapshot, position) = (snapshot.clone(), position.take());
-                    let export = move || -> ExportResult { snapshot.export_chunk(position, PART_BYTES) };
+                    let sizes = shard.context.get_segment_context().map(|context| context.get_move_sizes());
+                    let chunk_bytes =
+                        sizes.map_or(PART_BYTES, |sizes| sizes.chunk_bytes).min(PART_BYTES).min(window_bytes);
+                    let export = move || -> ExportResult { snapshot.export_chunk(position, chunk_bytes) };
                     shard.spawn_job(Job::new(JobClass::Background, export), JobContinuation::Export(self.id));
                 } else {
                     deadline = Some(shard.now + BANDWIDTH_POLL_INTERVAL);
@@ -231,6 +273,8 @@ impl Attempt {
                 let max_seal_bytes = if is_catching_up { PART_BYTES } else { MAX_SEAL_BYTES };
                 if change_bytes > max_seal_bytes {
                     self.send_changes(shard, copy);
+                } else if !self.link_check.check_link(shard, self.home.shard) {
+                    // The response to its probe advances the attempt.
                 } else if copy.try_drain_for_move(shard.now) {
                     self.send_seal(shard, copy);
                 } else if change_bytes > PART_BYTES {
@@ -266,7 +310,7 @@ impl Attempt {
     /// Sends one round of the captured changes.
     fn send_changes(&mut self, shard: &mut Shard<'_>, copy: &mut ServingCopy) {
         let changes = copy.get_captured_changes();
-        while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_WORKER_BYTES_IN_FLIGHT / PART_BYTES {
+        while !changes.is_empty() && self.unconfirmed_parts.len() < MAX_CHANGE_PART_COUNT {
             let part = TransferPart { changes: changes.remove_first(PART_BYTES), ..TransferPart::default() };
             self.add_part(shard, PART_BYTES, part);
         }
