@@ -21,8 +21,6 @@ use crate::error::{Result, StorageError};
 use crate::{FormatError, ReadMode};
 use block::Block;
 use bytes::Bytes;
-use filter::SummaryFilter;
-pub(crate) use filter::hash_key;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -63,15 +61,13 @@ pub(crate) struct TableSummary {
     pub has_tombstones: bool,
     /// The table has one data block, of ordinary size, which readers load instead of the index.
     pub is_single_block: bool,
-    pub key_filter: SummaryFilter,
 }
 
 impl TableSummary {
     pub fn encode(&self, output: &mut Vec<u8>) {
         put_bytes(output, &self.first_key);
         put_bytes(output, &self.last_key);
-        let flags =
-            u64::from(self.has_tombstones) | u64::from(self.is_single_block) << 1 | self.key_filter.to_bits() << 2;
+        let flags = u64::from(self.has_tombstones) | u64::from(self.is_single_block) << 1;
         for value in [self.index_offset, self.stored_bytes, self.raw_bytes, flags] {
             put_varint(output, value);
         }
@@ -88,17 +84,7 @@ impl TableSummary {
             )));
         }
         let (has_tombstones, is_single_block) = (flags & 1 != 0, flags & 2 != 0);
-        let key_filter = SummaryFilter::from_bits(flags >> 2);
-        Ok(Self {
-            first_key,
-            last_key,
-            index_offset,
-            stored_bytes,
-            raw_bytes,
-            has_tombstones,
-            is_single_block,
-            key_filter,
-        })
+        Ok(Self { first_key, last_key, index_offset, stored_bytes, raw_bytes, has_tombstones, is_single_block })
     }
 }
 
@@ -171,13 +157,6 @@ impl Table {
 /// Returns the index of the first table of `run` that has keys from `key` on.
 pub(crate) fn find_table(run: &[Table], key: &[u8]) -> usize {
     run.partition_point(|table| &table.summary.last_key[..] < key)
-}
-
-/// Returns the table of `run` that may have a row for `key`. `key_hash` is the result of `hash_key`.
-#[inline]
-pub(crate) fn find_table_with_key<'t>(run: &'t [Table], key: &[u8], key_hash: u64) -> Option<&'t Table> {
-    let table = run.get(find_table(run, key))?;
-    (table.summary.key_filter.may_contain(key_hash) && &table.summary.first_key[..] <= key).then_some(table)
 }
 
 fn slice_checked(bytes: &Bytes, range: Range<u64>) -> Result<Bytes, FormatError> {

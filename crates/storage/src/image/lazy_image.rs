@@ -6,10 +6,10 @@ use crate::error::Result;
 use crate::resources::Resources;
 use crate::table::merge::MergeInput;
 use crate::table::reader::RowVisitor;
-use crate::table::{Table, TableSource, find_table, find_table_with_key, hash_key};
+use crate::table::{TableSource, find_table};
 use crate::{KeyspaceId, ReadMode, ScanRange};
 use bytes::Bytes;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -71,16 +71,16 @@ impl LazyImage {
 
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
         let image = self.load_image(mode)?;
-        self.resources.get_reader(mode).get(image.get_runs(), key).inspect_err(|_| {
-            let key_hash = hash_key(key);
-            prefetch_tables(image.get_runs().filter_map(|run| find_table_with_key(run, key, key_hash)));
-        })
+        self.resources
+            .get_reader(mode)
+            .get(image.get_runs(), key)
+            .inspect_err(|_| prefetch_tables(image, key..=key, false))
     }
 
     pub fn scan(&self, range: ScanRange<'_>, mode: ReadMode, visit: RowVisitor<'_>) -> Result<ControlFlow<()>> {
         let image = self.load_image(mode)?;
         let result = self.resources.get_reader(mode).scan(image.get_runs(), range, visit);
-        result.inspect_err(|_| prefetch_tables(image.get_runs().filter_map(|run| find_first_scanned_table(run, range))))
+        result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
     }
 
     pub fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64> {
@@ -93,13 +93,13 @@ impl LazyImage {
     }
 }
 
-fn find_first_scanned_table<'t>(run: &'t [Table], range: ScanRange<'_>) -> Option<&'t Table> {
-    let run = &run[find_table(run, range.start)..];
-    range.take_next(&mut run[..run.partition_point(|table| table.summary.first_key[..] <= *range.end)].iter())
-}
-
 /// A read that needs the disk for one run probably needs it for the others too, so this starts those reads at once.
-fn prefetch_tables<'t>(tables: impl Iterator<Item = &'t Table>) {
+fn prefetch_tables(image: &Image, keys: RangeInclusive<&[u8]>, is_reverse: bool) {
+    let tables = image.get_runs().filter_map(|run| {
+        let run = &run[find_table(run, keys.start())..];
+        let run = &run[..run.partition_point(|table| table.summary.first_key[..] <= **keys.end())];
+        if is_reverse { run.last() } else { run.first() }
+    });
     let unread_tables = tables.filter(|table| !table.root_block.is_set() && table.source.is_open());
     unread_tables.for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
 }

@@ -1,7 +1,6 @@
 //! Builds the tables of a run from the output of a merge.
 
 use super::block::BlockBuilder;
-use super::filter::SummaryFilter;
 use super::merge::MergeOutput;
 use super::{IndexEntry, Table, TableSummary, filter};
 use crate::error::Result;
@@ -42,15 +41,9 @@ struct IndexBuilder {
 }
 
 impl IndexBuilder {
-    /// `key_hashes` is `None` for a block that is copied without being decoded.
-    fn add_entry(&mut self, entry: &IndexEntry<'_>, key_hashes: Option<&[u64]>) {
+    fn add_entry(&mut self, entry: &IndexEntry<'_>) {
         if self.block.is_empty() {
-            self.summary.key_filter = SummaryFilter::without_keys();
             self.summary.first_key = Bytes::copy_from_slice(entry.first_key);
-        }
-        match key_hashes {
-            Some(key_hashes) => self.summary.key_filter.add_keys(key_hashes),
-            None => self.summary.key_filter = SummaryFilter::default(),
         }
         self.summary.is_single_block = self.block.is_empty();
         self.summary.raw_bytes += entry.raw_bytes;
@@ -95,15 +88,14 @@ impl<O: TableOutput> RunBuilder<'_, O> {
         let offset = contents.len() as u64;
         block.encode(contents, self.should_compress);
         filter::build_filter(key_hashes, filter);
-        let entry = IndexEntry {
+        index.add_entry(&IndexEntry {
             first_key: block.get_first_key(),
             last_key: block.get_last_key(),
             stored_range: offset..contents.len() as u64,
             raw_bytes: block.get_raw_bytes() as u64,
             has_tombstones: std::mem::take(block_has_tombstones),
             filter,
-        };
-        index.add_entry(&entry, Some(key_hashes));
+        });
         block.clear();
         key_hashes.clear();
         self.count_block();
@@ -174,7 +166,7 @@ impl<O: TableOutput> MergeOutput for RunBuilder<'_, O> {
         let TableBuffers { contents, index, .. } = self.buffers;
         let offset = contents.len() as u64;
         contents.extend_from_slice(stored_block);
-        index.add_entry(&IndexEntry { stored_range: offset..contents.len() as u64, ..*entry }, None);
+        index.add_entry(&IndexEntry { stored_range: offset..contents.len() as u64, ..*entry });
         self.finish_table_if_full()?;
         Ok(true)
     }

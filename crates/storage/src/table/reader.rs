@@ -2,7 +2,7 @@
 
 use super::block::Block;
 use super::cache::{BlockCache, BlockReference, DecodeBudget};
-use super::{IndexEntry, Table, filter, find_table, find_table_with_key};
+use super::{IndexEntry, Table, filter, find_table};
 use crate::error::{Result, StorageError};
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
@@ -41,7 +41,9 @@ impl Reader<'_> {
     ) -> Result<Option<Option<Bytes>>> {
         let key_hash = filter::hash_key(key);
         for run in runs {
-            let Some(table) = find_table_with_key(run, key, key_hash) else { continue };
+            let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
+                continue;
+            };
             let mut block = self.cache.get_root_block(table, self.mode)?;
             if !table.summary.is_single_block {
                 let entry = IndexEntry::decode(&block, block.find_row(key).min(block.get_row_count() - 1))?;

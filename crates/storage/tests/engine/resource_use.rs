@@ -141,28 +141,6 @@ fn small_changes_to_many_keyspaces_are_rewritten_rarely_and_end_up_compressed() 
 }
 
 #[test]
-fn point_read_loads_no_delta_whose_filter_excludes_its_key() {
-    let disk = MemoryFileSystem::new(0);
-    let mut driver = Driver::open(get_options(&disk, 128 << 20));
-    let keyspaces = (0..400).map(KeyspaceId);
-    for (keys, value) in [(Vec::from_iter(0..30), [1; 1000]), (vec![0, 29], [2; 1000])] {
-        for keyspace in keyspaces.clone() {
-            driver.apply_batch(|batch| keys.iter().for_each(|key| batch.put(keyspace, &[*key], &value)));
-        }
-        driver.write_checkpoint();
-    }
-    disk.set_cache_miss_probability(1.0);
-    let is_delta_unread = |keyspace: &KeyspaceId| {
-        let snapshot = driver.engine.get_snapshot(SHARD, *keyspace);
-        assert_eq!(snapshot.get(&[15], ReadMode::Blocking), Ok(Some(vec![1; 1000].into())));
-        let result = snapshot.get(&[0], ReadMode::NonBlocking);
-        assert_eq!(snapshot.get(&[0], ReadMode::Blocking), Ok(Some(vec![2; 1000].into())));
-        result == Err(ReadError::Pending)
-    };
-    assert_eq!(keyspaces.filter(is_delta_unread).count(), 400);
-}
-
-#[test]
 fn non_blocking_read_refuses_to_index_many_rows_until_a_job_has() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
     driver.apply_batch(|batch| (0..10_000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
