@@ -297,6 +297,8 @@ pub struct DatabaseLocation {
     pub last_ended_move: MoveId,
     /// The source of the last move, which still has its copy, until `home` has confirmed that it serves.
     pub activating_source: Option<Home>,
+    /// The catalog may have lost a rebalancing move, because a shard of the home's region does not answer its scan.
+    pub has_unread_shard: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -421,6 +423,17 @@ pub enum CatalogRequest {
     },
     /// From a data shard. Replies `Done`.
     ReportSchema(Box<SchemaReport>),
+    /// From a region's placement. Succeeds once the database has moved, and fails if it stays.
+    Rebalance(Box<RebalancingMove>),
+}
+
+/// A move between two shards of one region. It has no effect unless the database with this name and id is at `source`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebalancingMove {
+    pub name: String,
+    pub database: DatabaseId,
+    pub source: Home,
+    pub target: ShardId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

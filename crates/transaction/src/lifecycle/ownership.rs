@@ -2,12 +2,14 @@
 //!
 //! The lost entries may have dropped the database or moved it away, so the record cannot be trusted. The catalog knows
 //! every ended operation. Only the target knows the outcome of a move that is still running, so it is asked next.
+//! A home in the same region may have lost commits too, so an outdated copy is deleted only if that home has one.
 //!
 //! # Invariants
 //! - No task uses the database while the record holds a copy and `checked_override_term` is before the shard's last override. That
 //!   includes a record that is created afterwards, whose request may be a delayed duplicate.
 //! - The check ends with one record change, so a later leader either has its result or repeats it.
 
+use crate::moves::compute_next_epoch;
 use crate::recovery::reconcile_record;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
@@ -17,7 +19,7 @@ use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DatabaseLocation, Reply};
-use hearthdb_protocol::data::{DataOperation, DataResponse};
+use hearthdb_protocol::data::{DataOperation, DataResponse, Home};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, LeaderContext};
@@ -37,6 +39,8 @@ pub(crate) enum OwnershipCheck {
     Resolving(CallId, Box<Resolution>),
     /// The call asks the source of an arriving move whether it still has its copy.
     FindingSourceCopy(CallId, Box<Alternatives>),
+    /// The call asks the home to return the database if it has lost it. The record is for a home that has not.
+    OfferingCopy(CallId, Box<DatabaseRecord>),
     Failed {
         reason: String,
         retry_at: Instant,
@@ -60,7 +64,13 @@ pub(crate) struct Alternatives {
 
 impl OwnershipCheck {
     pub fn owns_call(&self, call: CallId) -> bool {
-        matches!(*self, Self::Locating(own) | Self::Resolving(own, _) | Self::FindingSourceCopy(own, _) if own == call)
+        match *self {
+            Self::Locating(own)
+            | Self::Resolving(own, _)
+            | Self::FindingSourceCopy(own, _)
+            | Self::OfferingCopy(own, _) => own == call,
+            Self::Idle | Self::Failed { .. } => false,
+        }
     }
 }
 
@@ -108,7 +118,6 @@ impl Database {
             return Ok(true);
         }
         match &self.ownership_check {
-            OwnershipCheck::Locating(_) | OwnershipCheck::Resolving(..) | OwnershipCheck::FindingSourceCopy(..) => {}
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
                 // Nobody repeats these tasks, and the copy starts no other while one of them is unfinished.
                 if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
@@ -123,6 +132,7 @@ impl Database {
                 self.ownership_check =
                     OwnershipCheck::Locating(start_call(shard, ShardId::CATALOG, Request::Catalog(request)));
             }
+            _ => {}
         }
         Err(Blocked::Wait)
     }
@@ -150,6 +160,16 @@ impl Database {
                 let record = if has_copy { records.with_source_copy } else { records.without_source_copy };
                 return self.finish_ownership_check(shard, record);
             }
+            (OwnershipCheck::OfferingCopy(_, mut record), Ok(Response::Lifecycle(response))) => {
+                if let (LifecycleResponse::Moved(home), Some((_, keyspace))) =
+                    (response, self.record.find_latest_copy())
+                    && home.shard == shard.context.get_shard()
+                {
+                    record.activate_copy(keyspace, home.epoch, shard.context.get_applied_index());
+                }
+                return self.finish_ownership_check(shard, *record);
+            }
+            (OwnershipCheck::OfferingCopy(..), _) => "the database's later home does not answer".to_owned(),
             (OwnershipCheck::FindingSourceCopy(..), _) => {
                 "the source of the database's move does not answer".to_owned()
             }
@@ -157,6 +177,10 @@ impl Database {
             (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
             _ => "the catalog does not answer".to_owned(),
         };
+        self.fail_ownership_check(shard, reason);
+    }
+
+    fn fail_ownership_check(&mut self, shard: &mut Shard<'_>, reason: String) {
         self.ownership_check = OwnershipCheck::Failed { reason, retry_at: shard.now + RETRY_DELAY };
         self.should_resume = true;
     }
@@ -186,7 +210,36 @@ impl Database {
                 return;
             }
         }
+        if let Some((epoch, keyspace)) = self.record.find_latest_copy()
+            && record.list_keyspaces().all(|kept| kept != keyspace)
+            // After more moves, the copy may lack commits that another region has acknowledged.
+            && home.epoch == compute_next_epoch(epoch, self.count_checked_overrides(shard))
+            && home.shard != own_shard
+            && home.shard.region == own_shard.region
+            // The other shard of an unfinished move may have a later copy.
+            && running_move.is_none()
+            && activating_source.is_none()
+        {
+            if location.has_unread_shard {
+                return self
+                    .fail_ownership_check(shard, "a shard that may have a later copy does not answer".to_owned());
+            }
+            let operation =
+                LifecycleOperation::CompleteMove { epoch: home.epoch, source: Home { shard: own_shard, epoch } };
+            let request = Request::Lifecycle(LifecycleRequest { database: shard.database, operation });
+            self.ownership_check =
+                OwnershipCheck::OfferingCopy(start_call(shard, home.shard, request), Box::new(record));
+            return;
+        }
         let mut targets = Vec::new();
+        if let Some((move_id, target)) = self.record.rebalancing_move
+            && location.has_unread_shard
+            && record.get_home(own_shard) == Some(home)
+        {
+            // No attempt is completed, because the catalog would not learn of it.
+            let attempt_bound = self.list_possibly_decided_attempts(shard, move_id).end;
+            targets.push((target, attempt_bound..attempt_bound));
+        }
         if let (Residence::Moved(decided_home), Some(copy)) = (record.residence, record.retired)
             && copy.epoch >= home.epoch
         {
@@ -208,6 +261,11 @@ impl Database {
             targets.push((target, attempts));
         }
         self.ask_next_target(shard, Box::new(Resolution { record, targets }));
+    }
+
+    fn count_checked_overrides(&self, shard: &Shard<'_>) -> usize {
+        let overrides = shard.context.list_quorum_overrides().iter();
+        overrides.filter(|other| other.term <= self.record.checked_override_term).count()
     }
 
     fn ask_next_target(&mut self, shard: &mut Shard<'_>, mut resolution: Box<Resolution>) {

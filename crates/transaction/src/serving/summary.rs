@@ -55,6 +55,7 @@ impl ServingCopy {
         // The pattern names every field, so that a new one needs a decision here.
         let Self {
             identity: _,
+            is_rebalancing: _,
             size: _,
             // Its head matters only to an older snapshot.
             change_history: _,
@@ -76,7 +77,6 @@ impl ServingCopy {
             unapplied_step,
             captured_changes,
             drain_deadline,
-            is_rebalancing: _,
             is_frozen,
             is_dropping,
             name_state,
