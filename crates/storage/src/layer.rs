@@ -30,7 +30,7 @@ impl Layer {
     #[inline]
     pub fn find_row(&self, key: &[u8], reader: Reader<'_>) -> Result<Option<Option<Bytes>>> {
         match self {
-            Self::Appended(view) => view.find_row(key, reader.mode),
+            Self::Appended(view) => Ok(view.get_rows(reader.mode)?.get(key).map(Row::share_value)),
             Self::Rows(rows) => Ok(rows.get(key).map(Row::share_value)),
             Self::Staged(run) => reader.find_row([run.get_tables(reader.mode)?], key),
         }

@@ -1,7 +1,7 @@
 //! The rows of one keyspace in the order of their writes, and the two ways to order them by key.
 //!
 //! A checkpoint sorts slices of the arena. A snapshot takes a `RowsView`, which copies the rows into a `RowMap` at its
-//! first scan, or its first read of many rows. Views share a large index, so that they only add the newest rows to it.
+//! first read. Views share a large index, so that they only add the newest rows to it.
 //!
 //! ```text
 //! row:  u32 key length, u32 value length or `TOMBSTONE_LENGTH`, key, value
@@ -149,20 +149,15 @@ fn read_lengths(row: &mut impl Buf) -> (usize, Option<usize>) {
     (key_length as usize, (value_length != TOMBSTONE_LENGTH).then_some(value_length as usize))
 }
 
-/// Yields the rows of one piece of a chain, oldest first.
-fn iterate_piece_rows(mut piece: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-    std::iter::from_fn(move || {
-        let (key_length, value_length) = (!piece.is_empty()).then(|| read_lengths(&mut piece))?;
-        let mut take_field = |length| piece.split_off(..length).expect("a piece has whole rows");
-        Some((take_field(key_length), value_length.map(take_field)))
-    })
-}
-
 /// Fills the empty `rows` with the newest row of each key at `range` of `chain`, in ascending order.
 fn sort_rows<'a>(chain: &'a Chain, range: Range<usize>, rows: &mut Vec<RowSlice<'a>>) {
-    for piece in chain.iterate_pieces(range) {
+    for mut piece in chain.iterate_pieces(range) {
         let start = rows.len();
-        rows.extend(iterate_piece_rows(piece).map(|(key, value)| RowSlice::new(key, value)));
+        while !piece.is_empty() {
+            let (key_length, value_length) = read_lengths(&mut piece);
+            let mut take_field = |length| piece.split_off(..length).expect("a piece has whole rows");
+            rows.push(RowSlice::new(take_field(key_length), value_length.map(take_field)));
+        }
         rows[start..].reverse();
     }
     rows.sort_by(RowSlice::compare_keys);
@@ -186,27 +181,6 @@ impl RowsView {
         }
         let index = self.initial_index.lock().unwrap_or_else(PoisonError::into_inner);
         index.rows.get_size_bytes() + self.end.get_size_bytes() - index.end.get_size_bytes()
-    }
-
-    /// Returns `Some(None)` for a tombstone. Few rows are searched in place, which costs far less than their index.
-    #[inline]
-    pub fn find_row(&self, key: &[u8], mode: ReadMode) -> Result<Option<Option<Bytes>>> {
-        if self.rows.get().is_none()
-            && let Some(chain) = self.get_short_chain()
-        {
-            let find_in_piece = |piece| iterate_piece_rows(piece).filter(|row| row.0 == key).last();
-            let row = chain.iterate_pieces(0..self.end.offset).find_map(find_in_piece);
-            return Ok(row.map(|(_, value)| value.map(Bytes::copy_from_slice)));
-        }
-        Ok(self.get_rows(mode)?.get(key).map(Row::share_value))
-    }
-
-    /// Returns the chain if it is too short for a shared index, including the rows that are newer than this view.
-    fn get_short_chain(&self) -> Option<Chain> {
-        let state = self.shared.lock_state();
-        let is_short =
-            state.row_count < MIN_SHARED_INDEX_ROW_COUNT && state.chain.get_length() < MIN_SHARED_INDEX_BYTES;
-        is_short.then(|| state.chain.clone())
     }
 
     #[inline]
