@@ -64,6 +64,22 @@ Each cell is the p99 in ms of one step of 12 s, at full size. The first run's ho
 The tail remains without checkpoints, and the p99 of a sync was 1 ms throughout the second run. So these runs show neither
 that checkpoints cause the tail nor that the sleep helps, and it was not kept. The job only yields its CPU.
 
+## How a checkpoint slows transactions
+
+This is only partly known. Slow transactions coincide with checkpoints, but a slow host prolongs both, so that proves no cause.
+
+| Suspect | Evidence |
+| --- | --- |
+| The job competes with workers for a CPU | The best supported. At full size, the idle scheduling class for the job raised saturation by 11.6% (standard error 2.6), and [exclusive CPUs](../performance/thread-placement.md) for the stores' workers by 9.9%. An earlier run on a noisier host showed 4% for each. |
+| Eviction from working sets | Real but small. Frozen changes count until the job ends, so eviction took 0.76 us per request during a store's own checkpoints, and 0.19 otherwise, of 26 to 30 in its request and flush steps. |
+| Reads through frozen changes | Misses took 2.8 us per request instead of 2.5, which is the slowdown of all other work. |
+| The log's syncs | [Not the cause](page-faults.md). |
+| New pages of the page cache | Clearing them was 19% of the job's samples in one profile, and LZ4 9%. In a virtual machine that probably includes the host's faults. Its effect on workers is unknown. |
+
+The second and third rows are from 4,000 databases on four shared cores. The experiment that would separate the causes has not been run: under one
+load, let the job alternately run, pause, and spin without touching memory. The job does not enter the idle class, because a thread cannot leave it,
+and a starved checkpoint would stop the store's writes.
+
 ## What did not help in the prototype
 
 | Attempt | Bytes written per byte applied |

@@ -50,6 +50,23 @@ Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
 
 Loading neighbours is 13 us of these. [Excerpts](excerpts.md) address the first row.
 
+## Cheaper misses that were not kept
+
+A delta spans most of its keyspace's keys, so a point read loads each one. Commit c3072cfc put a Bloom filter of 62 bits into the unused flags
+of a table's summary. A point read also sorts and copies the keyspace's unwritten rows, and commit 51fcf2c1 searched up to 63 of them in place.
+One load switched both every 40 ms, with 4,000 databases in the `dev` profile on four shared cores. Per transaction:
+
+| Option | `wide`, 130 s: us in point misses, reads of uncompressed blocks | Files evicted, 50 s: the same |
+| --- | --- | --- |
+| Neither | 17.9, 0.29 | 82, 0.91 |
+| The filter | 16.5, 0.23 | 72, 0.83 |
+| The search in place | 17.0, 0.28 | 79, 0.92 |
+| Both | 16.8, 0.24 | 74, 0.84 |
+
+The workers' busy time changed by about 1% at most. We had guessed that deltas were most of the reads, but compressed blocks are: 0.57 and 1.2
+per transaction. Scans and the loading of neighbours also need the deltas that a point read skips. So the filter does not justify a new version
+of the stored format, and the search's gain is within the noise.
+
 ## Eviction in steps
 
 A tick could evict 256 working sets, and a division of the memory 8 MiB of blocks, at once. At the measured 1.2 us per step of the queue

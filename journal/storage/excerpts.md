@@ -33,7 +33,24 @@ Scans of the primary index, residual filters, sorts in memory and pipelines stil
 
 At full size **no gain is shown** within 50 s of a restart, when first reads probably dominate. At 25,000/s there were 0.54 misses without
 excerpts, and 0.42, 0.55 and 0.63 with them, on data that grew from run to run. On `cold` the workers took 265 us instead of 289, and the rate
-stayed at 10,400/s. Excerpts stay for the first table's longer runs. A run of several minutes at full size has yet to confirm them.
+stayed at 10,400/s.
+
+Separate runs differ by more than the gain, so a later build gave excerpts to half of the databases, by a hash of the keyspace, and timed
+the misses of each half. It had 4,000 databases and a budget of 86 MB, which is the ratio of `wide`, and ran at 3,150/s in the `dev` profile on four shared
+cores. The half with excerpts had 6% more transactions. Each figure is doubled, so that it is per transaction:
+
+| Seconds | Point misses without, with | us in all misses without, with |
+| --- | --- | --- |
+| 0 to 26 | 0.69, 0.62 | 15.4, 15.6 |
+| 26 to 52 | 0.79, 0.38 | 19.5, 14.8 |
+| 52 to 78 | 0.80, 0.39 | 21.4, 17.3 |
+| 78 to 104 | 0.87, 0.44 | 21.3, 17.5 |
+| 104 to 130 | 0.91, 0.50 | 25.8, 22.8 |
+
+Excerpts halve the misses, but only after about 20 transactions per database, which takes over a minute at full size. That would explain
+the runs above. The time falls far less, by 3 to 5 of the 105 us of the workers' request step, probably because a list's misses shared their
+blocks. The cost of building excerpts when a set is trimmed is not in these figures; all trimming and eviction took 1 to 2 us.
+They stay for that gain, which **no run at full size has confirmed**.
 
 ## What remains in the worker's profile
 
