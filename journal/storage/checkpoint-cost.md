@@ -66,19 +66,39 @@ that checkpoints cause the tail nor that the sleep helps, and it was not kept. T
 
 ## How a checkpoint slows transactions
 
-This is only partly known. Slow transactions coincide with checkpoints, but a slow host prolongs both, so that proves no cause.
+Slow transactions coincide with checkpoints, but a slow host prolongs both, so that proves no cause. A temporary build therefore made the job run,
+pause, or spin without touching memory, at random for 0.7 s each. Full size, 9 cores of an idle machine, 25,700/s for 70 s. The backlog kept a job
+active on all three stores, so this is the worst case:
 
-| Suspect | Evidence |
+| The jobs | Request step, us per transaction | Run queue wait of the stores' workers, of the fronts', summed % | p50, ms | Median p99 of an interval, ms |
+| --- | --- | --- | --- | --- |
+| Pause | 56.1 | 0, 0 | 11.6 | 33 |
+| Spin | 61.5 | 39, 53 | 18.2 | 52 |
+| Run | 65.1 | 35, 59 | 19.2 | 70 |
+
+**Most of the harm is competition for CPUs**, since spinning does it too. Seven workers leave two of the nine cores, and a niced thread still gets its share
+of a worker's. In an ordinary load, with 0, 1, 2 and 3 stores writing, the unpinned and pinned intervals together had 8, 18, 23 and 27% of their transactions above 25 ms.
+Without any job the p99 was still 32 ms at this rate, which is 79% of saturation. So no change to checkpoints alone reaches the limit there.
+
+| Other suspect | Evidence |
 | --- | --- |
-| The job competes with workers for a CPU | The best supported. At full size, the idle scheduling class for the job raised saturation by 11.6% (standard error 2.6), and [exclusive CPUs](../performance/thread-placement.md) for the stores' workers by 9.9%. An earlier run on a noisier host showed 4% for each. |
-| Eviction from working sets | Real but small. Frozen changes count until the job ends, so eviction took 0.76 us per request during a store's own checkpoints, and 0.19 otherwise, of 26 to 30 in its request and flush steps. |
-| Reads through frozen changes | Misses took 2.8 us per request instead of 2.5, which is the slowdown of all other work. |
-| The log's syncs | [Not the cause](page-faults.md). |
-| New pages of the page cache | Clearing them was 19% of the job's samples in one profile, and LZ4 9%. In a virtual machine that probably includes the host's faults. Its effect on workers is unknown. |
+| Eviction from working sets | Real but small. Frozen changes count until the job ends, so it took 0.12 us per request during a store's own checkpoints, and 0.03 otherwise, of about 10. |
+| Reads through frozen changes | Misses took 1.5 us per request instead of 1.4, which is the slowdown of all other work. |
+| The log's syncs | Their mean, weighted by duration, was 1.4 ms with running jobs, 1.3 with spinning ones and 0.9 with paused ones. |
 
-The second and third rows are from 4,000 databases on four shared cores. The experiment that would separate the causes has not been run: under one
-load, let the job alternately run, pause, and spin without touching memory. The job does not enter the idle class, because a thread cannot leave it,
-and a starved checkpoint would stop the store's writes.
+A checkpoint runs so often because of its cost, not because of the log: 24 to 35 us per transaction is most of a core. Copying into the page cache is 26% of the
+job's samples, probably with the host's faults on new pages, and LZ4 is 24%.
+
+A second load of 100 s switched the remedies every 2 s. Each cell has the share of transactions above 25 ms, the median p99 of an interval in ms, and the jobs' us per transaction:
+
+| The job | Unpinned | Every worker on a CPU of its own |
+| --- | --- | --- |
+| Unchanged | 12.7%, 48, 43 | 24.4%, 53, 37 |
+| Limited to 40% of a CPU | 6.5%, 46, 29 | 13.2%, 43, 30 |
+| In the idle scheduling class | 6.9%, 39, 35 | 13.7%, 48, 27 |
+
+Neither remedy was adopted on this one run. Both halve the share, but they also deferred work to the unchanged intervals, which flatters them. Each would need a way
+to hurry when memory runs short, and a thread cannot leave the idle class. Pinning all workers made syncs slower, 2.0 to 2.7 ms against 0.8 to 0.9.
 
 ## What did not help in the prototype
 

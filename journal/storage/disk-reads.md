@@ -63,7 +63,8 @@ One load switched both every 40 ms, with 4,000 databases in the `dev` profile on
 | The search in place | 17.0, 0.28 | 79, 0.92 |
 | Both | 16.8, 0.24 | 74, 0.84 |
 
-The workers' busy time changed by about 1% at most. We had guessed that deltas were most of the reads, but compressed blocks are: 0.57 and 1.2
+At full size, in a release build on an idle machine, both together saved 0.4 to 0.5 us per transaction. The workers' busy time changed by
+about 1% at most. We had guessed that deltas were most of the reads, but compressed blocks are: 0.57 and 1.2
 per transaction. Scans and the loading of neighbours also need the deltas that a point read skips. So the filter does not justify a new version
 of the stored format, and the search's gain is within the noise.
 

@@ -31,7 +31,7 @@ Scans of the primary index, residual filters, sorts in memory and pipelines stil
 | After | 0.70; 0.54 | 1.09; 0.58 | 40; 60, on newly loaded data |
 | After, while the sets still fill | 0.95; 1.18 | 1.27; 1.37 | 20, at two thirds of the rate |
 
-At full size **no gain is shown** within 50 s of a restart, when first reads probably dominate. At 25,000/s there were 0.54 misses without
+At full size no gain showed within 50 s of a restart, when first reads probably dominate. At 25,000/s there were 0.54 misses without
 excerpts, and 0.42, 0.55 and 0.63 with them, on data that grew from run to run. On `cold` the workers took 265 us instead of 289, and the rate
 stayed at 10,400/s.
 
@@ -50,7 +50,17 @@ cores. The half with excerpts had 6% more transactions. Each figure is doubled, 
 Excerpts halve the misses, but only after about 20 transactions per database, which takes over a minute at full size. That would explain
 the runs above. The time falls far less, by 3 to 5 of the 105 us of the workers' request step, probably because a list's misses shared their
 blocks. The cost of building excerpts when a set is trimmed is not in these figures; all trimming and eviction took 1 to 2 us.
-They stay for that gain, which **no run at full size has confirmed**.
+
+The same comparison at full size, in a release build on 9 cores of an idle machine, confirms that, so **excerpts stay**. It is one cluster under four loads in turn:
+
+| Part | Point misses without, with | us in all misses without, with |
+| --- | --- | --- |
+| The first 27 s of saturation | 0.69, 0.87 | 8.6, 10.0 |
+| The next 27 s | 0.67, 0.43 | 8.1, 6.8 |
+| 25,700/s, in the fourth minute | 0.79, 0.35 | 12.4, 9.0 |
+| 25,700/s, in the fifth | 0.80, 0.37 | 14.1, 10.6 |
+
+That is about 3.4 us of the 85 that the stores' workers take at saturation. The stores peaked at 2,067 to 2,174 MiB with a budget of 2,048.
 
 ## What remains in the worker's profile
 
