@@ -78,7 +78,7 @@ active on all three stores, so this is the worst case:
 
 **Most of the harm is competition for CPUs**, since spinning does it too. Seven workers leave two of the nine cores, and a niced thread still gets its share
 of a worker's. In an ordinary load, with 0, 1, 2 and 3 stores writing, the unpinned and pinned intervals together had 8, 18, 23 and 27% of their transactions above 25 ms.
-Without any job the p99 was still 32 ms at this rate, which is 79% of saturation. So no change to checkpoints alone reaches the limit there.
+Without any job the median p99 was still 32 ms at this rate, which is 79% of saturation. So no change to checkpoints alone reaches the limit there.
 
 | Other suspect | Evidence |
 | --- | --- |
@@ -86,7 +86,7 @@ Without any job the p99 was still 32 ms at this rate, which is 79% of saturation
 | Reads through frozen changes | Misses took 1.5 us per request instead of 1.4, which is the slowdown of all other work. |
 | The log's syncs | Their mean, weighted by duration, was 1.4 ms with running jobs, 1.3 with spinning ones and 0.9 with paused ones. |
 
-A checkpoint runs so often because of its cost, not because of the log: 24 to 35 us per transaction is most of a core. Copying into the page cache is 26% of the
+A checkpoint runs so often because of its cost, not because of the log: 24 to 43 us per transaction is most of a core. Copying into the page cache is 26% of the
 job's samples, probably with the host's faults on new pages, and LZ4 is 24%.
 
 A second load of 100 s switched the remedies every 2 s. Each cell has the share of transactions above 25 ms, the median p99 of an interval in ms, and the jobs' us per transaction:

@@ -47,3 +47,6 @@ division of the memory appeared among their long iterations.
 The faults fall thirtyfold, and the memory thread takes 2 to 5 us per transaction. Saturation is 6 to 25% higher, which is within the
 variation between earlier runs of one binary. **The p99 did not improve:** it follows the time spent in checkpoints, which was 90% of the last
 step, with a sync of 35 ms. The workers' remaining faults still cause iterations of up to 20 ms.
+
+Beside expensive tenants, with a budget of 512 MiB on four shared cores, the largest store of each of three runs peaked at 606 to 666 MiB. It was 591 to 630 before these changes,
+and 592 to 609 with them but the default `lg_extent_max_active_fit`. So that option may cost memory, and one run exceeded 1.25 times the budget. With 2 GiB, one run of 200 s peaked at 2,003 MiB.
