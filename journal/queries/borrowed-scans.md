@@ -16,7 +16,7 @@ became two `Bytes`, which is four atomic operations. A statement that runs for 1
 
 These are milliseconds through PyMongo for one query that is repeated for half a second, from `quick` builds on three cores. Each cell has the
 range of the medians of five alternating runs, and in parentheses the fastest query. The load average was 50 to 70 on 32 CPUs, which hid the gain of
-each single change: the queue alone, in two earlier runs, was within the noise except for the sort by an index.
+each single change: an earlier build with the queue and the descending order was within the noise, except for the two searches of the newest 20.
 
 | Search of 2,000 entries of 2 KB | Before | After |
 | --- | --- | --- |
