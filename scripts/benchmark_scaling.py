@@ -211,10 +211,12 @@ def measure_failure(options: argparse.Namespace) -> None:
         led_ids = {shard["id"] for shard in shards if shard["leader"] == store["name"]}
         initial_counts = [count_sent_replicas(survivor) for survivor in survivors]
         os.kill(store["pid"], signal.SIGKILL)
-        time.sleep(IDLE_DURATION_S)
-        successors = Counter(shard["leader"] for shard in region.list_data_shards() if shard["id"] in led_ids)
         share = len(led_ids) / len(survivors)
-        print(f"leaders per successor: {sorted(successors.values())}, limit {max(2 * share, share + 1):.1f}")
+        # The first reading follows the elections. By the second, placement has evened out the survivors' leaders.
+        for delay_s in (2, 3):
+            time.sleep(delay_s)
+            successors = Counter(shard.get("leader") for shard in region.list_data_shards() if shard["id"] in led_ids)
+            print(f"leaders per successor: {sorted(successors.values())}, limit {max(2 * share, share + 1):.1f}")
         region.wait_for_shards(lambda shards: store["name"] + '"' not in json.dumps(shards))
         counts = [count_sent_replicas(node) - count for node, count in zip(survivors, initial_counts, strict=True)]
         print(f"{sum(count > 0 for count in counts)} of {options.stores} stores sent {sum(counts):.0f} replicas")

@@ -47,6 +47,9 @@ ran beside a test suite and a compiler on the same 4 cores. It was even after 18
 the generator's connections and were not sent. In 120 seeds of the simulator,
 405 databases were rebalanced, and no promise was broken.
 
+Three stores with 20,000 databases of 64 KB, at 2,500 transactions/s with a Zipf exponent of 0.8, stayed within 3% of even for 130 s and moved nothing.
+No function of placement had more than 3 of 154,000 samples.
+
 ## What a default move must not risk
 
 The first version treated these moves like a client's. But a client chooses its move's risks, and both shards of this one fail together.
@@ -60,6 +63,9 @@ The first version treated these moves like a client's. But a client chooses its 
 
 ## Open
 
+- Equal requests overload a slower machine: with speeds that differed by 2x, its workers were 97% busy and the others 70%. Balancing by busy time is
+  not built. That time also has the followers' work and the fixed cost of an iteration, so at light load it says little. Using it only near saturation
+  would move the databases back after each relief, unless placement stored each store's measured speed. That needs a test on unequal machines.
 - A feed's consumer that lags by over a minute gets `historyLost` for a moved database. Keeping the events at the old shard would need a drop or a
   `compact` to erase them there.
 - A store that stops within a second of the growth has no new shard in its cached map, and exits if it then starts with its former count.

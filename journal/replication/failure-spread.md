@@ -50,8 +50,15 @@ Placement now exchanges two followers of one zone when that takes a successor ba
 every exchange that lowers the squared counts did not end within 1,000 rounds on 100 stores, so it must lower the excess itself,
 and regions of over 64 stores are left alone. Of 105 modelled layouts from 4 to 24 stores, three keep a successor with 2 leaders where
 1 is possible by the counts. Many more cannot meet the goal at all: 7 leaders on 9 stores in three zones have 6 peers, and a limit of 1.9.
-A real region that grew from 3 to 12 stores with 192 shards gave 1, 3 and six times 2, against a limit of 2.9. We did not find out whether
-the plan or the elections caused the 3.
+A real region that grew from 3 to 12 stores with 192 shards gave 1, 3 and six times 2, against a limit of 2.9. We suspected the plan or the elections,
+but it was the time of the reading. In five kills, after the exchanges had ended, each of 8 successors led 2 after 3 s. From 4 s on placement moved
+leaders among the survivors, which gave 1 to 3 and the same maximum of 18 per store. The exchanges ended 1 s and 36 s after the last store had joined.
+
+## Idle CPU
+
+With 16 stores of 8 threads and 1,024 shards, an idle store used 13% of a core under the profiler: 1,000 iterations and 790 sent messages a second,
+each in a write of its own. The kernel had 54% of the samples, and no function of the store over 4%. So only fewer messages would help: heartbeats per
+pair of nodes, or slower ones for idle groups. Both change how a failure is detected, and neither is built.
 
 ## The map
 
