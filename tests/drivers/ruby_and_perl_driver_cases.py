@@ -20,7 +20,10 @@ UNKNOWN_OUTCOME = 6
 CURRENT_RUBY = {"name": "mongo-ruby-driver", "version": "2.26.2"}
 OLDER_RUBY = {"name": "mongo-ruby-driver", "version": "2.18.3"}
 PERL = {"name": "MongoDB Perl Driver", "version": "2.2.2"}
-# Exceeds the 256 requests of one database that can wait for admission.
+# With this budget, the waiting requests of one database may fill 4 MiB of a store thread's queue.
+SMALL_BUDGET = ("--set", f"storage.memory_budget_bytes={128 << 20}")
+# A command above 64 KiB would bypass admission.
+PADDING = {"comment": "x" * 60_000}
 READER_COUNT = 600
 RETRY_TIMEOUT_S = 20
 
@@ -31,7 +34,9 @@ async def send_reads(cluster: Cluster) -> None:
     pipeline = [{"$project": {"total": {"$sum": {"$range": ["$_id", 3000]}}}}]
     try:
         while True:
-            await connection.run_command("user_a", {"aggregate": "entries", "pipeline": pipeline, "cursor": {}})
+            await connection.run_command(
+                "user_a", {"aggregate": "entries", "pipeline": pipeline, "cursor": {}} | PADDING
+            )
     finally:
         connection.close()
 
@@ -41,7 +46,7 @@ async def send_attempts(cluster: Cluster, driver: dict[str, str], fault: str | N
     entries = cluster.client.user_a.entries
     connection = Connection(cluster.options.base_port, "app", PASSWORD)
     command: dict[str, Any] = {"findAndModify": "entries", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}}
-    command |= {"lsid": create_session_id(), "txnNumber": Int64(1)}
+    command |= {"lsid": create_session_id(), "txnNumber": Int64(1)} | PADDING
     readers: list[asyncio.Task[None]] = []
     try:
         await connection.run_command("admin", {"isMaster": 1, "client": {"driver": driver, "os": {"type": "linux"}}})
@@ -79,14 +84,14 @@ def judge_retry(cluster: Cluster, driver: dict[str, str], fault: str | None) -> 
 
 
 @pytest.mark.slow
-@define_case()
+@define_case(cluster_arguments=SMALL_BUDGET)
 def check_ruby_retry_during_overload(cluster: Cluster) -> Verdict:
     """Ruby 2.26 gets an unknown outcome for the retry of an applied write, if the shard is overloaded."""
     return judge_retry(cluster, CURRENT_RUBY, "overload")
 
 
 @pytest.mark.slow
-@define_case()
+@define_case(cluster_arguments=SMALL_BUDGET)
 def check_ruby_retry_during_overload_control(cluster: Cluster) -> Verdict:
     """Without overload, the retry succeeds."""
     return judge_retry(cluster, CURRENT_RUBY, None)
