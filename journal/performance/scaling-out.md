@@ -24,7 +24,7 @@ their packets passed through a tunnel in user space, which shares their cores.
 - The run with 24 stores was lost: three generators needed more than the 8 s that the script allowed for opening their connections. The
   default is now 15 s. While the other 21 ran, the tunnel's thread was 97 to 99% busy on both machines that we sampled.
 - The latency limit cannot be tested there. At 15,000/s on 3 stores, the workload's round trips over bare TCP had a p50 of 32 ms and a p99
-  of 62 ms. HearthDB had 50 and 122 ms.
+  of 62 ms. HearthDB had 50 and 122 ms. The median round trip was 1.7 ms without load, and 5.2 ms with it.
 
 ## With relayed messages
 
