@@ -77,3 +77,18 @@ and 32 and 35 ms with all three. Against `baseline`, which also has the LSM engi
 
 The median CPU time at saturation rose by 7.7%, and the ranges overlap. One hot database is about 10% slower, for a reason
 that we did not find.
+
+## The rate within the limit
+
+Full `wide` on 9 cores, with the Node.js handshake and default settings, in steps of 15 s. Each pair of commits alternated on one machine.
+The steps were 8,000 and 11,000 for ff97ac6, and otherwise 17,000, 21,000, 25,000 and 29,000.
+
+| Commit | Within 25 ms | Saturated | p99 at 21,000/s, ms | At 25,000/s |
+| --- | --- | --- | --- | --- |
+| ff97ac6 | 8,000; 8,000; 11,000 | 14,965, on a disturbed host; 18,603; 19,624 | | |
+| 0b6371f, with working sets, summaries and polling | 17,000; 17,000; 21,000 | 29,942; 34,408; 38,616 | 57; 32; 22 | 647; 87; 52 |
+| e102117, on a second machine | 17,000; 21,000; 17,000 | 36,337; 37,970; 37,797 | 38; 21; 31 | 68; 33; 62 |
+| 06e7387, with prefaulting, excerpts and pinning | 21,000; 17,000; 21,000 | 39,021; 36,824; 38,985 | 20; 26; 17 | 51; 37; 31 |
+
+The last pair's ranges overlap, so it shows no gain. We expected the removal of the longest stalls to flatten the tail, and it did not: the
+[checkpoints](../storage/checkpoint-cost.md) compete for the CPUs that seven workers leave.
