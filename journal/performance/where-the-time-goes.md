@@ -1,0 +1,71 @@
+# Where the time goes
+
+## The main job in one region
+
+`wide` at full size (100,000 databases), commit 88564083, default settings, all servers on 9 cores of an otherwise idle 32-core AMD EPYC
+virtual machine. One run: 62 s of saturation by 1,000 connections, of which the last 12 s were traced, and then 30 s at 25,000/s. Other hosts of the same
+kind saturate at up to 39,000/s, so this one is slow.
+
+A temporary build recorded the time of every request at the generator, the front and the store, and every loop iteration, log write and checkpoint, on
+one clock. Those records cover 96% of the requests; the others are mostly commits that a front answers itself. Shares of threads are from `schedstat` and the
+loop's step metrics. The generator checked every reply, but skipped its final reconciliation.
+
+| | 25,000/s | Saturated | The limit |
+| --- | --- | --- | --- |
+| **Transactions/s** | 24,990 | 28,546 | 90,000 |
+| CPU time of all servers per transaction, us | 330, with polling | 288 | 100 |
+| Latency at 50%, 90% and 99%, ms | 9.3, 21.1, 47.9 | 32.0, 57.2, 98.0 | About 3 |
+| **Phases in ms, summed over a transaction's round trips** | **Typical; slowest 1%** | **Typical; slowest 1%** | |
+| Waiting for a free connection of the generator | 0.1; 5.1 | 0; 0 | 0 |
+| Think time | 2.0; 2.6 | 1.9; 3.1 | 2.0 |
+| Queue at the front | 0.6; 1.9 | 3.2; 5.9 | 0 |
+| The front's iteration, until it writes to the store | 0.4; 1.2 | 2.0; 3.9 | 0.05 |
+| **Queue at the store** | 0.9; **16.5** | 4.5; **36.3** | 0 |
+| Execution, with the rest of a batch of prefetched requests | 0.1; 0.4 | 0.4; 0.8 | 0.02 |
+| A commit waits for the leader's next log write | 1.1; 5.9 | 2.0; 11.5 | 0 |
+| That write and its sync | 0.5; 1.3 | 0.6; 1.6 | 0.4 |
+| Replication and applying, after that sync | 1.2; 7.7 | 5.4; 15.1 | 0.05 |
+| **A reply waits for the end of the store's iteration** | 0.9; **14.7** | 4.1; **32.0** | 0 |
+| Queue at the front, for the reply | 0.3; 0.9 | 2.0; 2.4 | 0 |
+| Confirmation by probes and the session registry | 0.5; 0.4 | 2.5; 0.8 | 0.05 |
+| The front's write, until the generator has read it | 0.8; 2.5 | 3.2; 5.4 | 0.1 |
+| Total | 9.3; 61.2 | 32.0; 119.0 | About 3 |
+| **Threads, in % of their time** | | | |
+| 3 store workers: computing, socket calls, polling, run queue | 69, 28, 3, 0.3 | 82, 13, 5, 0.3 | |
+| 4 front workers: computing, socket calls, polling, run queue | 21, 64, 14, 0.5 | 24, 62, 9, 3 | |
+| 3 log threads: on a CPU, run queue, disk (syncs times their median) | 9, 7, 20 | 6, 6, 14 | |
+| Checkpoints, in cores: user code, kernel, run queue | 0.46, 0.39, 0.31 | 0.39, 0.55, 0.12 | 0.25 |
+| The allocator's threads, in cores | 0.13 | 0.14 | |
+| Idle cores | 0.7 | 0.9 | |
+| **CPU time per transaction, us** | | | |
+| Store workers: requests, flush, other events, socket calls | 53, 15, 15, 34 | 69, 14, 4, 13 | 19 and 4 for sockets |
+| Front workers: user code, socket calls | 34, 103 | 34, 87 | 11, 52 |
+| Checkpoints; log threads | 34; 10 | 33; 7 | 10; 3 |
+
+"Typical" is the mean from the 45th to the 55th percentile. No request waited for a disk read.
+
+**How the limit was counted.** Nine cores divided by 100 us. A skeleton with the same sockets and syncs but no user code needs 71 us per transaction, mostly for
+the 9.1 socket calls that stock drivers cause. The parts' floors above are estimates, which add the work that no design avoids: parsing, searching, and
+[compressing each byte once per replica](../storage/checkpoint-cost.md). The latency's limit is the think time, one sync for the 80% that write, and 4.55 round trips without a queue.
+The system is a factor of 3 from both.
+
+**Why the slowest 1% were slowest: one store's worker had more work than time.** At 25,000/s, 72% of their time was spent waiting for a store's loop: the queue, the rest
+of the iteration, and the loop passes of a commit.
+
+| Suspect at 25,000/s | Of all transactions | Of the slowest 1% |
+| --- | --- | --- |
+| Overlapped a store's iteration of over 4 ms that was CPU time | 14% | 96% |
+| Overlapped one that was preempted or blocked | Under 1% | 3% |
+| Overlapped a front's iteration of over 4 ms, all of which were preempted | 1% | 30% |
+| Overlapped a sync of over 4 ms | 8% | 55% |
+| Started while a store wrote a checkpoint | 68% | 87% |
+
+They come in episodes: 26 of 299 intervals of 100 ms hold 90% of them. The long iterations handle 250 to 670 requests in 11 ms, which is 17 to 44 us each against a
+mean of 12. So a request becomes more expensive for a while, and the queue follows. Even the median interval had a p99 of 27 ms.
+
+The profile of a store's worker is flat: `memmove` has 10%, searching working sets 4%, prefetching 8% and the allocator 6%. In a checkpoint, 43% of the samples are the
+kernel's copy into new pages of the page cache, and 10% are LZ4.
+
+## Eight regions
+
+See [Eight regions on separate machines](eight-regions.md).
