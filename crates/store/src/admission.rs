@@ -1,7 +1,7 @@
 //! Protects a store worker's event loop with `AdmissionControl`, for all fronts and shards together.
 //!
 //! Background work gives way first, through `is_congested`. New work then waits here, and is refused last.
-//! The work that has waited for a new leader waits in `Backlog` instead, which needs no rate limit.
+//! A short peak, and the work that has waited for a new leader, wait in `Backlog` instead, which needs no rate limit.
 //!
 //! # Invariants
 //! - No service has seen a waiting request, so waiting is like a delay in the network.
@@ -12,7 +12,7 @@
 mod backlog;
 
 use crate::settings::StoreSettings;
-use backlog::{BATCH_SIZE, Backlog};
+use backlog::{Backlog, MIN_BATCH_SIZE};
 use hearthdb_admission::{
     AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RefusalCause, RequestCounts,
 };
@@ -31,8 +31,6 @@ const MAX_QUEUED_COMMAND_BYTES: usize = 64 << 10;
 const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(500);
 /// How long the resend after `DataResponse::Admitted` is awaited.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The backlog advances by this many requests per iteration even if no front resends its granted requests.
-const MIN_BATCH_SIZE: usize = 4;
 const QUEUE_BUDGET_DIVISOR: usize = 16;
 const MIN_QUEUE_LIMIT_BYTES: usize = 8 << 20;
 
@@ -80,6 +78,9 @@ pub(crate) struct StoreAdmission {
     max_waiting_bytes: usize,
     /// The requests that have run in this iteration of the event loop.
     current_requests: RequestCounts,
+    /// How many of those have started new work.
+    current_start_count: usize,
+    previous_start_count: usize,
     /// The request and database counts of the two latest iterations that have run a request.
     previous_counts: [(usize, usize); 2],
     /// The previous iteration, which the queue delay describes, has run a request.
@@ -106,6 +107,8 @@ impl StoreAdmission {
             waiting_bytes: 0,
             max_waiting_bytes: MIN_QUEUE_LIMIT_BYTES.max(budget_bytes / QUEUE_BUDGET_DIVISOR),
             current_requests: RequestCounts::default(),
+            current_start_count: 0,
+            previous_start_count: 0,
             previous_counts: Default::default(),
             has_previous_requests: false,
             next_control_time: Instant::default(),
@@ -117,7 +120,7 @@ impl StoreAdmission {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.control.is_congested() || self.backlog.get_request_count() > 0
+        self.control.is_congested() || self.backlog.follows_failover()
     }
 
     /// Returns when `poll_verdicts` must be called.
@@ -148,7 +151,7 @@ impl StoreAdmission {
         };
         let is_granted = !self.grants.is_empty() && self.grants.remove(&client.get_statement_key()).is_some();
         if is_granted || self.backlog.take_interruption(&client) {
-            return self.start_request(client);
+            return self.start_new_work(client);
         }
         // Half of the memory is kept for databases that have nothing waiting.
         if self.waiting_bytes >= self.max_waiting_bytes / 2 && self.control.count_waiting_requests(database) > 0 {
@@ -158,15 +161,26 @@ impl StoreAdmission {
             return self.refuse_request(caller, RefusalCause::Worker);
         }
         // A read that finishes at once is in progress until its iteration ends.
-        let in_progress_count = in_progress_count.max(self.current_requests.get_count(database));
+        let in_progress_count = in_progress_count.max(self.current_requests.get_count(database))
+            + usize::from(self.backlog.contains_database(database));
         let decision = if self.belongs_to_backlog(now, &client, in_progress_count) {
             self.backlog.push_request(now, client);
             Decision::Queued
         } else {
-            self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client)
+            match self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client) {
+                Decision::Admitted(client)
+                    if in_progress_count == 0
+                        && self.is_batch_full()
+                        && !self.control.is_database_concurrent(now, database) =>
+                {
+                    self.backlog.push_request(now, client);
+                    Decision::Queued
+                }
+                decision => decision,
+            }
         };
         match decision {
-            Decision::Admitted(client) => self.start_request(client),
+            Decision::Admitted(client) => self.start_new_work(client),
             Decision::Refused(_, cause) => self.refuse_request(caller, cause),
             Decision::Queued => {
                 self.waiting_callers.insert(caller, now);
@@ -179,28 +193,39 @@ impl StoreAdmission {
     /// An overload that `control` already handles stays with it, and so does the fairness to concurrent databases.
     fn belongs_to_backlog(&self, now: Instant, client: &ClientRequest, in_progress_count: usize) -> bool {
         let is_delayed = Backlog::is_delayed(client);
-        (is_delayed || self.backlog.is_ordering(now))
+        (is_delayed || self.backlog.is_recovering(now))
             && !self.control.is_limiting_sequential_databases()
             && !self.control.is_database_concurrent(now, client.request.database)
             && (is_delayed || in_progress_count == 0)
+    }
+
+    /// Returns whether admitted work must wait for a later iteration.
+    fn is_batch_full(&self) -> bool {
+        let is_below_overload = self.control.is_below_overload();
+        match self.backlog.get_request_count() {
+            0 => self.current_start_count >= self.backlog.compute_batch_size(is_below_overload),
+            _ => is_below_overload && !self.backlog.follows_failover(),
+        }
     }
 
     /// Called once at the end of each iteration. Returns the verdicts of the requests whose wait has ended.
     pub fn poll_verdicts(&mut self, now: Instant, queue_delay: Duration) -> Vec<Verdict> {
         let [newer, older] = self.previous_counts;
         let queue_delay = self.has_previous_requests.then_some(queue_delay);
+        queue_delay.inspect(|delay| self.backlog.record_iteration(self.previous_start_count, *delay));
         // While the backlog paces the sequential databases, a rate limit would only leave the thread idle afterwards.
-        let database_count = if self.backlog.is_ordering(now) { 0 } else { newer.1.max(older.1) };
+        let database_count = if self.backlog.is_recovering(now) { 0 } else { newer.1.max(older.1) };
         let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count };
         let mut clients = self.control.poll_admitted(now, load);
-        // A granted request runs when it returns.
-        let batch_size = BATCH_SIZE.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
+        // A granted request runs when it returns. The backlog advances even if none does.
+        let batch_size = self.backlog.compute_batch_size(self.control.is_below_overload());
+        let batch_size = batch_size.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
         clients.extend(std::iter::from_fn(|| self.backlog.pop_request()).take(batch_size));
         let mut verdicts = Vec::new();
         for client in clients {
             match self.end_wait(&client) {
                 Some(arrival_time) if now - arrival_time < MAX_UNCONFIRMED_WAIT => {
-                    verdicts.push(self.start_request(client))
+                    verdicts.push(self.start_new_work(client))
                 }
                 Some(_) => {
                     self.grant_counter.increment(1);
@@ -224,6 +249,7 @@ impl StoreAdmission {
         }
         let Load { request_count, database_count, .. } = self.current_requests.build_load(None);
         self.has_previous_requests = request_count > 0;
+        self.previous_start_count = std::mem::take(&mut self.current_start_count);
         if self.has_previous_requests {
             self.previous_counts = [(request_count, database_count), newer];
             self.current_requests.remove_all();
@@ -242,6 +268,11 @@ impl StoreAdmission {
     fn end_wait(&mut self, client: &ClientRequest) -> Option<Instant> {
         self.waiting_bytes -= client.get_memory_bytes();
         self.waiting_callers.remove(&client.caller)
+    }
+
+    fn start_new_work(&mut self, client: ClientRequest) -> Verdict {
+        self.current_start_count += 1;
+        self.start_request(client)
     }
 
     fn start_request(&mut self, client: ClientRequest) -> Verdict {
