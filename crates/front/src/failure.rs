@@ -75,6 +75,14 @@ impl Failure {
         if is_refusal && self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
     }
 
+    /// Makes a driver resume its change stream, on any front, if this error is an outage.
+    pub fn mark_outage_as_resumable(self) -> Self {
+        match self.error.code {
+            ErrorCode::FailedToSatisfyReadPreference => self.with_labels(&[RESUMABLE_CHANGE_STREAM_ERROR]),
+            _ => self,
+        }
+    }
+
     /// Turns a temporary refusal, after which an application would repeat the write, into an unknown outcome. The front
     /// cannot distinguish a first attempt from the retry of one that another front has applied.
     pub fn replace_temporary_refusal(self) -> Self {

@@ -250,6 +250,7 @@ impl FrontWorker {
             role: TransactionRole::None,
             transaction: None,
             commit_number: None,
+            may_continue_stream: false,
         })
     }
 
@@ -348,6 +349,9 @@ impl FrontWorker {
             request.commit_number = command.role.get_transaction();
         }
         let user = self.get_authenticated_user(request, command.name)?;
+        request.may_continue_stream = request.kind == RequestKind::Read
+            && command.name == "getMore"
+            && command.body.get_i64("getMore").is_ok_and(|id| !self.shared.cursors.has_query_cursor(user.id, id));
         if self.defer_until_shutdown(request, user.id, &command) {
             let refusal_record = self.prepare_refusal_record(request, &command);
             refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));

@@ -44,6 +44,8 @@ pub struct ClientRequest {
     pub transaction: Option<(UserId, SessionNumber)>,
     /// Set for `commitTransaction`.
     pub commit_number: Option<SessionNumber>,
+    /// Set for a `getMore` outside a transaction, unless this front has its cursor and that is a query's.
+    pub may_continue_stream: bool,
 }
 
 pub struct ReplyEncoder {
@@ -240,6 +242,7 @@ impl FrontWorker {
         let Some(connection) = self.find_connection(request) else { return };
         let (user, is_revoked) = (connection.get_session_user().cloned(), matches!(connection.login, Login::Revoked));
         let open_time = connection.open_time;
+        let failure = if request.may_continue_stream { failure.mark_outage_as_resumable() } else { failure };
         let failure = self.isolation.redirect_failure(failure, request, open_time);
         let mut request = *request;
         if let (None, Some(number), Some(user)) = (request.transaction, request.role.get_transaction(), &user)

@@ -47,6 +47,12 @@ impl CursorTable {
         self.entries.update_partition(&key, |entries| entries.insert(key, cursor));
     }
 
+    /// Returns whether the cursor exists and is not a change stream's.
+    pub fn has_query_cursor(&self, user: UserId, cursor_id: i64) -> bool {
+        let key = (user, cursor_id);
+        self.entries.update_partition(&key, |entries| entries.get(&key).is_some_and(|cursor| cursor.stream.is_none()))
+    }
+
     /// Marks the cursor as in use until `finish_batch` or `remove_cursor`.
     pub fn start_batch(&self, user: &User, cursor_id: i64, command: &Command<'_>) -> Result<Cursor, CommandError> {
         let key = (user.id, cursor_id);

@@ -98,6 +98,21 @@ fn refuse_data_commands_but_not_logins_without_proof() {
 }
 
 #[test]
+fn let_drivers_resume_a_stream_whose_get_more_finds_no_proof() {
+    let (mut front, alice) = start_front();
+    let query_get_more = front.open_cursor(alice);
+    front.unreachable_nodes = vec!["local", "remote", "catalog"];
+    front.advance_time(9000);
+    // A load balancer can send the `getMore` of a stream to a front that does not have its cursor.
+    let stream_get_more = doc! { "getMore": 1_i64, "collection": "$cmd.aggregate", "$db": "admin" };
+    for (command, expected_labels) in [(stream_get_more, &["ResumableChangeStreamError"][..]), (query_get_more, &[])] {
+        front.send_command(alice, command);
+        front.advance_time(500);
+        assert_failure(&front.poll_reply(alice).unwrap(), 133, expected_labels);
+    }
+}
+
+#[test]
 fn complete_a_waiting_write_after_the_proof_has_expired_and_returned() {
     let (mut front, alice) = start_front();
     front.send_command(alice, build_insert());
