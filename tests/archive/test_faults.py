@@ -59,7 +59,7 @@ def test_keep_unuploaded_commits_across_failovers_and_restarts(tmp_path: Path) -
             restore_copy(database, unarchived_time)
 
 
-def test_bridge_a_short_outage_and_refuse_the_gap_of_a_long_one(tmp_path: Path) -> None:
+def test_bridge_a_short_outage_and_reject_the_gap_of_a_long_one(tmp_path: Path) -> None:
     link, directory, obstacle = tmp_path / "link", tmp_path / "objects", tmp_path / "file"
     directory.mkdir()
     obstacle.touch()
@@ -154,7 +154,7 @@ def test_restore_files_beside_a_dead_store_and_across_restarts(tmp_path: Path) -
         assert cluster.sum_metric("hearthdb_store_damaged_replicas_total", "store") == 0
 
 
-def test_refuse_the_times_while_the_archive_was_stopped(tmp_path: Path) -> None:
+def test_reject_the_times_while_the_archive_was_stopped(tmp_path: Path) -> None:
     with run_cluster([REGION], FAST_UPLOADS) as cluster:
         kept, dropped = cluster.create_database(), cluster.create_database()
         start_archive(cluster, tmp_path)

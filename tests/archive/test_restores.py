@@ -136,7 +136,7 @@ def test_encrypt_everything_and_upload_nothing_while_idle(cluster: Cluster, data
         assert not any(secret.encode() in path.read_bytes() for secret in (text, database.name))
 
 
-def test_refuse_a_damaged_object_and_change_nothing(cluster: Cluster, database: Database) -> None:
+def test_reject_a_corrupt_object_and_change_nothing(cluster: Cluster, database: Database) -> None:
     wait_for_archive(database, mark_time())
     earlier_paths = set(list_objects(cluster.directory / "archive"))
     database.entries.insert_one({"_id": 1, "data": os.urandom(10_000)})
@@ -146,8 +146,8 @@ def test_refuse_a_damaged_object_and_change_nothing(cluster: Cluster, database: 
     new_paths = set(list_objects(cluster.directory / "archive", "0/*")) - earlier_paths
     path = max(new_paths, key=lambda path: path.stat().st_size)
     contents = path.read_bytes()
-    for damaged in (contents[:5000] + bytes([contents[5000] ^ 1]) + contents[5001:], contents[:5000], b""):
-        path.write_bytes(damaged)
+    for corrupt in (contents[:5000] + bytes([contents[5000] ^ 1]) + contents[5001:], contents[:5000], b""):
+        path.write_bytes(corrupt)
         try:
             with expect_error(96, "is damaged"):
                 database.client.admin.command("restoreDatabase", database.name, atTime=at_time, replace=True)
@@ -157,7 +157,7 @@ def test_refuse_a_damaged_object_and_change_nothing(cluster: Cluster, database: 
     assert restore_copy(database, at_time).entries.distinct("_id") == [1]
 
 
-def test_refuse_bad_arguments_and_missing_roles(cluster: Cluster, database: Database) -> None:
+def test_reject_bad_arguments_and_missing_roles(cluster: Cluster, database: Database) -> None:
     admin, name, now = database.client.admin, database.name, mark_time()
     invalid_commands: list[tuple[int, str, Document]] = [
         (246, "latestRestoreTime is", {"restoreDatabase": name, "atTime": now + timedelta(hours=1), "replace": True}),

@@ -66,10 +66,10 @@ def test_backup_under_writes_and_a_move_is_one_snapshot(cluster: Cluster, databa
 
 
 def test_failed_commands_change_nothing(cluster: Cluster, database: Database, tmp_path: Path) -> None:
-    path, damaged_path = tmp_path / "backup", tmp_path / "damaged"
+    path, corrupt_path = tmp_path / "backup", tmp_path / "damaged"
     run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)
     database.entries.insert_one({"_id": "after the backup"})
-    damaged_path.write_bytes(path.read_bytes().replace(b"user_", b"USER_"))
+    corrupt_path.write_bytes(path.read_bytes().replace(b"user_", b"USER_"))
     for arguments, expected_text in [
         (["backup", database.name, "--output", path], "already exists"),
         (["backup", database.name, "missing", "--output", tmp_path / "new"], "missing"),
@@ -80,12 +80,12 @@ def test_failed_commands_change_nothing(cluster: Cluster, database: Database, tm
         (["restore", "--input", path], "--drop"),
         (["restore", "missing", "--input", path], "missing"),
         (["restore", "--input", path, "--drop", "--region", "mars"], "mars"),
-        (["restore", "--input", damaged_path, "--drop"], "corrupt"),
+        (["restore", "--input", corrupt_path, "--drop"], "corrupt"),
     ]:
         result = run_hearthdb(*arguments, "--dir", cluster.directory, check=False)
         assert result.returncode != 0
         assert expected_text in result.stderr
-    assert sorted(tmp_path.iterdir()) == [path, damaged_path]
+    assert sorted(tmp_path.iterdir()) == [path, corrupt_path]
     assert list(database.entries.find()) == [{"_id": "after the backup"}]
 
 

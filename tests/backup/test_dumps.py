@@ -219,7 +219,7 @@ def test_restore_replaces_one_schema_with_another(cluster: Cluster, tmp_path: Pa
     assert count_entries(database) == 1
 
 
-def test_restore_refuses_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
+def test_restore_rejects_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
     database, path = cluster.create_database(), tmp_path / "backup"
     run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)
     result = run_hearthdb("restore", "-i", path, "--drop", "--schema", "typo", "--dir", cluster.directory, check=False)

@@ -160,11 +160,11 @@ def test_repeated_bulk_command_runs_each_item_once(cluster: Cluster) -> None:
         assert reply["n"] == len(users) - len(expected_indexes)
 
 
-class RefusalListener(CommandListener):
+class RejectionListener(CommandListener):
     """Calls `callback` between error 391 and the driver's login."""
 
     def __init__(self, callback: Callable[[], object]) -> None:
-        self.callback, self.refusal_count = callback, 0
+        self.callback, self.rejection_count = callback, 0
 
     def started(self, event: CommandStartedEvent) -> None:
         pass
@@ -174,17 +174,17 @@ class RefusalListener(CommandListener):
 
     def failed(self, event: CommandFailedEvent) -> None:
         if event.failure.get("code") == REAUTHENTICATION_REQUIRED:
-            self.refusal_count += 1
+            self.rejection_count += 1
             self.callback()
 
 
-def run_refused_bulk_command(cluster: Cluster, user: str, callback: Callable[[list[str]], object]) -> dict[str, Any]:
+def run_rejected_bulk_command(cluster: Cluster, user: str, callback: Callable[[list[str]], object]) -> dict[str, Any]:
     """Sends `createUsers` as `user` with 3 items, of which one may be late, and returns the reply.
 
-    `callback` gets the names of the items between the refusal and the repetition.
+    `callback` gets the names of the items between the rejection and the repetition.
     """
     names = [generate_name("app") for _ in range(3)]
-    admin, listener = cluster.connect_client().admin, RefusalListener(lambda: callback(names))
+    admin, listener = cluster.connect_client().admin, RejectionListener(lambda: callback(names))
     options = {"username": user, "password": PASSWORD, "serverSelectionTimeoutMS": 3000, "event_listeners": [listener]}
     idle_admin = cluster.connect_client(None, 0, **options).admin
     users = [{"user": name, "pwd": PASSWORD, "roles": []} for name in names]
@@ -194,7 +194,7 @@ def run_refused_bulk_command(cluster: Cluster, user: str, callback: Callable[[li
     try:
         return dict(idle_admin.command("createUsers", users))
     finally:
-        assert listener.refusal_count == 1
+        assert listener.rejection_count == 1
 
 
 def list_existing_users(cluster: Cluster, names: list[str]) -> list[str]:
@@ -209,12 +209,12 @@ def test_no_item_of_a_bulk_command_runs_before_its_repetition(cluster: Cluster, 
         time.sleep(login_delay_s)
         existing_names.append(list_existing_users(cluster, names))
 
-    reply = run_refused_bulk_command(cluster, create_user(cluster.connect_client(), "root", "admin"), inspect_users)
+    reply = run_rejected_bulk_command(cluster, create_user(cluster.connect_client(), "root", "admin"), inspect_users)
     assert (existing_names, reply["n"], reply["errors"]) == ([[]], 3, [])
 
 
 @pytest.mark.parametrize("change", [{"pwd": PASSWORD + "2"}, {"roles": []}], ids=["login", "repetition"])
-def test_bulk_command_whose_repetition_is_refused_has_no_effect(cluster: Cluster, change: dict[str, Any]) -> None:
+def test_bulk_command_whose_repetition_is_rejected_has_no_effect(cluster: Cluster, change: dict[str, Any]) -> None:
     client, item_names = cluster.connect_client(), list[str]()
     user = create_user(client, "root", "admin")
 
@@ -225,7 +225,7 @@ def test_bulk_command_whose_repetition_is_refused_has_no_effect(cluster: Cluster
         time.sleep(1)
 
     with expect_error(AUTHENTICATION_FAILED if "pwd" in change else UNAUTHORIZED):
-        run_refused_bulk_command(cluster, user, revoke_credential)
+        run_rejected_bulk_command(cluster, user, revoke_credential)
     assert (len(item_names), list_existing_users(cluster, item_names)) == (3, [])
 
 
@@ -255,7 +255,7 @@ def use_unknown_driver(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.usefixtures("use_unknown_driver")
-def test_other_driver_is_not_refused_after_its_own_commands_on_other_connections(cluster: Cluster) -> None:
+def test_other_driver_is_not_rejected_after_its_own_commands_on_other_connections(cluster: Cluster) -> None:
     client, name = cluster.connect_client(), generate_name()
     for _ in range(10):
         client.admin.command("createDatabase", name, region=REGION)
@@ -264,7 +264,7 @@ def test_other_driver_is_not_refused_after_its_own_commands_on_other_connections
 
 
 @pytest.mark.usefixtures("use_unknown_driver")
-def test_other_driver_with_backpressure_repeats_a_refused_drop(cluster: Cluster) -> None:
+def test_other_driver_with_backpressure_repeats_a_rejected_drop(cluster: Cluster) -> None:
     idle_client = cluster.connect_client(front_index=0)
     idle_client.admin.command("ping")
     name = cluster.create_database().name
@@ -274,7 +274,7 @@ def test_other_driver_with_backpressure_repeats_a_refused_drop(cluster: Cluster)
 
 
 @pytest.mark.usefixtures("use_unknown_driver")
-def test_other_driver_is_not_refused_for_a_command_that_changes_nothing(cluster: Cluster) -> None:
+def test_other_driver_is_not_rejected_for_a_command_that_changes_nothing(cluster: Cluster) -> None:
     name = generate_name()
     commands: list[tuple[str, dict[str, Any], int | None]] = [
         ("admin", {"createDatabase": name, "region": REGION}, None),
@@ -294,7 +294,7 @@ def test_other_driver_is_not_refused_for_a_command_that_changes_nothing(cluster:
 
 
 @pytest.mark.usefixtures("use_unknown_driver")
-def test_other_driver_is_not_refused_after_a_reply_of_a_front_whose_clock_is_ahead(cluster: Cluster) -> None:
+def test_other_driver_is_not_rejected_after_a_reply_of_a_front_whose_clock_is_ahead(cluster: Cluster) -> None:
     creator, dropper = (cluster.connect_client(front_index=0, maxAdaptiveRetries=0) for _ in range(2))
     name, cluster_time = generate_name(), dropper.admin.command("ping")["$clusterTime"]
     cluster_time = {**cluster_time, "clusterTime": Timestamp(cluster_time["clusterTime"].time + 60, 1)}

@@ -5,7 +5,7 @@ from harness import REGIONS, run_cluster, wait_until
 FOUND_ROUTES = "hearthdb_store_found_routes_total"
 
 
-def test_replicas_answer_route_misses_and_stale_routes_are_corrected() -> None:
+def test_replicas_serve_route_misses_and_stale_routes_are_corrected() -> None:
     with run_cluster(REGIONS[:1], ["--store-threads", 4]) as cluster:
         creator, reader = (cluster.connect_client(front_index=index) for index in range(2))
         names = [f"journal_{index}" for index in range(200)]
@@ -20,12 +20,12 @@ def test_replicas_answer_route_misses_and_stale_routes_are_corrected() -> None:
         for name in names:
             create_database(name, 1)
 
-        def is_answered_by_replica() -> bool:
+        def is_served_by_replica() -> bool:
             initial_count = cluster.sum_metric(FOUND_ROUTES, "store")
             check_database(names.pop(), 1)
             return cluster.sum_metric(FOUND_ROUTES, "store") > initial_count
 
-        wait_until(is_answered_by_replica, "a replica answers a miss")
+        wait_until(is_served_by_replica, "a replica answers a miss")
         # A replica's snapshot still has the route of the dropped database.
         for name in names[:10]:
             creator.drop_database(name)

@@ -41,7 +41,7 @@ def test_exit_code_classifies_the_failure(cluster: Cluster) -> None:
         assert expected_text in result.stderr
 
 
-def test_bulk_create_reports_each_refused_name_and_listing_spans_pages(cluster: Cluster, tmp_path: Path) -> None:
+def test_bulk_create_reports_each_rejected_name_and_listing_spans_pages(cluster: Cluster, tmp_path: Path) -> None:
     prefix = generate_name("bulk")
     names = [f"{prefix}_{index:05}" for index in range(20_100)]
     names_path = tmp_path / "names.txt"

@@ -96,16 +96,16 @@ def test_front_that_remembers_or_lists_a_current_store_starts_without_the_catalo
     with run_region() as cluster:
         database = cluster.create_database()
         database.entries.insert_one({"_id": 1})
-        founders = list_stores(cluster)
-        members = [add_store(cluster) for _ in founders]
-        for member, founder in zip(members, founders, strict=True):
+        initial_members = list_stores(cluster)
+        members = [add_store(cluster) for _ in initial_members]
+        for member, initial_member in zip(members, initial_members, strict=True):
             wait_until_ready(cluster, member)
-            database.client.admin.command("decommissionStore", founder, region=REGION)
+            database.client.admin.command("decommissionStore", initial_member, region=REGION)
         wait_for_members(cluster, members)
         front = cluster.list_nodes("front")[0]
         cache_path = Path(front.data_dir) / "stores.json"
         wait_until(cache_path.exists, "the front has saved the address of a new store")
-        cluster.kill_nodes(front.name, *founders, *(node.name for node in cluster.list_nodes("catalog")))
+        cluster.kill_nodes(front.name, *initial_members, *(node.name for node in cluster.list_nodes("catalog")))
         cluster.restart_node(front.name)
         wait_until_ready(cluster, front.name)
         assert cluster.connect_client(front_index=0)[database.name].entries.distinct("_id") == [1]
@@ -122,7 +122,7 @@ def test_front_that_remembers_or_lists_a_current_store_starts_without_the_catalo
                 process.kill()
 
 
-def test_front_with_the_name_of_a_joined_store_is_refused() -> None:
+def test_front_with_the_name_of_a_joined_store_is_rejected() -> None:
     with run_region() as cluster:
         store, front = add_store(cluster), cluster.list_nodes("front")[0]
         wait_until((Path(front.data_dir) / "stores.json").exists, "the topology lists the new store")
@@ -152,7 +152,7 @@ def test_front_serves_while_its_log_is_not_read() -> None:
                 database = admin.client[cluster.create_database().name]
                 for _ in range(command_count):
                     admin.command("listSchemas")
-                # Each of these is refused, and leaves a record of 1 MiB.
+                # Each of these is rejected, and leaves a record of 1 MiB.
                 with expect_error(OPERATION_FAILED, "log is full"):
                     for _ in range(100):
                         with pytest.raises(OperationFailure):

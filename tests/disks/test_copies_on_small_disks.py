@@ -44,7 +44,7 @@ def restart_beside_ballast(cluster: Cluster, disk: Path, free_bytes: int) -> str
 
 @contextlib.contextmanager
 def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
-    """Restarts one store on `disk` with `FREE_BYTES`. Fails if a write is refused, or that store finds it full."""
+    """Restarts one store on `disk` with `FREE_BYTES`. Fails if a write is rejected, or that store finds it full."""
     store_name = restart_beside_ballast(cluster, disk, FREE_BYTES)
     with run_writers(create_databases(cluster, 2)) as writers:
         yield

@@ -69,7 +69,7 @@ def flip_bit(path: Path) -> None:
     path.write_bytes(contents)
 
 
-def count_damage_reports(cluster: Cluster, store: str) -> int:
+def count_corruption_reports(cluster: Cluster, store: str) -> int:
     lines = Path(cluster.get_node(store).log_file).read_text().splitlines()
     return sum(bool(re.search("damaged|corrupt|unreadable", json.loads(line)["message"])) for line in lines)
 
@@ -99,9 +99,9 @@ def test_flipped_bit_in_each_kind_of_file_is_detected_and_repaired() -> None:
 
 
 def restart_and_wait_for_repair(cluster: Cluster, store: str, file_kind: str) -> None:
-    report_count = count_damage_reports(cluster, store)
+    report_count = count_corruption_reports(cluster, store)
     cluster.restart_node(store)
-    wait_until(lambda: count_damage_reports(cluster, store) > report_count, f"damage to {file_kind} is detected")
+    wait_until(lambda: count_corruption_reports(cluster, store) > report_count, f"damage to {file_kind} is detected")
     wait_until_ready(cluster, store)
     wait_for_layout(cluster, lambda shards: count_data_leaders(shards)[store] == 2, "the store leads again")
 
@@ -123,7 +123,7 @@ def test_store_behind_the_truncated_log_receives_snapshots() -> None:
         check_documents_on_store(cluster, store, databases)
 
 
-def test_data_directory_of_another_node_is_refused() -> None:
+def test_data_directory_of_another_node_is_rejected() -> None:
     with run_region() as cluster:
         store, other_store, _ = cluster.list_nodes("store")
         cluster.kill_nodes(store.name, other_store.name)
@@ -136,7 +136,7 @@ def test_data_directory_of_another_node_is_refused() -> None:
         )
 
 
-def test_full_disks_refuse_writes_until_space_returns() -> None:
+def test_full_disks_reject_writes_until_space_returns() -> None:
     with run_region() as cluster:
         database, dropped_database = create_databases(cluster, 2)
         database.documents.insert_one({"_id": 0})

@@ -42,7 +42,7 @@ def generate_document(id: int) -> Document:
 
 # Without a reserve, only ENOSPC itself tells a store that its disk is full.
 @pytest.mark.parametrize("min_free_disk_bytes", [0, 16 << 20])
-def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
+def test_writes_are_rejected_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
     settings = [f"raft_log.{key}={1 << 20}" for key in ("max_segment_bytes", "checkpoint_log_bytes")]
     with run_region(f"storage.min_free_disk_bytes={min_free_disk_bytes}", *settings) as cluster:
         outage = StoreOutage(cluster)
@@ -54,7 +54,7 @@ def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_f
         acknowledged: list[Document] = []
 
         def insert_next_document() -> bool:
-            """Reuses the `_id` of a refused insert, so the next call fails if that one was applied."""
+            """Reuses the `_id` of a rejected insert, so the next call fails if that one was applied."""
             document = generate_document(len(acknowledged))
             try:
                 documents.insert_one(document)

@@ -25,7 +25,7 @@ def check_unavailable(database: Database) -> None:
     assert failure.value.timeout or getattr(failure.value, "code", None) == UNAVAILABLE
 
 
-def check_refusal(cluster: Cluster, store: Node, database: Database, reason: str) -> None:
+def check_rejection(cluster: Cluster, store: Node, database: Database, reason: str) -> None:
     def is_decided() -> bool:
         unreadiness = get_unreadiness(cluster, store.name)
         assert unreadiness is not None, f"{store.name} serves a disk without the latest commits"
@@ -111,7 +111,7 @@ def test_former_sole_voter_on_an_old_disk_serves_no_old_data(tmp_path: Path) -> 
         cluster.kill_nodes(store.name, *peers)
         restore_disk(store, tmp_path / store.name)
         cluster.restart_node(store.name)
-        check_refusal(cluster, store, database, BLOCKED_REASON)
+        check_rejection(cluster, store, database, BLOCKED_REASON)
 
         cluster.restart_nodes(*peers)
         wait_until_ready(cluster, store.name)
@@ -131,7 +131,7 @@ def test_sole_voter_serves_a_disk_copy_only_after_an_override(tmp_path: Path) ->
         cluster.kill_nodes(store.name)
         restore_disk(store, tmp_path / store.name)
         cluster.restart_nodes(store.name, *catalog_nodes)
-        check_refusal(cluster, store, database, BLOCKED_REASON)
+        check_rejection(cluster, store, database, BLOCKED_REASON)
 
         accept_disk(cluster, store)
         database.entries.insert_one({"_id": "after_override"})
@@ -151,7 +151,7 @@ def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_its
         command = [str(BINARY_PATH), "store", "--config", str(config_path), "--set=allow_sole_voters=false"]
         with subprocess.Popen(command) as process:
             try:
-                check_refusal(cluster, store, database, BLOCKED_REASON)
+                check_rejection(cluster, store, database, BLOCKED_REASON)
             finally:
                 process.kill()
         run_hearthdb("override-quorum", "--data-dir", store.data_dir, "--lost-nodes", store.name)

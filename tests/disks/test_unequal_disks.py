@@ -33,10 +33,10 @@ def count_leadership_events(log: str, shard: str, event: str) -> int:
 
 
 def fill_follower_disk(cluster: Cluster, store: str, database: Database) -> None:
-    """Inserts 160 MB, and raises any error except a refusal from a time when `store` led the shard of `database`.
+    """Inserts 160 MB, and raises any error except a rejection from a time when `store` led the shard of `database`.
 
     A checkpoint can free space on the full `store`. Balancing may then make it the leader of any shard, and a leader
-    whose disk fills refuses writes until it has transferred its leadership.
+    whose disk fills rejects writes until it has transferred its leadership.
     """
     shard = database.client.admin.command("describeDatabase", database.name)["shard"]
 

@@ -44,7 +44,7 @@ def test_burst_of_inserts_leaves_free_space(tmp_path: Path) -> None:
     with run_on_separate_disks(tmp_path, 128) as (cluster, disks):
         databases, data = [cluster.create_database() for _ in range(WRITER_COUNT)], generate_document(0)["data"] * 5
 
-        def insert_until_refusal(index: int) -> int | None:
+        def insert_until_rejection(index: int) -> int | None:
             try:
                 while True:
                     with pymongo.timeout(30):
@@ -53,7 +53,7 @@ def test_burst_of_inserts_leaves_free_space(tmp_path: Path) -> None:
                 return error.code
 
         with ThreadPoolExecutor(WRITER_COUNT) as executor:
-            assert set(executor.map(insert_until_refusal, range(WRITER_COUNT))) == {OUT_OF_DISK_SPACE}
+            assert set(executor.map(insert_until_rejection, range(WRITER_COUNT))) == {OUT_OF_DISK_SPACE}
         # The checkpoints of the accepted inserts follow. The reserve, a quarter of the margin, counts as used.
         for _ in range(60):
             assert min(shutil.disk_usage(disk).free for disk in disks) > MIN_FREE_DISK_BYTES // 8

@@ -26,7 +26,7 @@ def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=True)
 
 
-def test_equal_writes_through_two_regions_are_both_stored_or_refused(cluster: Cluster, database: Database) -> None:
+def test_equal_writes_through_two_regions_are_both_stored_or_rejected(cluster: Cluster, database: Database) -> None:
     first, second = (
         cluster.connect_client(region, driver=DriverInfo("async"))[database.name] for region in cluster.regions[:2]
     )
@@ -55,7 +55,7 @@ def test_restore_of_all_databases_revives_no_dropped_user(tmp_path: Path) -> Non
 
 
 @mark_known_issue("a switch replaces the database with its later writes")
-def test_write_during_a_restore_is_kept_or_refused(database: Database) -> None:
+def test_write_during_a_restore_is_kept_or_rejected(database: Database) -> None:
     admin = database.client.admin
     staged_name = admin.command("stageDatabase", database.name, replace=True)["stagedName"]
     reply = database.command("insert", "entries", documents=[{"_id": 1}], check=False)
@@ -65,7 +65,7 @@ def test_write_during_a_restore_is_kept_or_refused(database: Database) -> None:
 
 
 @pytest.mark.xfail(reason="a front serves for 8 s after its last contact", raises=BrokenPromiseError, strict=False)
-def test_cut_off_region_refuses_its_own_clients_after_3_s(private_cluster: Cluster) -> None:
+def test_cut_off_region_rejects_its_own_clients_after_3_s(private_cluster: Cluster) -> None:
     database = private_cluster.create_database()
     database.entries.insert_one({"_id": "before_isolation"})
     private_cluster.isolate_target(private_cluster.regions[0])

@@ -15,7 +15,7 @@ def connect_new_user(cluster: Cluster, roles: dict[str, str], **fields: str) -> 
     return cluster.connect_client(username=name, password=password)
 
 
-def test_refuse_wrong_password_and_unknown_user(cluster: Cluster) -> None:
+def test_reject_wrong_password_and_unknown_user(cluster: Cluster) -> None:
     for user_name in ("root", "nobody"):
         with expect_error(18):
             cluster.connect_client(username=user_name, password="wrong").admin.command("ping")
@@ -179,6 +179,6 @@ def test_list_contended_database(database: Database) -> None:
         ({"configureFailPoint": "failCommand", "mode": "off"}, 59, "configureFailPoint"),
     ],
 )
-def test_name_the_cause_of_a_refusal(cluster: Cluster, command: Document, code: int, message_pattern: str) -> None:
+def test_name_the_cause_of_a_rejection(cluster: Cluster, command: Document, code: int, message_pattern: str) -> None:
     with expect_error(code, message_pattern):
         cluster.connect_client().admin.command(command)

@@ -84,7 +84,7 @@ def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster)
         cluster.connect_client(front_index=0, username=user, password="new password")[name].entries.find_one()
 
 
-def test_command_line_fails_if_its_front_stops_answering(cluster: Cluster) -> None:
+def test_command_line_fails_if_its_front_stops_responding(cluster: Cluster) -> None:
     front, admin = cluster.list_nodes("front")[0], cluster.connect_client(front_index=0).admin
     blocking = {"failCommands": ["dropUser"], "blockConnection": True, "blockTimeMS": 600_000}
     admin.command("configureFailPoint", "failCommand", mode="alwaysOn", data=blocking)

@@ -65,7 +65,7 @@ def test_merge_the_figures_of_all_machines(tmp_path: Path) -> None:
         ("127.0.0.7 ap-south front", "the region 'ap-south' needs at least 3 stores"),
     ],
 )
-def test_refuse_an_invalid_machine_list(tmp_path: Path, line: str, message: str) -> None:
+def test_reject_an_invalid_machine_list(tmp_path: Path, line: str, message: str) -> None:
     (tmp_path / "machines.txt").write_text(MACHINE_LIST + line)
     result = run_script(tmp_path, "prepare machines.txt")
     assert (result.returncode, message in result.stderr) == (1, True), result.stderr

@@ -21,7 +21,7 @@ def read_resident_bytes(cluster: Cluster) -> int:
     return int(Path(f"/proc/{front.pid}/statm").read_text().split()[1]) * 4096
 
 
-def test_refused_transaction_does_not_keep_its_database_name(cluster: Cluster) -> None:
+def test_rejected_transaction_does_not_keep_its_database_name(cluster: Cluster) -> None:
     database = cluster.connect_client()["x" * 60_000]
     initial_bytes = read_resident_bytes(cluster)
     for _ in range(3000):

@@ -22,19 +22,19 @@ CLUSTER_ARGUMENTS = (
 )
 
 
-def test_store_refuses_an_overload_and_empties_its_queue(tmp_path: Path) -> None:
+def test_store_rejects_an_overload_and_empties_its_queue(tmp_path: Path) -> None:
     with run_cluster(["us-east"], CLUSTER_ARGUMENTS) as cluster:
         bench = ("bench", "--dir", cluster.directory, "--threads", 2, "--json", "--model-file", tmp_path / "model")
         run_hearthdb(*bench, "load", "--databases", DATABASE_COUNT, "--database-kb", 16)
-        initial_refusal_count = cluster.sum_metric("hearthdb_store_admission_refusals_total", "store")
+        initial_rejection_count = cluster.sum_metric("hearthdb_store_admission_refusals_total", "store")
 
-        def run_until_refusal() -> bool:
+        def run_until_rejection() -> bool:
             # The generator checks every reply, and finally compares the documents with its acknowledged commits.
             report = json.loads(run_hearthdb(*bench, "run", "--warmup-seconds", 0, "--seconds", 2).stdout)
             assert report["series"]["steady"]["commits_per_second"] > 0
-            return cluster.sum_metric("hearthdb_store_admission_refusals_total", "store") > initial_refusal_count
+            return cluster.sum_metric("hearthdb_store_admission_refusals_total", "store") > initial_rejection_count
 
-        wait_until(run_until_refusal, "the store refuses a transaction")
+        wait_until(run_until_rejection, "the store refuses a transaction")
         wait_until(lambda: cluster.sum_metric("hearthdb_store_admission_waiters", "store") == 0, "no request waits")
         entries = cluster.create_database().entries
         entries.insert_one({"_id": 1})

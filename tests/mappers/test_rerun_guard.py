@@ -75,7 +75,7 @@ def test_failed_commit_ends_only_the_session_of_a_mapper(
     with target.client.start_session() as session:
         session_id = session.session_id
         assert fail_commit(database, session, target).has_error_label(TRANSIENT_LABEL) == is_retried
-        # Neither a refusal nor a request outside a transaction makes the session usable.
+        # Neither a rejection nor a request outside a transaction makes the session usable.
         for _ in range(3):
             with nullcontext() if is_retried else expect_error(WRITE_CONFLICT, "new session"):
                 session.with_transaction(lambda session: target.entries.find_one(session=session))
@@ -133,7 +133,7 @@ def test_session_is_reused_after_the_applications_own_ending(
         ("repeated_commit_on_other_front", True),
     ],
 )
-def test_next_transaction_is_refused_only_after_a_network_error(
+def test_next_transaction_is_rejected_only_after_a_network_error(
     cluster: Cluster, database: Database, ending: str, is_reusable: bool
 ) -> None:
     """Each client stands for one connection of a pool."""

@@ -11,7 +11,7 @@ BAD_VALUE = 2
 
 
 @pytest.mark.parametrize("value", ["other_database", 0, False, None, 2, ["other_database"], {"name": "other_database"}])
-def test_drop_database_refuses_another_value(database: Database, value: object) -> None:
+def test_drop_database_rejects_another_value(database: Database, value: object) -> None:
     database.entries.insert_one({"_id": 1})
     with expect_error(BAD_VALUE, "dropDatabase"):
         database.command({"dropDatabase": value})

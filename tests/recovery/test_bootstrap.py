@@ -58,7 +58,7 @@ def check_waiting_nodes(cluster: Cluster, names: Sequence[str]) -> None:
         assert EMPTY_NODE_REASON in read_log(cluster, name).rpartition('"starting"')[2]
 
 
-def check_refusal(cluster: Cluster, arguments: Sequence[str], exit_code: int, message: str) -> None:
+def check_rejection(cluster: Cluster, arguments: Sequence[str], exit_code: int, message: str) -> None:
     timeout = ["--timeout-seconds=3"] if exit_code == UNAVAILABLE else []
     result = run_init(find_config_path(cluster.directory), *arguments, *timeout, check=False)
     assert (result.returncode, message in result.stderr) == (exit_code, True), result.stderr
@@ -71,7 +71,7 @@ def test_empty_initial_members_join_the_stores_that_replaced_them(store_count: i
         acknowledged = [write_entry(database)]
         initial_members, members = replace_initial_members(cluster, database)
         cluster.restart_nodes(*initial_members)
-        check_refusal(cluster, ["--region", REGION], UNAVAILABLE, members[0])
+        check_rejection(cluster, ["--region", REGION], UNAVAILABLE, members[0])
         check_waiting_nodes(cluster, initial_members)
         cluster.restart_nodes(*members)
         for store in [*members, *initial_members]:
@@ -96,7 +96,9 @@ def test_region_is_created_again_without_waiting_for_stores_that_are_declared_lo
         cluster.close_clients()
         cluster.restart_nodes(*initial_members)
         misspelled_names = ",".join([*members, "us-east-stroe-0"])
-        check_refusal(cluster, ["--region", REGION, "--lost-nodes", misspelled_names], INVALID_USAGE, "us-east-stroe-0")
+        check_rejection(
+            cluster, ["--region", REGION, "--lost-nodes", misspelled_names], INVALID_USAGE, "us-east-stroe-0"
+        )
         check_waiting_nodes(cluster, initial_members)
         run_init(find_config_path(cluster.directory), "--region", REGION, "--lost-nodes", ",".join(members))
         # A restart makes the front obtain its proof from the new directory.
@@ -114,9 +116,9 @@ def test_empty_initial_member_and_empty_catalog_wait_for_stopped_stores() -> Non
         erase_disks(cluster, catalog_nodes)
         cluster.restart_nodes(*initial_members, *catalog_nodes)
         check_waiting_nodes(cluster, initial_members + catalog_nodes)
-        check_refusal(cluster, ["--catalog", "--region", REGION], INVALID_USAGE, "nothing to recover from")
+        check_rejection(cluster, ["--catalog", "--region", REGION], INVALID_USAGE, "nothing to recover from")
         cluster.restart_nodes(*members, front)
-        check_refusal(cluster, [], ALREADY_EXISTS, "already initialized")
+        check_rejection(cluster, [], ALREADY_EXISTS, "already initialized")
         run_init(find_config_path(cluster.directory), "--catalog")
         wait_until_ready(cluster, front)
         check_entries(database, acknowledged)
@@ -131,13 +133,13 @@ def test_empty_stores_wait_for_their_volumes(tmp_path: Path) -> None:
             (["--catalog"], "exists"),
             (["--region", REGION], "exists"),
         ]:
-            check_refusal(cluster, arguments, ALREADY_EXISTS, message)
+            check_rejection(cluster, arguments, ALREADY_EXISTS, message)
         cluster.kill_nodes(*stores)
         for store in stores:
             shutil.move(cluster.get_node(store).data_dir, tmp_path / store)
         cluster.restart_nodes(*stores)
-        check_refusal(cluster, [], ALREADY_EXISTS, "already initialized")
-        check_refusal(cluster, ["--region", "us-west"], INVALID_USAGE, "us-west")
+        check_rejection(cluster, [], ALREADY_EXISTS, "already initialized")
+        check_rejection(cluster, ["--region", "us-west"], INVALID_USAGE, "us-west")
         check_waiting_nodes(cluster, stores)
         cluster.kill_nodes(*stores)
         erase_disks(cluster, stores)
@@ -159,14 +161,14 @@ def test_catalog_recovers_without_a_region_only_if_that_is_declared_lost(loss: s
             restart = ["cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_nodes)]
             run_hearthdb(*restart)
             wait_until_ready(cluster, survivor)
-            check_refusal(cluster, ["--catalog"], UNAVAILABLE, silent_region)
+            check_rejection(cluster, ["--catalog"], UNAVAILABLE, silent_region)
             assert "has recovered its entries" not in read_log(cluster, survivor)
             run_hearthdb(*restart, "--lost-regions", silent_region)
         else:
             erase_disks(cluster, catalog_nodes)
             cluster.restart_nodes(*catalog_nodes)
-            check_refusal(cluster, ["--catalog"], UNAVAILABLE, silent_region)
-            check_refusal(cluster, ["--catalog", "--lost-regions", "ap-suoth"], INVALID_USAGE, "ap-suoth")
+            check_rejection(cluster, ["--catalog"], UNAVAILABLE, silent_region)
+            check_rejection(cluster, ["--catalog", "--lost-regions", "ap-suoth"], INVALID_USAGE, "ap-suoth")
             check_waiting_nodes(cluster, catalog_nodes)
             run_init(config_path, "--catalog", "--lost-regions", silent_region)
         arguments = ("describe-database", database.name, "--dir", cluster.directory)
@@ -247,5 +249,5 @@ def test_cluster_start_continues_a_bootstrap_during_which_it_was_killed(
 
 def test_region_of_fewer_than_three_stores_needs_the_development_setting() -> None:
     with run_region(store_count=2) as cluster:
-        check_refusal(cluster, ["--set", "allow_sole_voters=false"], INVALID_USAGE, "at least 3 stores")
-        check_refusal(cluster, [], ALREADY_EXISTS, "already initialized")
+        check_rejection(cluster, ["--set", "allow_sole_voters=false"], INVALID_USAGE, "at least 3 stores")
+        check_rejection(cluster, [], ALREADY_EXISTS, "already initialized")

@@ -56,24 +56,24 @@ def test_later_start_of_the_survivor_loses_no_commit() -> None:
         check_entries(database, acknowledged)
 
 
-def test_override_refuses_a_running_node_and_unknown_names(tmp_path: Path) -> None:
+def test_override_rejects_a_running_node_and_unknown_names(tmp_path: Path) -> None:
     with run_region() as cluster:
         survivor, *other_stores = list_stores(cluster)
         data_directory, lost_nodes = Path(cluster.get_node(survivor).data_dir), ",".join(other_stores)
 
-        def check_refusal(directory: Path, message: str, *arguments: str) -> None:
+        def check_rejection(directory: Path, message: str, *arguments: str) -> None:
             result = run_hearthdb("override-quorum", "--data-dir", directory, *arguments, check=False)
             assert result.returncode != 0 and message in result.stderr, result.stderr
             assert not list(directory.glob("*/quorum-override"))
 
-        check_refusal(data_directory, "must be stopped", "--lost-nodes", lost_nodes)
+        check_rejection(data_directory, "must be stopped", "--lost-nodes", lost_nodes)
         cluster.kill_nodes(survivor, *other_stores)
         for name in ("us-east-stroe-1", "", "us-east-catalog-0"):
-            check_refusal(data_directory, f'--lost-nodes has "{name}"', "--lost-nodes", f"{lost_nodes},{name}")
-        check_refusal(data_directory, "only to a catalog node", "--lost-nodes", lost_nodes, "--lost-regions", REGION)
-        check_refusal(data_directory, "--lost-nodes <NAMES>")
-        check_refusal(tmp_path, "not the data directory", "--lost-nodes", lost_nodes)
-        check_refusal(tmp_path / "missing", "cannot open", "--lost-nodes", lost_nodes)
+            check_rejection(data_directory, f'--lost-nodes has "{name}"', "--lost-nodes", f"{lost_nodes},{name}")
+        check_rejection(data_directory, "only to a catalog node", "--lost-nodes", lost_nodes, "--lost-regions", REGION)
+        check_rejection(data_directory, "--lost-nodes <NAMES>")
+        check_rejection(tmp_path, "not the data directory", "--lost-nodes", lost_nodes)
+        check_rejection(tmp_path / "missing", "cannot open", "--lost-nodes", lost_nodes)
         assert not list(tmp_path.iterdir())
         run_hearthdb("override-quorum", "--data-dir", data_directory, "--lost-nodes", lost_nodes)
         cluster.restart_node(survivor)

@@ -176,7 +176,7 @@ def test_node_with_swapped_regions_exits(two_region_cluster: Cluster, tmp_path: 
     check_entries(database, acknowledged)
 
 
-def wait_for_answer(database: Database) -> int | None:
+def wait_for_response(database: Database) -> int | None:
     """Returns the code of the first lasting error of a read, or `None` once it succeeds."""
 
     def try_read() -> list[int | None]:
@@ -212,17 +212,17 @@ def test_overridden_shards_follow_the_catalog(two_region_cluster: Cluster) -> No
     cluster.heal_network()
     run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(lost_stores))
 
-    assert wait_for_answer(dropped) == NAMESPACE_NOT_FOUND
+    assert wait_for_response(dropped) == NAMESPACE_NOT_FOUND
     for database in (kept, moved_out):
-        assert wait_for_answer(database) is None
+        assert wait_for_response(database) is None
         acknowledged[database.name] += [write_entry(database), write_entry(admin.client[database.name])]
         check_entries(database, acknowledged[database.name])
-    assert wait_for_answer(created) == OPERATION_FAILED
+    assert wait_for_response(created) == OPERATION_FAILED
     admin.client.drop_database(created.name)
     admin.command("createDatabase", created.name, region=HOME)
     check_entries(created, [write_entry(created)])
     # The source serves it again if it had not deleted its copy yet.
-    if wait_for_answer(moved_in) != OPERATION_FAILED:
+    if wait_for_response(moved_in) != OPERATION_FAILED:
         check_entries(moved_in, acknowledged[moved_in.name])
 
     for store in lost_stores:

@@ -1,4 +1,4 @@
-"""A cut-off region refuses its databases, and neither it nor a catalog outage stops the other transactions."""
+"""A cut-off region rejects its databases, and neither it nor a catalog outage stops the other transactions."""
 
 import contextlib
 import time

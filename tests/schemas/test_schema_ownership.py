@@ -120,7 +120,7 @@ def test_create_does_not_override_later_versions(database: Database, schema: str
     assert database.entries.options() == {}
 
 
-def test_full_definitions_refuse_no_write_without_a_new_validator(database: Database, schema: str) -> None:
+def test_full_definitions_reject_no_write_without_a_new_validator(database: Database, schema: str) -> None:
     database.create_collection("padding", validator={"text": {"$ne": "x" * ((1 << 20) - 250)}})
     database.client.admin.command("applySchema", schema, collections={"x" * 250: {}})
     wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")

@@ -121,7 +121,7 @@ def test_documents_expire_without_a_proof_of_the_directory() -> None:
                 cluster.resume_node(name)
 
 
-def test_coll_mod_refuses_a_ttl_of_nan(cluster: Cluster) -> None:
+def test_coll_mod_rejects_a_ttl_of_nan(cluster: Cluster) -> None:
     database = cluster.create_database()
     database.command("createIndexes", "entries", indexes=[build_ttl_index(YEAR_S)])
     database.entries.insert_one(build_entry(HOUR_S))

@@ -1,4 +1,4 @@
-"""The audit log has every item of a bulk command, and every refused control command."""
+"""The audit log has every item of a bulk command, and every rejected control command."""
 
 import json
 import re
@@ -46,7 +46,7 @@ def test_every_item_of_a_large_bulk_command_is_logged_with_its_outcome(cluster: 
     ],
     ids=lambda fields: "+".join(fields),
 )
-def test_refused_command_is_logged_once(cluster: Cluster, fields: Document) -> None:
+def test_rejected_command_is_logged_once(cluster: Cluster, fields: Document) -> None:
     user = create_user(cluster.connect_client(), "dbOwner", "user_*")
     admin = cluster.connect_client(username=user, password=PASSWORD).admin
     with pytest.raises(OperationFailure) as failure:
@@ -56,7 +56,7 @@ def test_refused_command_is_logged_once(cluster: Cluster, fields: Document) -> N
     assert records == [("createDatabase", failure.value.details["codeName"])]
 
 
-def test_repeated_field_is_refused(cluster: Cluster) -> None:
+def test_repeated_field_is_rejected(cluster: Cluster) -> None:
     elements = (
         bson.encode({"user": "repeated", "pwd": PASSWORD, "roles": []})[4:-1] + bson.encode({"roles": ["root"]})[4:]
     )

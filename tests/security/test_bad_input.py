@@ -1,4 +1,4 @@
-"""Bad input is refused in bounded memory, while all nodes keep running and another database keeps committing."""
+"""Bad input is rejected in bounded memory, while all nodes keep running and another database keeps committing."""
 
 import base64
 import contextlib
@@ -101,7 +101,7 @@ class RawConnection(socket.socket):
             return bson.decode(stream.read(int.from_bytes(length_bytes, "little") - 4)[17:])
 
 
-def test_refuse_malformed_message_and_keep_connection(cluster: Cluster, database: Database) -> None:
+def test_reject_malformed_message_and_keep_connection(cluster: Cluster, database: Database) -> None:
     insert = bson.encode({"insert": "entries", "$db": database.name})
     messages = [
         (encode_message(insert, flags=4), 17),
@@ -129,7 +129,7 @@ def test_refuse_malformed_message_and_keep_connection(cluster: Cluster, database
     ("is_authenticated", "length", "expected_code"),
     [(True, 48_000_001, 17), (True, -1, 17), (True, 3, 17), (False, 100_000, 13)],
 )
-def test_refuse_length_before_body(cluster: Cluster, is_authenticated: bool, length: int, expected_code: int) -> None:
+def test_reject_length_before_body(cluster: Cluster, is_authenticated: bool, length: int, expected_code: int) -> None:
     with RawConnection(cluster, is_authenticated) as connection:
         connection.sendall(encode_header(length))
         assert connection.read_reply()["code"] == expected_code
@@ -143,14 +143,14 @@ def test_close_connection_without_reply(cluster: Cluster, data: bytes) -> None:
         assert connection.recv(1) == b""
 
 
-def test_refuse_command_before_authentication(cluster: Cluster) -> None:
+def test_reject_command_before_authentication(cluster: Cluster) -> None:
     with RawConnection(cluster, should_authenticate=False) as connection:
         for name in ("find", "listDatabases", "commitTransaction", "killCursors", "getParameter"):
             assert connection.run_command({name: 1})["code"] == 13
         assert connection.run_command({"saslContinue": 1, "payload": b""})["code"] == 18
 
 
-def test_refuse_connections_over_limit(cluster: Cluster) -> None:
+def test_reject_connections_over_limit(cluster: Cluster) -> None:
     accepted_count = 0
     with contextlib.ExitStack() as connections:
         for _ in range(2 * MAX_CONNECTIONS):
@@ -192,7 +192,7 @@ def test_match_backtracking_regular_expression_in_bounded_time(database: Databas
     ],
     ids=["range", "doubling", "cross_join"],
 )
-def test_refuse_expensive_aggregation(database: Database, pipeline: list[Document]) -> None:
+def test_reject_expensive_aggregation(database: Database, pipeline: list[Document]) -> None:
     database.entries.insert_many([{"text": "text"} for _ in range(200)])
 
     def run_pipeline(_: int) -> None:

@@ -46,7 +46,7 @@ def test_revoke_open_connections_only_when_a_role_is_removed(cluster: Cluster, d
     assert database.entries.count_documents({}) == 2
 
 
-def test_refuse_changes_beyond_the_limits(cluster: Cluster) -> None:
+def test_reject_changes_beyond_the_limits(cluster: Cluster) -> None:
     root, service_name = cluster.connect_client(), generate_name("service")
     roles = build_roles("family_*", role="userAdmin") + build_roles("family_*")
     root.admin.command("createUser", service_name, pwd=PASSWORD, roles=roles)

@@ -58,7 +58,7 @@ def test_sessions_of_a_dropped_database_survive_a_restart(private_cluster: Clust
         send_command(client[database.name], write)
 
 
-def test_refuse_a_switch_after_the_name_was_created_and_dropped(database: Database) -> None:
+def test_reject_a_switch_after_the_name_was_created_and_dropped(database: Database) -> None:
     client = database.client
     client.drop_database(database.name)
     staged_name = client.admin.command("stageDatabase", database.name, region=RETRY_REGION)["stagedName"]

@@ -97,7 +97,7 @@ def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database:
 
 
 @pytest.mark.parametrize(
-    ("driver_name", "sibling_numbers", "number", "is_disconnected", "is_refused"),
+    ("driver_name", "sibling_numbers", "number", "is_disconnected", "is_rejected"),
     [
         ("nodejs", [2], 2, False, True),
         ("nodejs", [3], 3, True, True),
@@ -111,14 +111,14 @@ def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database:
         ("nodejs", [2], 3, True, False),
     ],
 )
-def test_retry_with_the_number_of_a_write_to_another_database_is_refused(
+def test_retry_with_the_number_of_a_write_to_another_database_is_rejected(
     cluster: Cluster,
     database: Database,
     driver_name: str,
     sibling_numbers: list[int],
     number: int,
     is_disconnected: bool,
-    is_refused: bool,
+    is_rejected: bool,
 ) -> None:
     other_name = cluster.create_database().name
     first, sibling, second = (connect_named_driver(cluster, driver_name, front_index=index) for index in (0, 1, 0))
@@ -128,6 +128,6 @@ def test_retry_with_the_number_of_a_write_to_another_database_is_refused(
         time.sleep(0.3)
     for sibling_number in sibling_numbers:
         send_command(sibling[other_name], write | {"txnNumber": Int64(sibling_number)})
-    with expect_error(6, "another write") if is_refused else nullcontext():
+    with expect_error(6, "another write") if is_rejected else nullcontext():
         send_command(second[database.name], write | {"txnNumber": Int64(number)})
-    assert database.entries.distinct("count") == [1 if is_refused else 2]
+    assert database.entries.distinct("count") == [1 if is_rejected else 2]

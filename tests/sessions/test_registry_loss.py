@@ -1,4 +1,4 @@
-"""Retries are judged correctly although the session registry lacks the session's earlier requests."""
+"""Retries are classified correctly although the session registry lacks the session's earlier requests."""
 
 import itertools
 import time

@@ -225,7 +225,7 @@ def test_unparsable_statement_aborts_its_transaction(
         commit_transaction(target.client, fields)
 
 
-def test_refuse_another_write_with_the_same_number(database: Database) -> None:
+def test_reject_another_write_with_the_same_number(database: Database) -> None:
     fields = generate_write_fields()
     send_command(database, build_insert(1) | fields)
     with expect_error(6, "another write"):

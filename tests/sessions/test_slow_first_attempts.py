@@ -20,7 +20,7 @@ def get_front_name(cluster: Cluster, region: str) -> str:
 
 
 @pytest.mark.parametrize("first_region", ["us-east", "eu-west"])
-def test_equal_write_is_refused_after_a_graceful_restart(private_cluster: Cluster, first_region: str) -> None:
+def test_equal_write_is_rejected_after_a_graceful_restart(private_cluster: Cluster, first_region: str) -> None:
     database = private_cluster.create_database()
     second = connect_named_driver(private_cluster, ASYNC_PYMONGO, front_index=1)[database.name]
     write = send_increments(connect_single_front(private_cluster, database, first_region), [1])
@@ -43,7 +43,7 @@ def test_equal_write_is_refused_after_a_graceful_restart(private_cluster: Cluste
         ),
     ],
 )
-def test_equal_write_is_refused_after_a_pause_that_follows_the_reply(private_cluster: Cluster, delay_s: float) -> None:
+def test_equal_write_is_rejected_after_a_pause_that_follows_the_reply(private_cluster: Cluster, delay_s: float) -> None:
     database = private_cluster.create_database()
     first, second = (connect_single_front(private_cluster, database, region) for region in ("eu-west", "us-east"))
     write = send_increments(first, [1])
@@ -61,7 +61,7 @@ def pause_front_before_reply(cluster: Cluster, database: Database) -> None:
     cluster.pause_node(get_front_name(cluster, "ap-south"))
 
 
-def test_paused_write_is_refused_after_an_equal_write_was_acknowledged(private_cluster: Cluster) -> None:
+def test_paused_write_is_rejected_after_an_equal_write_was_acknowledged(private_cluster: Cluster) -> None:
     database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
     first, second = (
         connect_named_driver(private_cluster, ASYNC_PYMONGO, front_index=index)[database.name] for index in range(2)
@@ -111,7 +111,7 @@ def test_retry_succeeds_if_the_paused_front_resumes_during_it(private_cluster: C
     assert database.entries.distinct("count") == [2]
 
 
-def test_equal_write_is_refused_after_a_crash_that_follows_a_held_reply(private_cluster: Cluster) -> None:
+def test_equal_write_is_rejected_after_a_crash_that_follows_a_held_reply(private_cluster: Cluster) -> None:
     database, write = private_cluster.create_database(), INCREMENT | generate_write_fields()
     first = connect_single_front(private_cluster, database, "ap-south")
     second, third = (

@@ -83,7 +83,7 @@ def test_start_at_the_operation_time_of_a_write_a_commit_or_a_read(database: Dat
     assert read_ids(watch_entries(database, start_at_operation_time=future_time)) == []
 
 
-def test_refuse_the_time_of_a_retry(cluster: Cluster, database: Database) -> None:
+def test_reject_the_time_of_a_retry(cluster: Cluster, database: Database) -> None:
     database = cluster.connect_client(front_index=0)[database.name]
     stream, fields = watch_entries(database), {"lsid": generate_session_id(), "txnNumber": Int64(1)}
     insert = {"insert": "entries", "documents": [{}]}
@@ -97,7 +97,7 @@ def test_refuse_the_time_of_a_retry(cluster: Cluster, database: Database) -> Non
         assert_history_lost(database, start_at_operation_time=reply["operationTime"])
 
 
-def test_start_at_or_refuse_the_time_of_a_mappers_commit(cluster: Cluster, database: Database) -> None:
+def test_start_at_or_reject_the_time_of_a_mappers_commit(cluster: Cluster, database: Database) -> None:
     client = cluster.connect_client(driver=DriverInfo("Mongoose"))
 
     def commit_entry(entry_id: int, session_time: Timestamp) -> Timestamp | None:
@@ -113,7 +113,7 @@ def test_start_at_or_refuse_the_time_of_a_mappers_commit(cluster: Cluster, datab
         assert_history_lost(database, start_at_operation_time=commit_entry(2, Timestamp(int(time.time()) + 100, 1)))
 
 
-def test_refuse_a_time_before_the_first_stream(database: Database) -> None:
+def test_reject_a_time_before_the_first_stream(database: Database) -> None:
     write_time = database.command("insert", "entries", documents=[{"_id": 1}])["operationTime"]
     assert_history_lost(database, start_at_operation_time=write_time)
 
@@ -274,7 +274,7 @@ def test_count_streams_events_and_lost_histories(cluster: Cluster, database: Dat
     assert read_counters() == expected_counts
 
 
-def test_refuse_unsupported_scopes(database: Database) -> None:
+def test_reject_unsupported_scopes(database: Database) -> None:
     with pytest.raises(OperationFailure, match="'allChangesForCluster' needs the database 'admin'"):
         database.aggregate([{"$changeStream": {"allChangesForCluster": True}}])
     with pytest.raises(OperationFailure, check=lambda error: error.code == 166):

@@ -13,7 +13,7 @@ from pymongo.change_stream import ChangeStream
 from pymongo.errors import BulkWriteError, OperationFailure
 
 from archives import FAST_UPLOADS, mark_time, restore_copy
-from faults.harness import count_files_with_marker
+from documents import count_files_with_marker
 from harness import Client, Cluster, Document, generate_name, run_cluster, wait_until
 
 from .test_faults import find_leader
@@ -218,12 +218,12 @@ def test_page_through_a_large_commit_and_split_a_large_event(cluster: Cluster) -
         ({"allChangesForCluster": False, "region": "us-east"}, "'region' needs 'allChangesForCluster: true'"),
     ],
 )
-def test_refuse_invalid_options(cluster: Cluster, options: Document, message: str) -> None:
+def test_reject_invalid_options(cluster: Cluster, options: Document, message: str) -> None:
     with pytest.raises(OperationFailure, match=message):
         Feed(cluster.connect_client(front_index=0), **options)
 
 
-def test_refuse_foreign_tokens_and_users_without_a_role_on_data(cluster: Cluster) -> None:
+def test_reject_foreign_tokens_and_users_without_a_role_on_data(cluster: Cluster) -> None:
     database, name = cluster.create_database(), generate_name()
     client = cluster.connect_client(front_index=0)
     with pytest.raises(OperationFailure, match="another 'region' or 'partition'"):

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness import BINARY_PATH
+from harness import BINARY_PATH, Cluster
 
 EMPTY_NODE_REASON = "the data directory is empty"
 CREATION_MESSAGE = "creating the group"
@@ -40,6 +40,10 @@ def start_init(
     process = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
     cleanup.callback(process.kill)
     return process
+
+
+def start_cluster_init(cluster: Cluster, *arguments: object) -> subprocess.Popen[bytes]:
+    return start_init(cluster.cleanup, find_config_path(cluster.directory), *arguments)
 
 
 def declare_lost_nodes(binary: str | Path, data_directory: str | Path, lost_nodes: Sequence[str]) -> list[str]:

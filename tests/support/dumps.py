@@ -36,18 +36,18 @@ def read_dumped_state(database: Database[Document]) -> Document:
 def restore_dump(
     uri: str, path: Path, target_name: str, *options: str, restore_options: tuple[str, ...] = ()
 ) -> Result:
-    """Runs mongorestore with `options`. If a schema refuses it, checks that nothing has changed, and runs the
+    """Runs mongorestore with `options`. If a schema rejects it, checks that nothing has changed, and runs the
     commands that the error names. Returns the result of the restore that writes to `target_name`."""
     with MongoClient[Document](uri) as client:
         initial_state = read_dumped_state(client[target_name])
         result = run_dump_tool(
             "mongorestore", uri, path, f"--nsFrom={path.name}.*", f"--nsTo={target_name}.*", *options
         )
-        if not (refusal := re.search(r"\(IllegalOperation\) mongorestore cannot write .*", result.stderr)):
+        if not (rejection := re.search(r"\(IllegalOperation\) mongorestore cannot write .*", result.stderr)):
             return result
         assert (result.returncode, read_dumped_state(client[target_name])) == (1, initial_state)
         region = client.admin.command("describeDatabase", target_name)["region"]
-    text = refusal.group().replace("NAME_IN_DUMP", path.name)
+    text = rejection.group().replace("NAME_IN_DUMP", path.name)
     backup_path = path.with_name(generate_name("backup"))
     for placeholder, value in {"TEMPORARY": generate_name(), "REGION": region, "FILE": backup_path}.items():
         text = text.replace(placeholder, str(value))

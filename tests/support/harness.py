@@ -1,6 +1,7 @@
 """Starts local clusters of real processes for tests, and injects faults into them."""
 
 import contextlib
+import functools
 import json
 import os
 import signal
@@ -19,6 +20,9 @@ from typing import Any, TypeVar
 from pymongo import MongoClient
 from pymongo.database import Database as GenericDatabase
 
+from memory_cap import MemoryCap
+from outcomes import Failure
+
 Document = dict[str, Any]
 Client = MongoClient[Document]
 Database = GenericDatabase[Document]
@@ -26,8 +30,15 @@ T = TypeVar("T")
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
+PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "tests/support/programs"
+# Lets a child process import the modules of `tests/support`.
+PYTHON_ENVIRONMENT = {**os.environ, "PYTHONPATH": str(REPOSITORY_DIRECTORY / "tests/support")}
 BINARY_PATH = Path(os.environ.get("HEARTHDB_BINARY", REPOSITORY_DIRECTORY / "target/quick/hearthdb")).resolve()
 REGIONS = ("us-east", "eu-west", "ap-south")
+PASSWORD = "test-password"
+DEFAULT_MEMORY_CAP_MIB = 3072
+# The socket timeout exceeds front.request_timeout_ms, so that the front's error arrives first.
+SMALL_CLUSTER_CLIENT_OPTIONS = {"socketTimeoutMS": 45_000, "serverSelectionTimeoutMS": 10_000, "maxPoolSize": 200}
 # A cluster of at most 50 nodes uses three blocks above its base port, so four clusters fit into 1,000 ports.
 PORT_OFFSETS = [block_offset + index for block_offset in (0, 100, 600) for index in range(50)]
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
@@ -35,12 +46,36 @@ END_PORT = min(max(FIRST_EPHEMERAL_PORT, 14000), 32000)
 # These lie below Linux's ephemeral ports, so an outgoing connection cannot take the port of a stopped node.
 PORT_RANGE_STARTS = range(max(END_PORT - 22000, 2000), END_PORT - 999, 1000)
 CLUSTER_OFFSETS = [0, 50, 200, 250]
-# Clusters fill the first ranges, so that the last ones remain whole for fault cases.
+# Clusters fill the first ranges, so that the last ones remain whole for `run_small_cluster`.
 BASE_PORTS = [port + offset for port in PORT_RANGE_STARTS for offset in CLUSTER_OFFSETS]
 
 
 class BrokenPromiseError(Exception):
     """A test completed its setup and observed a wrong outcome. Only this counts as an expected failure."""
+
+
+def assert_promise(is_kept: object, description: str) -> None:
+    """Replaces `assert` in a test with the marker `known_issue`, which must not expect an assertion of its setup."""
+    __tracebackhide__ = True
+    if not is_kept:
+        raise BrokenPromiseError(description)
+
+
+def require_condition(is_met: object, description: str) -> None:
+    """Fails the test if its setup has not reached the state that `description` names."""
+    __tracebackhide__ = True
+    if not is_met:
+        raise RuntimeError(f"precondition not met: {description}")
+
+
+def poll_until(condition: Callable[[], object], timeout_s: float, interval_s: float = 0.1) -> bool:
+    """Returns whether `condition` became true within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(interval_s)
+    return True
 
 
 def wait_until(
@@ -135,7 +170,10 @@ class Node:
 
 
 class Cluster:
-    """One `hearthdb cluster start` process and its nodes."""
+    """One `hearthdb cluster start` process and its nodes, with the clients and further processes of a test.
+
+    `cleanup` is closed before the nodes stop. `client_options` are the defaults of `connect_client`.
+    """
 
     def __init__(
         self, directory: Path, regions: Sequence[str], arguments: Sequence[object], environment: Mapping[str, str]
@@ -143,18 +181,34 @@ class Cluster:
         self.directory = directory
         self.regions = tuple(regions)
         self.log_path = directory.with_suffix(".log")
+        self.temporary_directory = directory.parent
+        self.binary = str(BINARY_PATH)
+        self.cleanup = contextlib.ExitStack()
+        self.client_options: Mapping[str, Any] = {}
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.memory_cap = MemoryCap(self, DEFAULT_MEMORY_CAP_MIB)
         self._arguments = ["--dir", directory, "--regions", ",".join(regions), *arguments]
         self._environment = {**os.environ, **environment}
-        self._launcher: subprocess.Popen[bytes] | None = None
+        self.launcher: subprocess.Popen[bytes] | None = None
         self._clients: list[Client] = []
+
+    @property
+    def base_port(self) -> int:
+        """The port of the first region's first front."""
+        return int(str(self._arguments[self._arguments.index("--base-port") + 1]))
+
+    @functools.cached_property
+    def client(self) -> Client:
+        """A root client of the first region."""
+        return self.connect_client()
 
     def start_nodes(self) -> None:
         """Starts all nodes on the contents of `directory`, and waits until they serve."""
         cluster_file = self.directory / "cluster.json"
         with self.log_path.open("a") as log_file:
-            command = [str(BINARY_PATH), "cluster", "start", *map(str, self._arguments)]
+            command = [self.binary, "cluster", "start", *map(str, self._arguments)]
             launcher = subprocess.Popen(command, stdout=log_file, stderr=log_file, env=self._environment)
-        self._launcher = launcher
+        self.launcher = launcher
 
         def is_serving() -> bool:
             assert launcher.poll() is None, f"`hearthdb cluster start` exited: {self.log_path.read_text()}"
@@ -164,13 +218,35 @@ class Cluster:
 
     def stop_nodes(self) -> None:
         """Stops the launcher and all nodes, and keeps their data. Clients stay open."""
-        if self._launcher is None:
+        if self.launcher is None:
             return
-        self._launcher.terminate()
-        self._launcher.wait(timeout=60)
-        self._launcher = None
+        self.launcher.terminate()
+        self.launcher.wait(timeout=60)
+        self.launcher = None
+
+    def start_process(self, *arguments: object) -> subprocess.Popen[bytes]:
+        """Starts the binary with `arguments`, and appends it to `processes`. `cleanup` kills it."""
+        with (self.temporary_directory / f"process-{len(self.processes)}.log").open("wb") as log_file:
+            process = subprocess.Popen([self.binary, *map(str, arguments)], stdout=log_file, stderr=log_file)
+        self.processes.append(process)
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.kill)
+        return process
+
+    def read_output(self, process_index: int) -> str:
+        """Returns the end of the output of `processes[process_index]`."""
+        return (self.temporary_directory / f"process-{process_index}.log").read_text().strip()[-200:]
+
+    def run_cli(self, *arguments: object, check: bool = True) -> str | Failure:
+        """Runs a subcommand on this cluster. Returns "ok", or without `check` a Failure with the exit status."""
+        command = [self.binary, *map(str, arguments), "--dir", str(self.directory)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        message = " ".join(result.stderr.split()).removeprefix("error: ")
+        require_condition(result.returncode == 0 or not check, f"{command[1:3]} succeeds, but it printed {message!r}")
+        return "ok" if result.returncode == 0 else Failure(result.returncode, message)
 
     def close_clients(self) -> None:
+        vars(self).pop("client", None)
         while self._clients:
             self._clients.pop().close()
 
@@ -190,8 +266,20 @@ class Cluster:
         user_info, _, address = self.get_uri(region).rpartition("@")
         host_list, _, suffix = address.partition("/")
         hosts = host_list if front_index is None else host_list.split(",")[front_index]
-        self._clients.append(MongoClient(f"{user_info}@{hosts}/{suffix}", **options))
-        return self._clients[-1]
+        client: Client = MongoClient(f"{user_info}@{hosts}/{suffix}", **{**self.client_options, **options})
+        self._clients.append(client)
+        self.cleanup.callback(client.close)
+        return client
+
+    def create_user(self, name: str, role: str, database_pattern: str) -> Client:
+        """Creates a user with `PASSWORD`, and returns a client that logs in as that user."""
+        self.client.admin.command("createUser", name, pwd=PASSWORD, roles=[{"role": role, "db": database_pattern}])
+        return self.connect_client(username=name, password=PASSWORD)
+
+    def create_named_database(self, name: str = "user_a", region: str | None = None, **fields: Any) -> Database:
+        """Creates the database `name` in `region`, and returns it on `client`."""
+        self.client.admin.command("createDatabase", name, region=region or self.regions[0], **fields)
+        return self.client[name]
 
     def create_database(self, region: str | None = None, **fields: Any) -> Database:
         """Creates a database with a new name in `region`, and returns it on a new client of that region."""
@@ -217,6 +305,27 @@ class Cluster:
         for name in names:
             self._signal_node(name, signal.SIGKILL)
         wait_until(lambda: all(self.get_node(name).state == "exited" for name in names), f"nodes {names} have exited")
+
+    def read_rss_mib(self, pid: int) -> int | None:
+        """Returns None unless `pid` is a child of the launcher or of this process, so that a reused id is ignored."""
+        try:
+            status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        except OSError:
+            return None
+        is_child = int(status["PPid"]) in (self.launcher and self.launcher.pid, os.getpid())
+        return int(status.get("VmRSS", "0").split()[0]) // 1024 if is_child else None
+
+    def kill_process(self, pid: int) -> None:
+        if self.read_rss_mib(pid) is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def kill_running_nodes(self, *names: str) -> None:
+        """Kills those of `names`, or of all nodes, that still run. `kill_nodes` fails for a node that has exited."""
+        pids = [node.pid for node in self.list_nodes() if node.name in names or not names]
+        for pid in pids:
+            self.kill_process(pid)
+        poll_until(lambda: all(self.read_rss_mib(pid) is None for pid in pids), 10, 0.02)
 
     def pause_node(self, name: str) -> None:
         """Sends SIGSTOP, and waits until it has stopped all threads, which takes milliseconds on a busy machine."""
@@ -281,12 +390,13 @@ def open_cluster(
     regions: Sequence[str],
     arguments: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
+    is_whole_port_range: bool = False,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory` on free ports, with `arguments` appended to `hearthdb cluster start`."""
-    with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
+    with reserve_ports(is_whole_port_range) as base_port, contextlib.ExitStack() as cleanup:
         cluster = Cluster(directory, regions, ["--base-port", base_port, *arguments], environment or {})
         cleanup.callback(cluster.stop_nodes)
-        cleanup.callback(cluster.close_clients)
+        cleanup.push(cluster.cleanup)
         # pytest shows this output only for a failed test.
         cleanup.callback(lambda: print(cluster.format_log_tails()))
         cluster.start_nodes()
@@ -303,3 +413,27 @@ def run_cluster(
         open_cluster(Path(directory, "cluster"), regions, arguments, environment) as cluster,
     ):
         yield cluster
+
+
+@contextlib.contextmanager
+def run_small_cluster(
+    region_count: int = 1, arguments: Sequence[object] = (), memory_cap_mib: int = DEFAULT_MEMORY_CAP_MIB
+) -> Iterator[Cluster]:
+    """Runs a new cluster with one single-threaded front per region, and fails if a node exceeds `memory_cap_mib`.
+
+    The 1,000 ports from `base_port` are reserved, so the test can start proxies and further nodes on them.
+    """
+    arguments = ["--fronts", 1, "--front-threads", 1, *arguments]
+    with (
+        tempfile.TemporaryDirectory(prefix="hearthdb-") as directory,
+        open_cluster(Path(directory, "cluster"), REGIONS[:region_count], arguments, None, True) as cluster,
+    ):
+        # A graceful stop would wait for the nodes that the test has paused or cut off.
+        cluster.cleanup.callback(cluster.kill_running_nodes)
+        cluster.memory_cap.limit_mib = memory_cap_mib
+        cluster.cleanup.enter_context(cluster.memory_cap.enforce_limit())
+        cluster.client_options = SMALL_CLUSTER_CLIENT_OPTIONS
+        cluster.client = cluster.connect_client()
+        yield cluster
+    memory_cap = cluster.memory_cap
+    assert not memory_cap.violations, f"killed above {memory_cap.limit_mib} MiB: {', '.join(memory_cap.violations)}"

@@ -23,6 +23,8 @@ def build_expected_failure(title: str, is_deterministic: bool = True) -> pytest.
 def pytest_itemcollected(item: pytest.Item) -> None:
     if issue := item.get_closest_marker("known_issue"):
         item.add_marker(build_expected_failure(*issue.args, **issue.kwargs))
+    if item.get_closest_marker("manual"):
+        item.add_marker(pytest.mark.timeout(0))
     if item.path == PROMISE_CHECK_PATH:
         item.add_marker(pytest.mark.exclusive)
         item.add_marker(pytest.mark.real_disk)

@@ -15,7 +15,7 @@ from harness import PORT_RANGE_STARTS, REPOSITORY_DIRECTORY
 DURATIONS_PATH = REPOSITORY_DIRECTORY / "tests/durations.json"
 MIN_STORED_DURATION_S = 15
 MEMORY_BYTES_PER_WORKER = 4 << 30
-# A fault case reserves a whole range of ports. The other clusters outlive their tests, and share these.
+# `small_cluster` reserves a whole range of ports. The other clusters outlive their tests, and share these.
 SPARE_PORT_RANGE_COUNT = 2
 
 

@@ -17,7 +17,7 @@ PROOF_RENEWAL_TIMEOUT_S = 5
 class StoreOutage:
     """`restart_node` waits 3 s for a store without a quorum, so the third store starts over 6 s after the kill.
 
-    On a busy machine the directory then has no leader at 8 s, when a front must refuse requests to bound revocations.
+    On a busy machine the directory then has no leader at 8 s, when a front must reject requests to bound revocations.
     """
 
     def __init__(self, cluster: Cluster) -> None:

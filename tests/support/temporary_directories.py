@@ -17,7 +17,7 @@ TMPFS_DIRECTORY_KEY = pytest.StashKey[str]()
 
 
 def is_tmpfs_usable() -> bool:
-    """Stores need `O_DIRECT`, which tmpfs has since Linux 6.6. Fault cases load libraries from their directories."""
+    """Stores need `O_DIRECT`, which tmpfs has since Linux 6.6. Some tests load libraries from their directories."""
     try:
         os.close(os.open(TMPFS_PATH, os.O_TMPFILE | os.O_RDWR | os.O_DIRECT))
     except OSError:

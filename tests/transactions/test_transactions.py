@@ -114,14 +114,14 @@ def test_commit_disjoint_transactions(database: Database, sessions: SessionPair)
 
 
 @pytest.mark.parametrize("other_region", REGIONS[:2])
-def test_refuse_second_database(cluster: Cluster, database: Database, sessions: SessionPair, other_region: str) -> None:
+def test_reject_second_database(cluster: Cluster, database: Database, sessions: SessionPair, other_region: str) -> None:
     other_database = database.client[cluster.create_database(other_region).name]
     database.entries.insert_one({}, session=sessions[0])
-    with pytest.raises(OperationFailure) as refusal:
+    with pytest.raises(OperationFailure) as rejection:
         other_database.entries.insert_one({}, session=sessions[0])
     with pytest.raises(OperationFailure) as commit_failure:
         sessions[0].commit_transaction()
-    assert (refusal.value.code, commit_failure.value.code) == (263, 251)
+    assert (rejection.value.code, commit_failure.value.code) == (263, 251)
     assert database.entries.count_documents({}) == other_database.entries.count_documents({}) == 0
 
 

@@ -47,7 +47,7 @@ def test_report_all_nodes_and_finalize_only_with_all_stores() -> None:
         wait_until(lambda: all(path.exists() for path in paths), "the finalization has spread from one store")
 
 
-def test_refuse_a_newer_directory_and_convert_an_older_one_only_with_a_majority() -> None:
+def test_reject_a_newer_directory_and_convert_an_older_one_only_with_a_majority() -> None:
     with reserve_ports(is_whole_range=True) as base_port, start_deployment(str(BINARY_PATH), base_port) as deployment:
         deployment.stop_nodes()
         store = "us-east-store-0"

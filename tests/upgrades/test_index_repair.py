@@ -1,6 +1,6 @@
-"""`status --check` reports, and its remedy repairs, an index that a failed `deleteMany` of release 6d89d5c has damaged.
+"""`status --check` reports, and its remedy repairs, an index that a failed `deleteMany` of release 6d89d5c has corrupt.
 
-As a program, with HEARTHDB_BINARY naming that release, this file writes the archive of the damaged cluster.
+As a program, with HEARTHDB_BINARY naming that release, this file writes the archive of the corrupt cluster.
 """
 
 import shutil
@@ -19,7 +19,7 @@ def count_index_entries(database: Database) -> list[int]:
     return [database.items.count_documents({}, hint=name) for name in ("_id_", "code_1")]
 
 
-def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
+def test_backup_and_restore_rebuild_a_corrupt_index(tmp_path: Path) -> None:
     shutil.unpack_archive(ARCHIVE_PATH, tmp_path / "cluster")
     with open_cluster(tmp_path / "cluster", FIXTURE_REGIONS, ["--set", "storage.purge_period_seconds=4"]) as cluster:
         client = cluster.connect_client(username="root", password=PASSWORD)
@@ -58,7 +58,7 @@ def test_backup_and_restore_rebuild_a_damaged_index(tmp_path: Path) -> None:
         )
 
 
-def damage_index(database: Database) -> None:
+def corruption_index(database: Database) -> None:
     """Shrinks a variable until the deletion reaches its memory limit between the two indexes."""
     database.items.create_index("code", unique=True)
     database.items.create_index([("text", 1), ("tags", 1)])
@@ -78,7 +78,7 @@ def write_archive() -> None:
             client = cluster.connect_client()
             for name in ("user_missing", "user_duplicate"):
                 client.admin.command("createDatabase", name, region=FIXTURE_REGIONS[0])
-                damage_index(client[name])
+                corruption_index(client[name])
             client.admin.command("updateUser", "root", pwd=PASSWORD)
             names = [node.name for node in cluster.list_nodes() if node.role != "front"]
             cluster.kill_nodes(*names)

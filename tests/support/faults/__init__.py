@@ -1,1 +1,1 @@
-"""The cluster, proxies, disk faults and loads of the fault cases (`tests/*/*_cases.py`)."""
+"""Proxies, disk faults, emulated machines and the loads that run under them."""

@@ -16,7 +16,7 @@ from typing import Any
 from pymongo import MongoClient
 
 from bootstrap import INVALID_USAGE, declare_lost_nodes, has_init_command, run_init, start_init
-from faults.harness import REGIONS, require_condition, wait_until
+from harness import REGIONS, poll_until, require_condition
 
 
 class Deployment:
@@ -94,10 +94,10 @@ class Deployment:
         return self.start_node(name, *declare_lost_nodes(self.binary, self.directory / name, lost_nodes))
 
     def start_with_removed_flag(self, name: str, lost_nodes: Sequence[str]) -> subprocess.Popen[bytes]:
-        """Start a node with `--lost-nodes` among its arguments, and again without the flag after its refusal."""
+        """Start a node with `--lost-nodes` among its arguments, and again without the flag after its rejection."""
         exit_code = self.start_node(name, "--lost-nodes", ",".join(lost_nodes)).wait(30)
-        is_refused = exit_code == INVALID_USAGE and "override-quorum" in self.read_log(name)[-1]
-        require_condition(is_refused, f"{name} refuses the flag, but {exit_code=}")
+        is_rejected = exit_code == INVALID_USAGE and "override-quorum" in self.read_log(name)[-1]
+        require_condition(is_rejected, f"{name} refuses the flag, but {exit_code=}")
         return self.start_node(name)
 
     def run_init(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -146,10 +146,10 @@ class Deployment:
             return None, str(error)
 
     def wait_until_ready(self, name: str, timeout_s: float = 30) -> bool:
-        return wait_until(lambda: self.get_readiness(name)[0] == 200, timeout_s, 0.02)
+        return poll_until(lambda: self.get_readiness(name)[0] == 200, timeout_s, 0.02)
 
     def wait_until_healthy(self, timeout_s: float = 60) -> bool:
-        return wait_until(lambda: self.run_cli("status", "--check").returncode == 0, timeout_s, 0.3)
+        return poll_until(lambda: self.run_cli("status", "--check").returncode == 0, timeout_s, 0.3)
 
     def get_uri(self, region: str = REGIONS[0]) -> str:
         hosts = ",".join(f"127.0.0.1:{self.ports[name]}" for name in self.list_nodes(f"{region}-front"))

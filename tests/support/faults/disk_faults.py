@@ -1,3 +1,4 @@
+# mypy: disable-error-code="arg-type"
 """Runs the stores of a harness cluster as direct children, with disk faults or on small file systems.
 
 Needs `cc` and `unshare` on PATH.
@@ -16,7 +17,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from bootstrap import declare_lost_nodes
-from faults.harness import PROGRAM_DIRECTORY, REGIONS, Cluster, Failure, capture_outcome, require_condition, wait_until
+from harness import PROGRAM_DIRECTORY, REGIONS, Cluster, poll_until, require_condition
+from outcomes import Failure, capture_outcome
 
 UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
 
@@ -80,16 +82,16 @@ class RateLimitedLink:
                 connection.shutdown(socket.SHUT_RDWR)
 
 
-class Node:
+class ManagedNode:
     """A store or catalog node. `start` replaces the launcher's process by a child of this process."""
 
     def __init__(self, cluster: Cluster, name: str, has_fault_shim: bool = False) -> None:
         state = cluster.get_node(name)
-        self.cluster, self.name, self.role, self.has_fault_shim = cluster, name, state["role"], has_fault_shim
-        self.data_directory = Path(state["data_dir"])
-        self.port = int(state["address"].split(":")[1])
-        self.log_path = Path(state["log_file"])
-        self.base_url = state["metrics_url"].removesuffix("/metrics")
+        self.cluster, self.name, self.role, self.has_fault_shim = cluster, name, state.role, has_fault_shim
+        self.data_directory = Path(state.data_dir)
+        self.port = int(state.address.split(":")[1])
+        self.log_path = Path(state.log_file)
+        self.base_url = state.metrics_url.removesuffix("/metrics")
         self.fault_path = cluster.temporary_directory / f"{name}.fault"
         self.command_prefix: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
@@ -99,23 +101,23 @@ class Node:
             self.process.kill()
             self.process.wait()
         else:
-            self.cluster.kill_nodes(self.name)
+            self.cluster.kill_running_nodes(self.name)
 
     def start(self, *arguments: str) -> None:
         environment = dict(os.environ)
         if self.has_fault_shim:
             environment |= {"LD_PRELOAD": str(build_fault_shim(self.cluster)), "DISK_FAULT_FILE": str(self.fault_path)}
         config_path = self.cluster.directory / "config" / f"{self.name}.toml"
-        command = [*self.command_prefix, self.cluster.options.binary, self.role, "--config", config_path, *arguments]
+        command = [*self.command_prefix, self.cluster.binary, self.role, "--config", config_path, *arguments]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
         self.cluster.processes.append(self.process)
         self.cluster.cleanup.callback(self.process.wait)
         self.cluster.cleanup.callback(self.process.kill)
 
-    def start_as_survivor(self, lost_nodes: Sequence["Node"]) -> None:
+    def start_as_survivor(self, lost_nodes: Sequence["ManagedNode"]) -> None:
         lost_names = [node.name for node in lost_nodes]
-        self.start(*declare_lost_nodes(self.cluster.options.binary, self.data_directory, lost_names))
+        self.start(*declare_lost_nodes(self.cluster.binary, self.data_directory, lost_names))
 
     def move_to_disk(self, disk: Path) -> None:
         """The node must be stopped."""
@@ -148,12 +150,12 @@ class Node:
         return [line for line in self.log_path.read_text(errors="replace").splitlines() if substring in line]
 
 
-def list_stores(cluster: Cluster, has_fault_shim: bool = False) -> list[Node]:
-    return [Node(cluster, node["name"], has_fault_shim) for node in cluster.list_nodes() if node["role"] == "store"]
+def list_stores(cluster: Cluster, has_fault_shim: bool = False) -> list[ManagedNode]:
+    return [ManagedNode(cluster, node.name, has_fault_shim) for node in cluster.list_nodes() if node.role == "store"]
 
 
-def wait_until_ready(nodes: list[Node], timeout_s: float = 60) -> bool:
-    return wait_until(lambda: all(node.is_ready() for node in nodes), timeout_s)
+def wait_until_ready(nodes: list[ManagedNode], timeout_s: float = 60) -> bool:
+    return poll_until(lambda: all(node.is_ready() for node in nodes), timeout_s)
 
 
 def describe_region(cluster: Cluster) -> dict:

@@ -12,19 +12,15 @@ from typing import Any
 
 from pymongo import MongoClient
 
-from faults.harness import (
-    Cluster,
-    capture_status,
-    require_condition,
-    wait_until,
-)
+from harness import Cluster, poll_until, require_condition
+from outcomes import capture_status
 
 
 class Proxy:
     """Forwards each new TCP connection to the next of `target_ports`."""
 
     def __init__(self, cluster: Cluster, target_ports: Sequence[int]) -> None:
-        self.port = cluster.options.base_port + 990
+        self.port = cluster.base_port + 990
         self.target_ports = itertools.cycle(target_ports)
         # Delays each byte from a client, and the end of its connection.
         self.request_delay_s = 0.0
@@ -71,12 +67,12 @@ class Proxy:
 
 
 def list_front_ports(cluster: Cluster) -> list[int]:
-    return [int(node["address"].rsplit(":", 1)[1]) for node in cluster.list_nodes() if node["role"] == "front"]
+    return [int(node.address.rsplit(":", 1)[1]) for node in cluster.list_nodes() if node.role == "front"]
 
 
 def start_second_front(cluster: Cluster) -> list[int]:
     """Start another front in us-east, and return the ports of both fronts of that region."""
-    port = cluster.options.base_port + 980
+    port = cluster.base_port + 980
     cluster.start_process(
         "front",
         "--config",
@@ -89,8 +85,8 @@ def start_second_front(cluster: Cluster) -> list[int]:
         f"127.0.0.1:{port + 1}",
     )
     client = connect_to_port(cluster, port, serverSelectionTimeoutMS=5000)
-    is_serving = wait_until(lambda: capture_status(client.list_database_names) == "ok", 10)
-    require_condition(is_serving, f"the second front serves; its output is {cluster.read_output(1)!r}")
+    is_serving = poll_until(lambda: capture_status(client.list_database_names) == "ok", 10)
+    require_condition(is_serving, f"the second front serves; its output is {cluster.read_output(0)!r}")
     return [list_front_ports(cluster)[0], port]
 
 
@@ -109,7 +105,7 @@ def connect_to_port(cluster: Cluster, port: int, **options: Any) -> MongoClient:
 
 def signal_nodes(cluster: Cluster, names: Sequence[str], signal_number: int) -> None:
     for name in names:
-        os.kill(cluster.get_node(name)["pid"], signal_number)
+        os.kill(cluster.get_node(name).pid, signal_number)
 
 
 def find_leader(cluster: Cluster, database_name: str) -> str:

@@ -1,3 +1,4 @@
+# mypy: disable-error-code="arg-type"
 """Runs the nodes of a harness cluster on emulated machines, which can lose power and have clocks of their own.
 
 Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.
@@ -13,8 +14,8 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from faults.disk_faults import Node
-from faults.harness import PROGRAM_DIRECTORY, Cluster
+from faults.disk_faults import ManagedNode
+from harness import PROGRAM_DIRECTORY, Cluster
 
 SECTOR_BYTES = 512
 # Maps a name to its inode number and to whether it is a directory.
@@ -33,17 +34,17 @@ def list_entries(directory: Path) -> Entries:
     return {entry.name: (entry.inode(), entry.is_dir()) for entry in os.scandir(directory)}
 
 
-class Machine(Node):
+class Machine(ManagedNode):
     """A node whose unsynced writes `discard_unsynced_writes` can drop, reorder or tear."""
 
     def __init__(self, cluster: Cluster, name: str) -> None:
         state = cluster.get_node(name)
-        self.cluster, self.name, self.role, self.region = cluster, name, state["role"], state["region"]
-        self.data_directory = Path(state["data_dir"]) if self.role != "front" else None  # type: ignore[assignment]
-        self.log_path = Path(state["log_file"])
-        self.base_url = state["metrics_url"].removesuffix("/metrics")
+        self.cluster, self.name, self.role, self.region = cluster, name, state.role, state.region
+        self.data_directory = Path(state.data_dir) if self.role != "front" else None  # type: ignore[assignment]
+        self.log_path = Path(state.log_file)
+        self.base_url = state.metrics_url.removesuffix("/metrics")
         self.process = None
-        self.binary = cluster.options.binary
+        self.binary = cluster.binary
         self.arguments: list[str] = []
         self.state_directory = cluster.temporary_directory / f"{name}.durable"
         self.clock_path = cluster.temporary_directory / f"{name}.clock"
@@ -156,8 +157,8 @@ class Machine(Node):
 
 def start_machines(cluster: Cluster, roles: Sequence[str] = ("store", "catalog", "front")) -> list[Machine]:
     """Restart the nodes that have one of `roles` with the shims."""
-    machines = [Machine(cluster, node["name"]) for node in cluster.list_nodes() if node["role"] in roles]
-    cluster.kill_nodes(*[machine.name for machine in machines])
+    machines = [Machine(cluster, node.name) for node in cluster.list_nodes() if node.role in roles]
+    cluster.kill_running_nodes(*[machine.name for machine in machines])
     for machine in machines:
         machine.start()
     return machines

@@ -104,7 +104,7 @@ class Checker:
             votes = [has_quorum(working[region], other) for other in regions]
             return has_quorum({front}, region) and 2 * sum(votes) + votes[0] > len(regions)
 
-        # A full store refuses writes until it has handed over its leaders.
+        # A full store rejects writes until it has handed over its leaders.
         if reply.get("code") == 14031 and failed_names:
             return
         if probe["home"] == "catalog":
@@ -198,11 +198,11 @@ class Checker:
         writes = {event["id"]: event for event in self.events["name_write", database]}
         drops, generations = self.events["drop", database], defaultdict(set)
         creation_times = {event["generation"]: event["end"] for event in self.events["generation", database]}
-        refusals = {event["generation"]: event for event in self.events["refused_generation", database]}
+        rejections = {event["generation"]: event for event in self.events["rejected_generation", database]}
         for read in self.events["name_read", database]:
             generation, values = read["generation"], read["values"]
             self.record_check("TXN-8", len(set(values)) == len(values), read)
-            self.record_check("BAK-9", generation not in refusals, read, refusals.get(generation))
+            self.record_check("BAK-9", generation not in rejections, read, rejections.get(generation))
             drop = next((drop for drop in reversed(drops) if drop["end"] < read["start"]), None)
             for write in (writes[value] for value in values if value in writes):
                 self.record_check("ERR-2", write["outcome"] != "failed", write, read)

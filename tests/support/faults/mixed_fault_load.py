@@ -1,4 +1,4 @@
-"""The clients of mixed_fault_cases.py. They record every request, and one event per operation for the checker."""
+"""The clients of test_mixed_faults.py. They record every request, and one event per operation for the checker."""
 
 import asyncio
 import itertools
@@ -475,7 +475,7 @@ class Load:
                     continue
                 reply = await client.repeat_command("admin", {"commitStagedDatabase": staged["stagedName"]}, (117,))
                 if not reply["ok"]:
-                    self.record_event("refused_generation", database=database, generation=generation, reply=reply)
+                    self.record_event("rejected_generation", database=database, generation=generation, reply=reply)
                     continue
                 self.record_event("drop", database=database, start=reply["start"], next_generation=generation)
             else:

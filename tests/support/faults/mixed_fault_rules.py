@@ -1,4 +1,4 @@
-"""The clients of mixed_fault_cases.py whose requests each have one correct reply, unless a fault explains an error."""
+"""The clients of test_mixed_faults.py whose requests each have one correct reply, unless a fault explains an error."""
 
 import asyncio
 import random

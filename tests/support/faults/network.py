@@ -8,7 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 
-from faults.harness import Cluster, capture_status, require_condition, wait_until
+from harness import Cluster, poll_until, require_condition
+from outcomes import capture_status
 
 # A node's proxy listens this far above the node's own port, within the cluster's 1,000 ports.
 PROXY_PORT_OFFSET = 200
@@ -22,11 +23,11 @@ class ProxiedNetwork:
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
-        self.nodes = {node["name"]: node for node in cluster.list_nodes()}
+        self.nodes = {node.name: node for node in cluster.list_nodes()}
         self.is_cut: Callable[[str, str], bool] = lambda sender, receiver: False
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.peer_ports = {
-            name: int(node["address"].split(":")[1]) for name, node in self.nodes.items() if node["role"] != "front"
+            name: int(node.address.split(":")[1]) for name, node in self.nodes.items() if node.role != "front"
         }
         self.is_stopping = False
         self.discard_count = 0
@@ -36,12 +37,12 @@ class ProxiedNetwork:
         cluster.cleanup.callback(thread.join, 5)
         cluster.cleanup.callback(setattr, self, "is_stopping", True)
         require_condition(is_listening.wait(10), "the proxies listen")
-        cluster.kill_nodes()
+        cluster.kill_running_nodes()
         for name in self.nodes:
             self.start_node(name)
-        for region in cluster.read_state()["regions"]:
-            admin = cluster.create_client(region).admin
-            is_serving = wait_until(
+        for region in cluster.read_cluster_file()["regions"]:
+            admin = cluster.connect_client(region).admin
+            is_serving = poll_until(
                 lambda admin=admin, region=region: (  # type: ignore[misc]
                     capture_status(admin.command, "createDatabase", f"probe_{region}", region=region) == "ok"
                 ),
@@ -50,13 +51,13 @@ class ProxiedNetwork:
             require_condition(is_serving, f"{region} serves through the proxies")
 
     def start_node(self, name: str) -> None:
-        arguments = [self.nodes[name]["role"], "--config", self.cluster.directory / "config" / f"{name}.toml"]
+        arguments = [self.nodes[name].role, "--config", self.cluster.directory / "config" / f"{name}.toml"]
         for peer, port in self.peer_ports.items():
             arguments += ["--set", f'peer_addresses.{peer}="127.0.0.1:{port + PROXY_PORT_OFFSET}"']
         self.processes[name] = self.cluster.start_process(*arguments)
 
     def get_region(self, name: str) -> str:
-        return self.nodes[name]["region"]
+        return self.nodes[name].region
 
     def cut_regions(self, first_region: str, second_region: str) -> None:
         regions = {first_region, second_region}

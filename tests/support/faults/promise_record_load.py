@@ -1,4 +1,4 @@
-"""The clients of promise_record_cases.py: statement order, queries, limits, erasure, and write chains across
+"""The clients of test_promise_records.py: statement order, queries, limits, erasure, and write chains across
 overrides.
 """
 

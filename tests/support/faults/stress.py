@@ -1,7 +1,8 @@
-"""Support for stress_cases.py: a minimal wire client, metrics, and bystanders that run in a process of their own."""
+"""Support for test_stress.py: a minimal wire client, metrics, and bystanders that run in a process of their own."""
 
 import base64
 import contextlib
+import dataclasses
 import hashlib
 import hmac
 import json
@@ -25,17 +26,9 @@ import bson
 from pymongo import MongoClient
 
 from faults.elections import count_elections
-from faults.harness import (
-    PASSWORD,
-    PROGRAM_DIRECTORY,
-    REGIONS,
-    Cluster,
-    Failure,
-    capture_outcome,
-    require_condition,
-    wait_until,
-)
 from faults.tcp_proxy import OP_MSG
+from harness import PASSWORD, PROGRAM_DIRECTORY, PYTHON_ENVIRONMENT, REGIONS, Cluster, poll_until, require_condition
+from outcomes import Failure, capture_outcome
 
 
 class WireConnection:
@@ -108,7 +101,7 @@ def build_transaction_fields(session_id: dict[str, Any], number: int, is_first: 
 
 
 def list_node_names(cluster: Cluster, role: str, region: str = REGIONS[0]) -> list[str]:
-    return [node["name"] for node in cluster.list_nodes() if role in node["name"] and region in node["name"]]
+    return [node.name for node in cluster.list_nodes() if role in node.name and region in node.name]
 
 
 def read_metric(cluster: Cluster, metric_name: str, role: str = "store", region: str = REGIONS[0]) -> dict[str, float]:
@@ -116,25 +109,25 @@ def read_metric(cluster: Cluster, metric_name: str, role: str = "store", region:
     values = {}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     for name in list_node_names(cluster, role, region):
-        with contextlib.suppress(OSError), opener.open(cluster.get_node(name)["metrics_url"], timeout=3) as response:
+        with contextlib.suppress(OSError), opener.open(cluster.get_node(name).metrics_url, timeout=3) as response:
             series = re.findall(rf"^hearthdb_{metric_name}(?:{{.*}})? (\S+)", response.read().decode(), re.MULTILINE)
             values[name] = sum(map(float, series))
     return values
 
 
 def read_node_rss_mib(cluster: Cluster, role: str = "store", region: str = REGIONS[0]) -> list[int | None]:
-    return [cluster.read_rss_mib(cluster.get_node(name)["pid"]) for name in list_node_names(cluster, role, region)]
+    return [cluster.read_rss_mib(cluster.get_node(name).pid) for name in list_node_names(cluster, role, region)]
 
 
 def list_exited_nodes(cluster: Cluster) -> list[str]:
-    return [node["name"] for node in cluster.list_nodes() if not cluster.read_rss_mib(node["pid"])]
+    return [node.name for node in cluster.list_nodes() if not cluster.read_rss_mib(node.pid)]
 
 
 def is_node_ready(cluster: Cluster, name: str) -> bool:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with (
         contextlib.suppress(OSError),
-        opener.open(cluster.get_node(name)["metrics_url"].replace("metrics", "ready"), timeout=3),
+        opener.open(cluster.get_node(name).metrics_url.replace("metrics", "ready"), timeout=3),
     ):
         return True
     return False
@@ -145,15 +138,15 @@ def limit_bandwidth(cluster: Cluster, rates: dict[str, float]) -> Callable[[str]
 
     Return the function that starts a killed node, in place of `cluster restart`.
     """
-    nodes = [node for node in cluster.list_nodes() if node["role"] == "store" or node["name"] in rates]
+    nodes = [node for node in cluster.list_nodes() if node.role == "store" or node.name in rates]
     pairs = [
         (source, target)
         for source in nodes
         for target in nodes
-        if source != target and target["role"] == "store" and {source["name"], target["name"]} & set(rates)
+        if source != target and target.role == "store" and {source.name, target.name} & set(rates)
     ]
     links = [
-        (cluster.options.base_port + 800 + index, source["name"], target["name"], int(target["address"].split(":")[1]))
+        (cluster.base_port + 800 + index, source.name, target.name, int(target.address.split(":")[1]))
         for index, (source, target) in enumerate(pairs)
     ]
     command = [
@@ -168,8 +161,8 @@ def limit_bandwidth(cluster: Cluster, rates: dict[str, float]) -> Callable[[str]
     # The launcher rewrites a node's configuration at each restart, so these nodes become children of this process.
     pids: dict[str, int] = {}
     list_launched_nodes = cluster.list_nodes
-    cluster.list_nodes = lambda: [  # type: ignore[method-assign]
-        {**node, "pid": pids.get(node["name"], node["pid"])} for node in list_launched_nodes()
+    cluster.list_nodes = lambda role=None, region=None: [  # type: ignore[method-assign]
+        dataclasses.replace(node, pid=pids.get(node.name, node.pid)) for node in list_launched_nodes(role, region)
     ]
 
     def start_node(name: str) -> None:
@@ -177,12 +170,12 @@ def limit_bandwidth(cluster: Cluster, rates: dict[str, float]) -> Callable[[str]
             f'--set=peer_addresses.{target}="127.0.0.1:{port}"' for port, source, target, _ in links if source == name
         ]
         config_path = cluster.directory / "config" / f"{name}.toml"
-        pids[name] = cluster.start_process(cluster.get_node(name)["role"], "--config", config_path, *settings).pid
+        pids[name] = cluster.start_process(cluster.get_node(name).role, "--config", config_path, *settings).pid
 
     for name in sorted({source for _, source, _, _ in links}):
-        cluster.kill_nodes(name)
+        cluster.kill_running_nodes(name)
         start_node(name)
-        require_condition(wait_until(lambda: is_node_ready(cluster, name), 30), f"{name} is ready")  # noqa: B023
+        require_condition(poll_until(lambda: is_node_ready(cluster, name), 30), f"{name} is ready")  # noqa: B023
     return start_node
 
 
@@ -214,7 +207,9 @@ def run_bystanders(cluster: Cluster, region: str = REGIONS[0], padding_bytes: in
     time.sleep(4)
     command = [sys.executable, "-m", __name__, cluster.get_uri(region), str(padding_bytes), *names_by_shard.values()]
     report: dict[str, Any] = {}
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=PYTHON_ENVIRONMENT
+    ) as process:
         try:
             require_condition(process.stdout and process.stdout.readline() == "ready\n", "the bystanders are ready")
             initial_counts = count_elections(cluster)

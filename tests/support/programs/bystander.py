@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pymongo import MongoClient
 from pymongo.collection import Collection
 
-from faults.harness import Failure, capture_outcome
+from outcomes import Failure, capture_outcome
 
 
 def increment_counter(counters: Collection, padding: bytes) -> int:

@@ -1,0 +1,87 @@
+# mypy: disable-error-code="type-arg"
+"""Checks the error of a write that is not retryable at a stopping front."""
+
+import signal
+import threading
+
+import pytest
+from pymongo import MongoClient, monitoring
+
+from faults.fronts import build_uri, connect_to_port, signal_nodes, start_second_front
+from harness import Cluster, assert_promise, poll_until, require_condition
+from outcomes import capture_outcome, capture_status
+from scenarios.lost_regions import FIRST_REGION
+
+SETUP_TIMEOUT_S = 60
+
+
+class FrontShutdownListener(monitoring.CommandListener):
+    """Delays the first `update` until the front that the driver has selected for it rejects new requests."""
+
+    def __init__(self, cluster: Cluster, ports: list[int]) -> None:
+        self.cluster, self.ports = cluster, ports
+        self.has_sent_signal = False
+
+    def extend_drain(self, port: int) -> None:
+        """Keep a transaction with a write active at `port`, which extends that front's drain to 10 s."""
+        client, stop_event = connect_to_port(self.cluster, port), threading.Event()
+        session, entries = client.start_session(), client.user_a.entries
+        session.start_transaction()
+        capture_status(entries.insert_one, {}, session=session)
+
+        def send_statements() -> None:
+            while not stop_event.wait(0.05) and capture_status(entries.insert_one, {}, session=session) == "ok":
+                pass
+
+        threading.Thread(target=send_statements, daemon=True).start()
+        self.cluster.cleanup.callback(stop_event.set)
+
+    def started(self, event: monitoring.CommandStartedEvent) -> None:
+        if event.command_name != "update" or self.has_sent_signal:
+            return
+        port = next(port for port in self.ports if port == event.connection_id[1])
+        probe = connect_to_port(self.cluster, port, retryReads=False, serverSelectionTimeoutMS=500).user_a.entries
+        poll_until(lambda: capture_status(probe.find_one) == "ok", SETUP_TIMEOUT_S)
+        self.extend_drain(port)
+        if port == self.ports[0]:
+            signal_nodes(self.cluster, [f"{FIRST_REGION}-front-0"], signal.SIGTERM)
+        else:
+            self.cluster.processes[-1].terminate()
+        self.has_sent_signal = True
+        poll_until(lambda: capture_status(probe.find_one) != "ok", SETUP_TIMEOUT_S)
+
+    def succeeded(self, event: monitoring.CommandSucceededEvent) -> None:
+        pass
+
+    def failed(self, event: monitoring.CommandFailedEvent) -> None:
+        pass
+
+
+@pytest.mark.parametrize(
+    "is_retryable",
+    [
+        pytest.param(
+            False,
+            id="trigger",
+            marks=pytest.mark.known_issue(
+                "A write that is not retryable gets error 91 at a stopping front", is_deterministic=False
+            ),
+        ),
+        pytest.param(True, id="control", marks=pytest.mark.slow),
+    ],
+)
+def test_non_retryable_write_at_stopping_front(small_cluster: Cluster, is_retryable: bool) -> None:
+    """An update_many succeeds although the front that the driver has selected, one of two, is stopping.
+
+    Control: the same holds for update_one, which is retryable.
+    """
+    small_cluster.create_named_database().entries.insert_one({"_id": 1, "count": 0})
+    ports = start_second_front(small_cluster)
+    listener = FrontShutdownListener(small_cluster, ports)
+    client: MongoClient = MongoClient(build_uri(small_cluster, *ports), event_listeners=[listener])
+    entries = small_cluster.cleanup.enter_context(client).user_a.entries
+    update_documents = entries.update_one if is_retryable else entries.update_many
+    status = capture_status(update_documents, {"_id": 1}, {"$inc": {"count": 1}})
+    require_condition(listener.has_sent_signal, "the selected front gets SIGTERM")
+    counts = capture_outcome(entries.distinct, "count")
+    assert_promise((status, counts) == ("ok", [1]), f"update: {status}, {counts=}")

@@ -1,0 +1,1 @@
+"""Setup steps, loads and assertions that several test modules share."""
