@@ -18,7 +18,7 @@ from pymongo import MongoClient
 from bootstrap import start_cluster_init
 from documents import get_time
 from faults.network import ProxiedNetwork
-from harness import PASSWORD, Cluster, poll_until, require_condition
+from harness import PASSWORD, Cluster, poll_until, require_condition, wait_until
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
 from scenarios.journal_schema import apply_indexes, build_ttl_index, measure_status
 
@@ -532,7 +532,10 @@ def test_move_back_after_catalog_loss(small_cluster: Cluster, loses_disks: bool)
     for pid in target_pids:
         os.kill(pid, signal.SIGSTOP)
     admin.command("moveDatabase", "user_a", toRegion="ap-south", wait=False)
-    time.sleep(0.6)
+    wait_until(
+        lambda: small_cluster.sum_metric("hearthdb_move_attempts", "store", "us-east"),
+        "the move has started",
+    )
     small_cluster.kill_running_nodes(*catalog_names)
     for pid in target_pids:
         os.kill(pid, signal.SIGCONT)
