@@ -1,0 +1,1 @@
+"""Tests of the pytest plugins in `tests/support`."""
