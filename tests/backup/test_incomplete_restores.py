@@ -5,7 +5,7 @@ import pytest
 
 from harness import PASSWORD, REGIONS, Cluster, require_condition
 from outcomes import capture_outcome
-from scenarios.administration import create_deployment
+from scenarios.operations import create_deployment
 
 
 def repeat_restore_beside_application(cluster: Cluster, **user_options: str) -> None:

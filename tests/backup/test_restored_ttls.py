@@ -1,6 +1,6 @@
 """Checks that a restore keeps the documents whose TTL a schema version has raised since the backup.
 
-The cases named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89D5C.
+The tests named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89D5C.
 """
 
 import os
@@ -11,7 +11,7 @@ import pytest
 
 from documents import get_time
 from harness import Cluster, require_condition
-from scenarios.administration import create_deployment, require_success
+from scenarios.operations import create_deployment, require_success
 from scenarios.two_regions import apply_schema, count_after_expiry
 
 DOCUMENT_COUNT = 5000

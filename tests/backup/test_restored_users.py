@@ -7,7 +7,7 @@ import pytest
 
 from harness import PASSWORD, Cluster, poll_until
 from outcomes import capture_outcome, capture_status
-from scenarios.administration import create_deployment
+from scenarios.operations import create_deployment
 
 DATABASE_COUNT = 40
 

@@ -168,11 +168,6 @@ def test_override_beside_lost_shard(small_cluster: Cluster, is_catalog_lost: boo
     assert is_served, description
 
 
-def restart_nodes(cluster: Cluster, names: list[str]) -> None:
-    with ThreadPoolExecutor(len(names)) as executor:
-        list(executor.map(lambda name: cluster.run_cli("cluster", "restart", name), names))
-
-
 def copy_catalog_disks(cluster: Cluster) -> None:
     time.sleep(1)
     for name in list_catalog_names(cluster):
@@ -212,7 +207,7 @@ def test_move_back_with_old_catalog_disks(small_cluster: Cluster, has_old_disks:
     is_decided = poll_until(lambda: "homeRegion" in database.command("find", "entries"), 10)
     require_condition(is_decided, "the move is decided")
     replace_catalog_disks(small_cluster, has_old_disks)
-    restart_nodes(small_cluster, list_catalog_names(small_cluster))
+    small_cluster.restart_nodes(*list_catalog_names(small_cluster))
     if not has_old_disks:
         start_cluster_init(small_cluster, "--catalog")
     require_condition(poll_until(lambda: capture_status(admin.command, "listMoves") == "ok", 30), "the catalog serves")
@@ -243,7 +238,7 @@ def test_move_lost_with_old_catalog_disks(small_cluster: Cluster, has_old_disks:
         small_cluster.run_cli("cluster", "isolate", f"eu-west-store-{index}")
     small_cluster.run_cli("cluster", "restart", "us-east-store-2", "--lost-nodes", ",".join(lost_names))
     time.sleep(3)
-    restart_nodes(small_cluster, catalog_names)
+    small_cluster.restart_nodes(*catalog_names)
     if not has_old_disks:
         start_cluster_init(small_cluster, "--catalog", "--lost-regions", "eu-west")
     small_cluster.run_cli("cluster", "restart", "us-east-front-0")
@@ -278,7 +273,7 @@ def run_request_across_rebuild(cluster: Cluster, send_request: Callable[[MongoCl
         os.kill(first_front.pid, signal.SIGSTOP)
         for name in names:
             shutil.rmtree(cluster.directory / name, ignore_errors=True)
-        restart_nodes(cluster, names)
+        cluster.restart_nodes(*names)
         start_cluster_init(cluster)
         new_client: MongoClient = cluster.cleanup.enter_context(MongoClient(f"{user_info}@{second_front.address}"))
         command = {"createDatabase": "user_b", "region": "us-east"}

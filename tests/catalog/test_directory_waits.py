@@ -7,9 +7,9 @@ import pytest
 
 from harness import PASSWORD, Cluster, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
-from scenarios.administration import create_deployment
 from scenarios.empty_directories import signal_stores, wait_for_catalog
 from scenarios.lost_regions import ADDED_REGION, FIRST_REGION, add_region, has_loaded_directory, restart_first_region
+from scenarios.operations import create_deployment
 
 
 @pytest.mark.slow

@@ -13,7 +13,8 @@ from bootstrap import EMPTY_NODE_REASON
 from faults.deployment import Deployment
 from harness import REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_databases, create_deployment, insert_document, require_success
+from scenarios.administration import create_databases, insert_document
+from scenarios.operations import create_deployment, require_success
 from scenarios.two_regions import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
 
 

@@ -17,10 +17,11 @@ from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
 from harness import REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_status, is_rejection
-from scenarios.administration import create_databases, create_deployment, insert_document, require_success
+from scenarios.administration import create_databases, insert_document
+from scenarios.dumped_collations import CASE_INSENSITIVE
+from scenarios.operations import create_deployment, require_success
 from scenarios.small_disks import fill_databases, limit_region_bandwidth, move_to_small_disks
 from scenarios.two_regions import (
-    CASE_INSENSITIVE,
     DRAFT_TTL,
     FIRST_STORE,
     apply_schema,
@@ -177,9 +178,8 @@ def test_restore_into_local_and_slow_region(small_cluster: Cluster, includes_loc
     limit_region_bandwidth(small_cluster, deployment, 375_000)
     names = remote_names + (local_names if includes_local_region else [])
     result = deployment.run_cli("restore", *names, "--drop", "--input", path, timeout_s=600)
-    description = f"exit {result.returncode}: {result.stderr[-300:]}"
-    print(description)
-    assert result.returncode == 0, description
+    print(f"exit {result.returncode}: {result.stderr[-300:]}")
+    assert result.returncode == 0
 
 
 @pytest.mark.slow

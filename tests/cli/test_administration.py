@@ -29,13 +29,8 @@ from faults.disk_faults import build_fault_shim, mount_small_disk
 from faults.machines import build_shim
 from harness import PASSWORD, REGIONS, Cluster, poll_until, require_condition
 from outcomes import Failure, capture_status
-from scenarios.administration import (
-    assign_new_addresses,
-    create_databases,
-    create_deployment,
-    insert_document,
-    require_success,
-)
+from scenarios.administration import assign_new_addresses, create_databases, insert_document
+from scenarios.operations import create_deployment, require_success
 
 FRONT = "us-east-front-0"
 ERASURE_DEADLINE_S = 15

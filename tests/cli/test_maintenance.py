@@ -14,8 +14,8 @@ from pymongo.collection import Collection
 
 from documents import get_time
 from harness import REGIONS, Cluster, poll_until, require_condition
-from scenarios.administration import create_databases, create_deployment, insert_document, require_success
-from scenarios.operations import replace_initial_stores
+from scenarios.administration import create_databases, insert_document
+from scenarios.operations import create_deployment, replace_initial_stores, require_success
 
 
 @pytest.mark.slow

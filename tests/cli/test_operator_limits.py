@@ -3,11 +3,8 @@
 import pytest
 
 from harness import BrokenPromiseError, Cluster, require_condition
-from scenarios.administration import (
-    assign_new_addresses,
-    create_deployment,
-    start_empty_initial_members,
-)
+from scenarios.administration import assign_new_addresses, start_empty_initial_members
+from scenarios.operations import create_deployment
 
 
 def create_many_databases(cluster: Cluster) -> list[str]:

@@ -1,7 +1,7 @@
-# mypy: disable-error-code="misc, type-arg, var-annotated"
+# mypy: disable-error-code="arg-type, misc, type-arg, var-annotated"
 """Checks the outcomes of the operator's tools and procedures.
 
-The upgrade cases need the executable of release 0.1.0 in the environment variable HEARTHDB_0_1_0.
+The upgrade tests need the executable of release 0.1.0 in the environment variable HEARTHDB_0_1_0.
 """
 
 import os
@@ -264,7 +264,7 @@ def test_restore_of_upgraded_definitions(small_cluster: Cluster, pattern: str, l
     require_success(deployment, "backup", "--all", "--output", paths[1])
     outcomes = {}
     for port_offset, path in zip((700, 800), paths, strict=True):
-        target = create_deployment(small_cluster, port_offset)
+        target = create_deployment(small_cluster, port_offset=port_offset)
         result, target_client = target.run_cli("restore", "--input", path), target.create_client()
         outcomes[path.name] = [name for name in names if read_ids(target_client[name].entries) != [1]]
     assert not any(outcomes.values()), f"not restored: {outcomes}; stderr={result.stderr[:200]!r}"
@@ -373,9 +373,8 @@ def test_backup_with_silent_front(small_cluster: Cluster, signal_number: int) ->
     require_condition(backup.poll() is None, "the backup is running")
     deployment.processes["us-east-front-1"].send_signal(signal_number)
     has_exited = poll_until(lambda: backup.poll() is not None, 200)
-    description = f"exit code {backup.poll()}" if has_exited else "still running after 200 s"
-    print(description)
-    assert has_exited, description
+    print(f"exit code {backup.poll()}" if has_exited else "still running after 200 s")
+    assert has_exited
 
 
 @pytest.mark.slow

@@ -319,12 +319,11 @@ def test_fifth_store_beside_nearly_full_disks(small_cluster: Cluster, extra_conf
     time.sleep(30)
     rejection_count = sum(insert_round() for _ in range(12))
     is_healthy = deployment.wait_until_healthy(30)
-    description = (
+    print(
         f"the free MiB went from {initial_free_mib} to {list_free_mib()}; {rejection_count} of 96 later inserts were "
         f"refused; is_healthy={is_healthy}"
     )
-    print(description)
-    assert rejection_count == 0 and is_healthy, description
+    assert rejection_count == 0 and is_healthy
 
 
 def limit_client_bandwidth(cluster: Cluster, deployment: Deployment, bytes_per_second: int) -> RateLimitedLink:
@@ -339,9 +338,8 @@ def back_up_over_slow_link(cluster: Cluster, *options: object) -> None:
     fill_databases(deployment, database_count=36, document_count=2000)
     link = limit_client_bandwidth(cluster, deployment, 1_250_000)
     result = deployment.run_cli("backup", "--all", "--output", deployment.directory / "backup", *options, timeout_s=600)
-    description = f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
-    print(description)
-    assert result.returncode == 0, description
+    print(f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}")
+    assert result.returncode == 0
 
 
 @pytest.mark.manual
@@ -368,9 +366,8 @@ def test_restore_over_slow_link(small_cluster: Cluster, bytes_per_second: int) -
     require_success(deployment, "backup", "--all", "--output", deployment.directory / "backup")
     link = limit_client_bandwidth(small_cluster, deployment, bytes_per_second)
     result = deployment.run_cli("restore", "--drop", "--input", deployment.directory / "backup", timeout_s=600)
-    description = f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}"
-    print(description)
-    assert result.returncode == 0, description
+    print(f"exit {result.returncode} after {link.forwarded_bytes} bytes: {result.stderr}")
+    assert result.returncode == 0
 
 
 @pytest.mark.parametrize(

@@ -6,10 +6,9 @@ import time
 
 import pytest
 
-from faults.disk_faults import list_stores, mount_small_disk, wait_until_ready
 from harness import Cluster, poll_until, require_condition
 from outcomes import capture_status, is_rejection
-from scenarios.full_disks import ARGUMENTS, DISK_MIB
+from scenarios.full_disks import ARGUMENTS, move_to_small_disks
 
 # Half of storage.min_free_disk_bytes.
 FREE_BYTES = 32 << 20
@@ -23,14 +22,7 @@ def test_transaction_started_on_full_disks(small_cluster: Cluster, starts_on_ful
 
     Control: the same holds if it starts after space has returned.
     """
-    stores = list_stores(small_cluster)
-    disks = [mount_small_disk(small_cluster, store.name, DISK_MIB) for store in stores]
-    for store in stores:
-        store.kill()
-    for store, disk in zip(stores, disks, strict=True):
-        store.move_to_disk(disk)
-        store.start()
-    require_condition(wait_until_ready(stores), "the stores restart")
+    disks = move_to_small_disks(small_cluster)
     small_cluster.client.admin.command("applySchema", "journal", collections={"entries": {}})
     entries, probes = (
         small_cluster.create_named_database(schema="journal").entries,

@@ -267,9 +267,8 @@ def test_backward_clock_step_before_purge(small_cluster: Cluster, offset_s: floa
         store.set_wall_clock_offset(offset_s)
     poll_until(lambda: not any(count_files_with_marker(path, marker) for path in directories), 2 * PURGE_PERIOD_S, 1)
     erasure_delay_s = round(time.monotonic() - delete_time)
-    description = f"{erasure_delay_s=}"
-    print(description)
-    assert erasure_delay_s <= PURGE_PERIOD_S, description
+    print(f"{erasure_delay_s=}")
+    assert erasure_delay_s <= PURGE_PERIOD_S
 
 
 MEMORY_ARGUMENTS = ("--stores", "1", "--set", f"storage.memory_budget_bytes={MEMORY_BUDGET_MIB << 20}")

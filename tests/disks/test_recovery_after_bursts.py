@@ -12,7 +12,8 @@ import pytest
 
 from harness import REGIONS, Cluster, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_databases, create_deployment
+from scenarios.administration import create_databases
+from scenarios.operations import create_deployment
 from scenarios.small_disks import move_to_small_disks
 
 WRITER_COUNT = 16

@@ -14,7 +14,7 @@ from documents import count_files_with_marker
 from faults.deployment import Deployment
 from harness import REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_outcome
-from scenarios.administration import create_deployment
+from scenarios.operations import create_deployment
 
 UNALIGNED_BYTES = 1_000_000
 ALIGNED_BYTES = 1_048_576

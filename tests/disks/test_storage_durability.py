@@ -1,7 +1,7 @@
 # mypy: disable-error-code="assignment, misc, type-arg, union-attr, var-annotated"
 """Checks storage and replication under long keys, full disks, stalled disks and missing files.
 
-Needs `cc`, `prlimit` and `unshare` on PATH. The cases with long index keys or a slow link run only when named. Those
+Needs `cc`, `prlimit` and `unshare` on PATH. The tests with long index keys or a slow link run only when named. Those
 with long index keys need about 8 GiB of memory and 6 GiB in TMPDIR, and raise the memory cap of a node to 8 GiB.
 """
 
@@ -42,7 +42,7 @@ OUT_OF_DISK_SPACE = 14031
 FREQUENT_CHECKPOINTS = ("--set", "storage.erasure_deadline_seconds=15")
 SHORT_DEAD_STORE_TIMEOUT = ("--set", "placement.dead_store_timeout_ms=4000")
 MANY_SEGMENTS = (*FREQUENT_CHECKPOINTS, "--set", "placement.min_shard_count=400")
-# These only bound the memory of the case: each store then writes the large database in one checkpoint.
+# These only bound the memory of the test: each store then writes the large database in one checkpoint.
 SINGLE_CHECKPOINT = (
     "--set",
     f"storage.memory_budget_bytes={4 << 30}",
@@ -100,12 +100,11 @@ def test_restart_after_long_index_keys(small_cluster: Cluster, text_bytes: int) 
     outcomes = [capture_outcome(journal.find_one, max_time_ms=3000) for journal in journals]
     unreadable = [outcome for outcome in outcomes if outcome != {"_id": "first"}]
     reasons = [line[-170:] for store in stores for line in store.find_log_lines("a replica is damaged")[:1]]
-    description = (
+    print(
         f"{len(unreadable)} of 12 other databases are unreadable: {unreadable[:1]}, "
         f"/ready={stores[0].fetch_endpoint('/ready')}, {reasons=}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}"
     )
-    print(description)
-    assert is_ready and not unreadable, description
+    assert is_ready and not unreadable
 
 
 def start_on_small_disks(cluster: Cluster, sizes_mib: Sequence[int]) -> list[ManagedNode]:
@@ -416,13 +415,12 @@ def test_rebuild_of_large_documents_over_slow_link(small_cluster: Cluster, docum
     is_ready = wait_until_ready([store], 240)
     stored_mb = sum(path.stat().st_size for path in store.data_directory.rglob("*.segment")) // 10**6
     stored_mb += int(store.read_metric("hearthdb_storage_unwritten_bytes")) // 10**6
-    description = (
+    print(
         f"{is_ready=} after {time.monotonic() - start_time:.0f} s, transferred_mb={link.forwarded_bytes // 10**6}, "
         f"{stored_mb=}, "
         f"failed transfers: {sum(len(node.find_log_lines('transfer failed')) for node in list_stores(small_cluster))}"
     )
-    print(description)
-    assert is_ready, description
+    assert is_ready
 
 
 @pytest.mark.slow

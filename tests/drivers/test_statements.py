@@ -1,4 +1,4 @@
-"""Checks statements from drivers and MongoDB's tools. The cases `mongo*` need the tools of version 100.13."""
+"""Checks statements from drivers and MongoDB's tools. The tests `mongo*` need the tools of version 100.13."""
 
 import random
 import subprocess

@@ -50,9 +50,8 @@ def evaluate_erasure(cluster: Cluster, erasers: dict[str, Callable[[Collection],
     is_erased = poll_until(lambda: not any(map(count_files, erasers)), timeout_s, 5)
     require_condition(count_files("retained"), "the search finds the marker that was not erased")
     file_counts = {name: count_files(name) for name in erasers}
-    description = f"files with the marker, with a timeout of {timeout_s:.0f} s: {file_counts}"
-    print(description)
-    assert is_erased, description
+    print(f"files with the marker, with a timeout of {timeout_s:.0f} s: {file_counts}")
+    assert is_erased
 
 
 @pytest.mark.manual

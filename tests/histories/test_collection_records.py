@@ -2,34 +2,28 @@
 """Records large writes, collection commands and long cursors under faults, and replays the record on a model.
 
 Each client owns its collections, so every reply has one correct value, and several clients share each database. The
-cases need `cc` and `unshare`, run only when named, and take the environment variables of test_mixed_faults.py.
+tests need `cc` and `unshare`, run only when named, and take the environment variables of test_mixed_faults.py.
 """
 
 import asyncio
 import itertools
-import logging
-import multiprocessing
 import os
 import pickle
 import random
-import shutil
 import time
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from pathlib import Path
 from typing import Any
 
 import pytest
 from bson import Int64
 
 from faults.disk_faults import wait_until_ready
-from faults.fronts import read_root_password
-from faults.mixed_fault_load import FAULT_CODES, UNKNOWN_CODES, Document, DriverConnection, LoadSettings, build_update
+from faults.mixed_fault_load import FAULT_CODES, UNKNOWN_CODES, DriverConnection, LoadSettings, build_update
 from faults.wire_client import Reply, build_transaction_fields, create_session_id, get_code
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Document, require_condition
 from scenarios.mixed_faults import (
     ALL_FAULTS,
     CLUSTER_ARGUMENTS,
@@ -37,6 +31,8 @@ from scenarios.mixed_faults import (
     NETWORK_FAULTS,
     PROCESS_FAULTS,
     FaultInjector,
+    inject_concurrent_faults,
+    start_recorded_load,
 )
 
 pytestmark = pytest.mark.own_process
@@ -375,24 +371,8 @@ def check_events(events: Sequence[Document]) -> tuple[list[str], Counter[str]]:
 
 def run_record(cluster: Cluster, fault_names: Sequence[str], fault_count: int, time_scale: float = 1) -> None:
     injector = FaultInjector(cluster, fault_names, time_scale)
-    directory, duration_s = injector.record_directory, float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
-    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
-    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
-        cluster.cleanup.callback(shutil.copytree, directory, Path(output_directory, time.strftime("%H%M%S")))
-    password, binary = read_root_password(cluster), cluster.binary
-    settings = LoadSettings(injector.front_ports, password, duration_s, directory, binary, ())
-    load = multiprocessing.get_context("spawn").Process(target=run_load, args=[settings])
-    load.start()
-    cluster.cleanup.callback(load.kill)
-    require_condition(poll_until((directory / "started").exists, 60), "the load has created its databases")
-    deadline = time.monotonic() + duration_s
-    with ThreadPoolExecutor(8) as executor:
-        results = [executor.submit(injector.inject_faults, fault_names, deadline) for _ in range(fault_count)]
-        time.sleep(duration_s)
-        for result in results:
-            result.result()
-    time.sleep(1)
-    injector.restart_exited_nodes()
+    directory, load = injector.record_directory, start_recorded_load(injector, (), run_load)
+    inject_concurrent_faults(injector, fault_names, fault_count)
     nodes = list(injector.replicas.values())
     wait_until_ready(nodes)
     failures = [f"DUR-5 {node.name} {node.fetch_endpoint('/ready')}" for node in nodes if not node.is_ready()]
@@ -403,9 +383,8 @@ def run_record(cluster: Cluster, fault_names: Sequence[str], fault_count: int, t
     violations += failures + injector.unexpected_exits
     for name in injector.nodes:
         violations += [line for line in (directory / f"{name}.log").read_text().splitlines() if "panic" in line]
-    description = f"violation_count={len(violations)}, {violations[:4]}, check_counts={dict(counts)}"
-    print(description)
-    assert not violations, description
+    print(f"violation_count={len(violations)}, {violations[:4]}, check_counts={dict(counts)}")
+    assert not violations
 
 
 @pytest.mark.manual

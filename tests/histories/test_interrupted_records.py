@@ -1,25 +1,21 @@
 # mypy: disable-error-code="arg-type, assignment, dict-item, operator, return-value"
 """Checks a record of interrupted, repeated and evicted requests under small limits and random faults.
 
-Needs `cc` and `unshare` on PATH. The cases run only when named, and read the environment variables of
+Needs `cc` and `unshare` on PATH. The tests run only when named, and read the environment variables of
 test_mixed_faults.py.
 """
 
 import asyncio
 import graphlib
 import itertools
-import logging
-import os
 import pickle
 import random
-import shutil
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from multiprocessing import get_context
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -29,7 +25,13 @@ from faults.disk_faults import wait_until_ready
 from faults.fronts import read_root_password
 from faults.wire_client import Connection, Reply, build_transaction_fields, create_session_id, get_code
 from harness import Cluster, require_condition
-from scenarios.mixed_faults import ALL_FAULTS, CLUSTER_ARGUMENTS, FaultInjector
+from scenarios.mixed_faults import (
+    ALL_FAULTS,
+    CLUSTER_ARGUMENTS,
+    LOAD_DURATION_S,
+    FaultInjector,
+    prepare_record,
+)
 
 pytestmark = pytest.mark.own_process
 
@@ -291,17 +293,13 @@ def test_interrupted_record(small_cluster: Cluster, concurrent_fault_count: int)
     Control: the same without faults.
     """
     injector = FaultInjector(small_cluster, ALL_FAULTS, time_scale=0.4)
-    # The proxies' tasks log their cancellation at the end of the case.
-    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
-    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
-        destination = Path(output_directory, f"interrupted-{time.strftime('%H%M%S')}")
-        small_cluster.cleanup.callback(shutil.copytree, injector.record_directory, destination)
+    prepare_record(injector)
     small_cluster.client = small_cluster.connect_client()
     for name in DATABASE_NAMES:
         database = small_cluster.create_named_database(name)
         database.lists.insert_many([{"_id": key, "tokens": []} for key in range(KEY_COUNT)])
         database.rows.insert_many([{"_id": index, "token": -1} for index in range(ROW_COUNT)])
-    deadline = time.monotonic() + float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
+    deadline = time.monotonic() + LOAD_DURATION_S
     with ProcessPoolExecutor(1, get_context("spawn")) as processes, ThreadPoolExecutor(4) as threads:
         load = processes.submit(record_load, injector.front_ports, read_root_password(small_cluster), deadline)
         list(threads.map(lambda _: injector.inject_faults(ALL_FAULTS, deadline), range(concurrent_fault_count)))
@@ -318,6 +316,5 @@ def test_interrupted_record(small_cluster: Cluster, concurrent_fault_count: int)
     require_condition(violations or acknowledged_count > 100, "over 100 writes were acknowledged")
     summary = {promise: (len(details), str(details[0])[:900]) for promise, details in violations.items()}
     reply_counts = " ".join(f"{name}/{code}={count}" for (name, code), count in sorted(record.reply_counts.items()))
-    description = f"violations={summary}, {acknowledged_count=}, replies: {reply_counts}"
-    print(description)
-    assert not violations, description
+    print(f"violations={summary}, {acknowledged_count=}, replies: {reply_counts}")
+    assert not violations

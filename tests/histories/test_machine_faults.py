@@ -3,7 +3,7 @@
 second
 instances of a node, and damage that only the scrub finds. Needs `cc` and `unshare` on PATH, and x86-64.
 
-The random cases run only when named, and read the environment variables of test_mixed_faults.py.
+The random tests run only when named, and read the environment variables of test_mixed_faults.py.
 """
 
 import os

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, index, list-item, union-attr, var-annotated"
 """Runs a mixed load under overlapping random faults, and checks its record. Needs `cc` and `unshare` on PATH.
 
-The random cases run only when named. They can also hit the bugs of the other cases, and the known issue of a retry that
+The random tests run only when named. They can also hit the bugs of the other cases, and the known issue of a retry that
 reaches a recreated database after its stores have restarted.
 
 HEARTHDB_LOAD_SECONDS sets the duration of the faults (default: 90). If HEARTHDB_RECORD_DIRECTORY is set, the requests,

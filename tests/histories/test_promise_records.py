@@ -1,15 +1,12 @@
 # mypy: disable-error-code="type-arg, var-annotated"
 """Checks records of statement order, queries, limits, erasure and quorum overrides under random faults.
 
-Needs `cc`, `unshare` and MongoDB 7's `mongod` on PATH, and x86-64. The cases run only when named, and read the
+Needs `cc`, `unshare` and MongoDB 7's `mongod` on PATH, and x86-64. The tests run only when named, and read the
 environment variables of test_mixed_faults.py.
 """
 
 import contextlib
 import itertools
-import logging
-import multiprocessing
-import os
 import pickle
 import random
 import re
@@ -20,7 +17,6 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from pymongo import MongoClient
@@ -28,15 +24,21 @@ from pymongo.database import Database
 
 from bootstrap import declare_lost_nodes
 from faults.disk_faults import wait_until_ready
-from faults.fronts import read_root_password
 from faults.mixed_fault_checker import Event
-from faults.mixed_fault_load import UNKNOWN_CODES, LoadSettings
+from faults.mixed_fault_load import UNKNOWN_CODES
 from faults.promise_record_load import MAX_DATABASE_BYTES, run_load, summarize_reply
 from harness import Cluster, poll_until, require_condition
 from outcomes import Failure, capture_outcome
 from scenarios.catalog_nodes import ADDED_REGIONS
 from scenarios.machine_faults import MachineFaultInjector
-from scenarios.mixed_faults import ALL_FAULTS, CLUSTER_ARGUMENTS, FREQUENT_COPIES, NETWORK_FAULTS
+from scenarios.mixed_faults import (
+    ALL_FAULTS,
+    CLUSTER_ARGUMENTS,
+    FREQUENT_COPIES,
+    LOAD_DURATION_S,
+    NETWORK_FAULTS,
+    start_recorded_load,
+)
 
 pytestmark = pytest.mark.own_process
 
@@ -221,17 +223,8 @@ def start_reference(cluster: Cluster) -> MongoClient:
 def run_record(cluster: Cluster, workload: str, fault_lists: Sequence[Sequence[str]]) -> None:
     """Inject one fault at a time from each of `fault_lists`."""
     injector = RecoveryInjector(cluster, list(itertools.chain(*fault_lists)))
-    directory, duration_s = injector.record_directory, float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
-    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
-    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
-        cluster.cleanup.callback(shutil.copytree, directory, Path(output_directory, time.strftime("%H%M%S")))
-    password, binary = read_root_password(cluster), cluster.binary
-    settings = LoadSettings(injector.front_ports, password, duration_s, directory, binary, (workload,))
-    load = multiprocessing.get_context("spawn").Process(target=run_load, args=[settings])
-    load.start()
-    cluster.cleanup.callback(load.kill)
-    require_condition(poll_until((directory / "started").exists, 60), "the load has created its databases")
-    deadline = time.monotonic() + duration_s
+    directory, load = injector.record_directory, start_recorded_load(injector, [workload], run_load)
+    deadline = time.monotonic() + LOAD_DURATION_S
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(injector.inject_faults, fault_lists, itertools.repeat(deadline)))
     time.sleep(max(1, deadline - time.monotonic()))
@@ -262,9 +255,8 @@ def run_record(cluster: Cluster, workload: str, fault_lists: Sequence[Sequence[s
     violations = {promise: (len(details), details[0][:400]) for promise, details in checker.violations.items()}
     counts = dict(sorted(checker.check_counts.items()))
     require_condition(violations or counts.get("DUR-1", counts.get("REC-5", 0)) > 100, "over 100 writes succeeded")
-    description = f"{violations=}, loss_count={len(injector.losses)}, check_counts={counts}"
-    print(description)
-    assert not violations, description
+    print(f"{violations=}, loss_count={len(injector.losses)}, check_counts={counts}")
+    assert not violations
 
 
 @pytest.mark.manual

@@ -57,7 +57,7 @@ def start_bench(cluster: Cluster, arguments: str) -> Callable[[], dict[str, Any]
 @pytest.mark.parametrize(
     "arguments", ["--seconds 600 --expensive-tenants 6", "--seconds 240"], ids=["trigger", "control"]
 )
-def test_known_2_memory_of_expensive_tenants(small_cluster: Cluster, arguments: str) -> None:
+def test_memory_of_expensive_tenants(small_cluster: Cluster, arguments: str) -> None:
     """Stores with a budget of 2 GiB stay under the cap beside six expensive tenants for 600 s.
 
     Control: the steady load alone, for 240 s.
@@ -90,45 +90,29 @@ def run_move_wave(cluster: Cluster, slow_store_rate: float, kills_store: bool) -
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.cluster_settings(region_count=2)
-def test_known_3_kill_during_move_wave(small_cluster: Cluster) -> None:
-    """No shard stalls for 5 s when a store is killed during a move wave, although another store has only 20 MB/s."""
-    outcome = run_move_wave(small_cluster, 20e6, kills_store=True)
-    description = str(outcome)
-    print(description)
-    assert outcome["max_gap_ms"] < 5000, description
+@pytest.mark.parametrize("slow_store_rate", [20e6, 10e9], ids=["trigger", "control"])
+def test_kill_during_move_wave(small_cluster: Cluster, slow_store_rate: float) -> None:
+    """No shard stalls for 5 s when a store is killed during a move wave, although another store has only 20 MB/s.
+
+    Control: the same through the proxy without an effective limit.
+    """
+    outcome = run_move_wave(small_cluster, slow_store_rate, kills_store=True)
+    print(outcome)
+    assert outcome["max_gap_ms"] < 5000
 
 
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.cluster_settings(region_count=2)
-def test_known_3_kill_during_move_wave_control(small_cluster: Cluster) -> None:
-    """The same through the proxy without an effective limit."""
-    outcome = run_move_wave(small_cluster, 10e9, kills_store=True)
-    description = str(outcome)
-    print(description)
-    assert outcome["max_gap_ms"] < 5000, description
+@pytest.mark.parametrize("kills_store", [True, False], ids=["trigger", "control"])
+def test_write_pause_of_moves(small_cluster: Cluster, kills_store: bool) -> None:
+    """No write to a moving database takes over 3 s when a store is killed, and another has only 20 MB/s.
 
-
-@pytest.mark.slow
-@pytest.mark.exclusive
-@pytest.mark.cluster_settings(region_count=2)
-def test_known_4_write_pause_of_moves(small_cluster: Cluster) -> None:
-    """In the situation of known bug 3, no write to a moving database takes over 3 s."""
-    outcome = run_move_wave(small_cluster, 20e6, kills_store=True)
-    description = str(outcome)
-    print(description)
-    assert (outcome["write_pause"]["max_ms"] or float("inf")) <= 3000, description
-
-
-@pytest.mark.slow
-@pytest.mark.exclusive
-@pytest.mark.cluster_settings(region_count=2)
-def test_known_4_write_pause_of_moves_control(small_cluster: Cluster) -> None:
-    """The same without the kill."""
-    outcome = run_move_wave(small_cluster, 20e6, kills_store=False)
-    description = str(outcome)
-    print(description)
-    assert (outcome["write_pause"]["max_ms"] or float("inf")) <= 3000, description
+    Control: the same without the kill.
+    """
+    outcome = run_move_wave(small_cluster, 20e6, kills_store)
+    print(outcome)
+    assert (outcome["write_pause"]["max_ms"] or float("inf")) <= 3000
 
 
 FAULT_DURATION_S = 4
@@ -186,13 +170,12 @@ def run_fault_matrix(cluster: Cluster, has_slow_store: bool) -> None:
         and not writes["failure_count"]
         and all(outcome["max_gap_ms"] <= 3000 and not outcome["errors"] for outcome in (us_bystanders, eu_bystanders))
     )
-    description = (
+    print(
         f"{write_pause=}, {slow_seconds=}, write_failures={writes['failures']}, {us_bystanders=}, {eu_bystanders=}, "
         f"moves_per_second={moves['commits_per_second']}, move_failures={moves['failures']}, "
         f"steady_failures={steady['failures']}"
     )
-    print(description)
-    assert is_correct, description
+    assert is_correct
 
 
 @pytest.mark.slow
@@ -240,7 +223,7 @@ def test_moves_to_leader_with_slow_disk(small_cluster: Cluster) -> None:
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.parametrize("waits_until_ready", [False, True], ids=["trigger", "control"])
-def test_known_35_second_fault_during_recovery(small_cluster: Cluster, waits_until_ready: bool) -> None:
+def test_second_fault_during_recovery(small_cluster: Cluster, waits_until_ready: bool) -> None:
     """No shard stalls for 5 s if one store is paused 4 s after another has restarted under load.
 
     Under load one store is down for 25 s. 4 s after its restart, or once it is ready, another is paused for 15 s.
@@ -262,9 +245,8 @@ def test_known_35_second_fault_during_recovery(small_cluster: Cluster, waits_unt
         time.sleep(15)
         os.kill(small_cluster.get_node("us-east-store-0").pid, signal.SIGCONT)
         time.sleep(5)
-    description = f"{is_ready=} after {wait_s} s, {bystanders=}"
-    print(description)
-    assert bystanders["max_gap_ms"] < 5000, description
+    print(f"{is_ready=} after {wait_s} s, {bystanders=}")
+    assert bystanders["max_gap_ms"] < 5000
 
 
 def test_second_fault_after_short_outage(small_cluster: Cluster) -> None:
@@ -303,7 +285,7 @@ SHORT_LOG_RETENTION = ("--set", "storage.erasure_deadline_seconds=15")
 @pytest.mark.exclusive
 @pytest.mark.cluster_settings(arguments=SHORT_LOG_RETENTION)
 @pytest.mark.parametrize("changes_leaders", [True, False], ids=["trigger", "control"])
-def test_known_36_copy_after_leader_change(small_cluster: Cluster, changes_leaders: bool) -> None:
+def test_copy_after_leader_change(small_cluster: Cluster, changes_leaders: bool) -> None:
     """A replica copy whose leaders change after 60% sends under 1.35 times the data.
 
     Rebuild 300 MB at 20 MB/s. After 60% of it, each other store is paused for 2 s, which ends its terms.
@@ -332,9 +314,8 @@ def test_known_36_copy_after_leader_change(small_cluster: Cluster, changes_leade
         os.kill(small_cluster.get_node(other_name).pid, signal.SIGCONT)
     is_ready = poll_until(lambda: is_node_ready(small_cluster, name), 120)
     ratio = read_sent_bytes() / data_bytes
-    description = f"{is_ready=} after {time.monotonic() - start_time:.0f} s; sent {ratio:.2f} times the data"
-    print(description)
-    assert is_ready and ratio < 1.35, description
+    print(f"{is_ready=} after {time.monotonic() - start_time:.0f} s; sent {ratio:.2f} times the data")
+    assert is_ready and ratio < 1.35
 
 
 def run_burst(cluster: Cluster) -> None:
@@ -351,14 +332,13 @@ def run_burst(cluster: Cluster) -> None:
     actual = f"{peak_rate=:.0f}, " + ", ".join(
         f"{key}={steady[key]}" for key in ("failures", "retries", "p99_ms", "max_ms")
     )
-    description = f"{actual}, {bystanders=}"
-    print(description)
-    assert not steady["failure_count"] and not bystanders["errors"], description
+    print(f"{actual}, {bystanders=}")
+    assert not steady["failure_count"] and not bystanders["errors"]
 
 
 @pytest.mark.slow
 @pytest.mark.exclusive
-def test_known_37_short_burst(small_cluster: Cluster) -> None:
+def test_short_burst(small_cluster: Cluster) -> None:
     """No transaction or single write fails because of a burst of 2 s, at a mean load of two thirds of the capacity."""
     run_burst(small_cluster)
 
@@ -366,6 +346,6 @@ def test_known_37_short_burst(small_cluster: Cluster) -> None:
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.cluster_settings(arguments=("--set", "front.overload_target_delay_ms=0"))
-def test_known_37_short_burst_control(small_cluster: Cluster) -> None:
+def test_short_burst_control(small_cluster: Cluster) -> None:
     """The same without load shedding."""
     run_burst(small_cluster)

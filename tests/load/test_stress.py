@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, index, no-any-return, type-arg, var-annotated"
 """Crashes, hangs and unbounded memory under load. Needs 12 GB of memory.
 
-A node above --memory-cap-mib (3,072; the stores' budget is 2,048) is killed, and its case fails. Each case has a
+A node above --memory-cap-mib (3,072; the stores' budget is 2,048) is killed, and its test fails. Each test has a
 control that leaves the trigger out.
 """
 
@@ -62,9 +62,8 @@ def update_beside_snapshots(cluster: Cluster, uses_cursors: bool, keeps_snapshot
         f"{index + 1} updates, "
         f"peak_rss_mib={cluster.memory_cap.peak_rss_mib}, old_version_bytes up to {version_mib:.1f} MiB"
     )
-    description = f"{actual}, {bystanders=}"
-    print(description)
-    assert not bystanders["errors"] and not bystanders["election_count"], description
+    print(f"{actual}, {bystanders=}")
+    assert not bystanders["errors"] and not bystanders["election_count"]
 
 
 @pytest.mark.slow
@@ -123,9 +122,8 @@ def test_blocks_of_sorted_cursors(small_cluster: Cluster, projection: dict[str, 
         f"{dict(statuses)}, "
         f"peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, transaction_bytes up to {charged_mib:.0f} MiB"
     )
-    description = f"{actual}, {bystanders=}"
-    print(description)
-    assert not bystanders["errors"] and not bystanders["election_count"], description
+    print(f"{actual}, {bystanders=}")
+    assert not bystanders["errors"] and not bystanders["election_count"]
 
 
 @pytest.mark.slow
@@ -143,9 +141,8 @@ def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict]) -> None:
     is_correct = (
         (status == "ok" or is_rejection(status)) and not bystanders["errors"] and not bystanders["election_count"]
     )
-    description = f"{status}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"{status}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}")
+    assert is_correct
 
 
 @pytest.mark.slow
@@ -184,9 +181,8 @@ def test_statement_behind_oversized_request(small_cluster: Cluster, sends_large_
     statement_mib, start_time = sum(read_metric(small_cluster, "statement_bytes").values()) // MIB, time.monotonic()
     status = capture_status(other_database.command, "find", "entries", sort={"day": 1})
     duration_s = round(time.monotonic() - start_time, 2)
-    description = f"{status} after {duration_s} s; before it {statement_mib=}, {states=}"
-    print(description)
-    assert status == "ok" and duration_s < 5, description
+    print(f"{status} after {duration_s} s; before it {statement_mib=}, {states=}")
+    assert status == "ok" and duration_s < 5
 
 
 @pytest.mark.slow
@@ -205,9 +201,8 @@ def test_long_database_names_in_sessions(small_cluster: Cluster, name_length: in
     connection.socket.shutdown(2)
     time.sleep(5)
     (front_rss_mib,) = read_node_rss_mib(small_cluster, "front")
-    description = f"{front_rss_mib=} 5 s later, errors: {dict(codes)}"
-    print(description)
-    assert front_rss_mib is not None and front_rss_mib < 512, description
+    print(f"{front_rss_mib=} 5 s later, errors: {dict(codes)}")
+    assert front_rss_mib is not None and front_rss_mib < 512
 
 
 def move_beside_other_moves(cluster: Cluster, fault: str | None, other_move_count: int) -> None:
@@ -236,9 +231,8 @@ def move_beside_other_moves(cluster: Cluster, fault: str | None, other_move_coun
     for name in names[2:12]:
         if time.monotonic() < deadline:
             durations_s.append(move_database(name))
-    description = f"{initial_durations_s=}, then {durations_s=}, {failures=}"
-    print(description)
-    assert max(durations_s) < 8 and not failures, description
+    print(f"{initial_durations_s=}, then {durations_s=}, {failures=}")
+    assert max(durations_s) < 8 and not failures
 
 
 @pytest.mark.slow
@@ -277,9 +271,8 @@ def test_drop_with_many_cursors(small_cluster: Cluster, keeps_cursors_open: bool
         busy_us = read_metric(small_cluster, "loop_busy_microseconds_total")
     busy_s = [round((busy_us[name] - initial_busy_us[name]) / 1e6, 1) for name in busy_us]
     is_correct = status == "ok" and not bystanders["election_count"] and not bystanders["errors"]
-    description = f"{cursor_count=}, drop: {status}, {busy_s=} of the stores' event loops, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"{cursor_count=}, drop: {status}, {busy_s=} of the stores' event loops, {bystanders=}")
+    assert is_correct
 
 
 @pytest.mark.slow
@@ -301,9 +294,8 @@ def test_last_batch_for_slow_readers(small_cluster: Cluster, client_count: int) 
     time.sleep(2)
     with ThreadPoolExecutor(client_count) as pool:
         outcomes = Counter(pool.map(lambda connection: connection.receive_reply().get("codeName", "ok"), connections))
-    description = f"getMore: {dict(outcomes)}"
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(f"getMore: {dict(outcomes)}")
+    assert set(outcomes) == {"ok"}
 
 
 @pytest.mark.slow
@@ -470,9 +462,8 @@ def test_kill_operation_beside_many_transactions(small_cluster: Cluster, transac
             connection.send_command("admin", {"killOp": 1, "op": f"{shard}:1"})
         codes = Counter(connection.receive_reply().get("codeName", "ok") for connection in connections)
         time.sleep(4)
-    description = f"killOp: {dict(codes)}, {bystanders=}"
-    print(description)
-    assert not bystanders["election_count"] and not bystanders["errors"], description
+    print(f"killOp: {dict(codes)}, {bystanders=}")
+    assert not bystanders["election_count"] and not bystanders["errors"]
 
 
 @pytest.mark.slow
@@ -545,9 +536,8 @@ def test_request_memory_of_one_user(small_cluster: Cluster, request_sizes: list[
     )
     status = capture_status(photos.insert_one, {"body": bytes(12_000_000)})
     duration_s = round(time.monotonic() - start_time, 1)
-    description = f"{charged_mib=} of 512; the insert gave {status} after {duration_s} s"
-    print(description)
-    assert status == "ok" and duration_s < 5, description
+    print(f"{charged_mib=} of 512; the insert gave {status} after {duration_s} s")
+    assert status == "ok" and duration_s < 5
 
 
 @pytest.mark.slow
@@ -581,6 +571,5 @@ def test_waiting_requests_of_many_fronts(small_cluster: Cluster, front_count: in
         connections = [WireConnection(small_cluster, port=ports[index % front_count]) for index in range(224)]
         codes = Counter(pool.map(send_update, connections))
     is_correct = not bystanders["errors"] and not bystanders["election_count"]
-    description = f"updates: {dict(codes)}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"updates: {dict(codes)}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}")
+    assert is_correct

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="type-arg"
 """Checks that one tenant's requests do not disturb the others. Run this group on an otherwise idle machine.
 
-Each case runs beside bystander.py, which has one database on each shard. It passes if there is no election, no
+Each test runs beside bystander.py, which has one database on each shard. It passes if there is no election, no
 bystander error, a maximum bystander latency under 250 ms, no node above the memory cap, and if each of its own requests
 completes or is rejected. A timeout of the client, or an error that reports an outage, is no rejection.
 """
@@ -254,9 +254,8 @@ def test_abandoned_cursors(small_cluster: Cluster) -> None:
         return statuses
 
     is_correct, actual = evaluate_beside_bystander(small_cluster, open_cursors)
-    description = f"{actual}, other tenants: {count_statuses(other_statuses)}"
-    print(description)
-    assert is_correct and set(other_statuses) == {"ok"}, description
+    print(f"{actual}, other tenants: {count_statuses(other_statuses)}")
+    assert is_correct and set(other_statuses) == {"ok"}
 
 
 @pytest.mark.slow

@@ -11,8 +11,8 @@ from pymongo import MongoClient
 
 from faults.disk_faults import ManagedNode, RateLimitedLink, mount_small_disk, wait_until_ready
 from harness import REGIONS, Cluster, assert_promise, poll_until, require_condition
-from scenarios.administration import create_deployment
 from scenarios.lost_shards import list_stores, wait_until_settled
+from scenarios.operations import create_deployment
 
 TARGET_REGION, SOURCE_REGION = REGIONS[:2]
 DOCUMENT_BYTES = 100_000

@@ -20,10 +20,10 @@ from documents import get_time
 from faults.network import ProxiedNetwork
 from harness import PASSWORD, Cluster, poll_until, require_condition, wait_until
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
+from scenarios.catalog_nodes import SHORT_RTT
 from scenarios.journal_schema import apply_indexes, build_ttl_index, measure_status
 
-SHORT_RTT = ("--rtt-ms", "10-20")
-# Bounds the disk space of a case that rewrites large documents.
+# Bounds the disk space of a test that rewrites large documents.
 SMALL_LOG = ("--set", "raft_log.checkpoint_log_bytes=67108864", "--set", "raft_log.max_retained_log_bytes=134217728")
 
 

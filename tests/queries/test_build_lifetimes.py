@@ -57,9 +57,8 @@ def test_unmatched_update_on_snapshot_with_build(small_cluster: Cluster, duratio
         repeat_reads(entries, session, duration_s)
         entries.update_one({"_id": "missing"}, {"$set": {"value": 1}}, session=session)
         status = capture_status(session.commit_transaction)
-    description = f"the commit gives {status}"
-    print(description)
-    assert status == "ok", description
+    print(f"the commit gives {status}")
+    assert status == "ok"
 
 
 @pytest.mark.parametrize(
@@ -84,9 +83,8 @@ def test_repair_during_recent_build(small_cluster: Cluster, duration_s: int) -> 
         capture_status(entries.insert_one, {"_id": -1, "tags": 0}),
         capture_status(entries.create_index, "tags", unique=True),
     )
-    description = f"a duplicate and the repeated createIndexes give {statuses}"
-    print(description)
-    assert statuses[1] == "ok", description
+    print(f"a duplicate and the repeated createIndexes give {statuses}")
+    assert statuses[1] == "ok"
 
 
 @pytest.mark.slow

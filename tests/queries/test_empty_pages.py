@@ -1,4 +1,4 @@
-"""Checks a pipeline whose `$skip` excludes all documents of its `$limit` against MongoDB 7. No case has a fault."""
+"""Checks a pipeline whose `$skip` excludes all documents of its `$limit` against MongoDB 7. No test has a fault."""
 
 import pytest
 

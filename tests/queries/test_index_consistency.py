@@ -168,6 +168,5 @@ def test_indexes_under_faults(small_cluster: Cluster, fault_kinds: list[str]) ->
     restored_sizes = database.command("collStats", "accounts")["indexSizes"]
     if list(database.accounts.find()) != documents or restored_sizes != statistics["indexSizes"]:
         inconsistencies.append(f"the restore differs: sizes={statistics['indexSizes']} restored_sizes={restored_sizes}")
-    description = f"inconsistencies={inconsistencies[:5]} outcomes={dict(sorted(counts.items()))}"
-    print(description)
-    assert not inconsistencies, description
+    print(f"inconsistencies={inconsistencies[:5]} outcomes={dict(sorted(counts.items()))}")
+    assert not inconsistencies

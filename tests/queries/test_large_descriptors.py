@@ -1,6 +1,6 @@
 """Checks a database whose list of tables exceeds 2 GiB.
 
-The case needs a build of 6d89d5c in HEARTHDB_6D89D5C, which writes such a list for 1.1 GB of keys, and 16 GB of memory.
+The test needs a build of 6d89d5c in HEARTHDB_6D89D5C, which writes such a list for 1.1 GB of keys, and 16 GB of memory.
 """
 
 import os
@@ -91,15 +91,13 @@ def test_descriptor_above_2_gib(small_cluster: Cluster) -> None:
         insert_notes(deployment, range(count, count + 1))
         problems += list_problems(deployment, store, count + 1)
         print(f"after a restart and a checkpoint: {problems}", flush=True)
-    description = f"{problems=}"
-    print(description)
-    assert not problems, description
+    print(f"{problems=}")
+    assert not problems
 
 
 @pytest.mark.manual
 def test_descriptor_above_2_gib_control(small_cluster: Cluster) -> None:
     """The same keys damage nothing if the tested binary writes them."""
     problems = list_problems(*create_large_index(small_cluster, upgrades_first=True), DOCUMENT_COUNT)
-    description = f"{problems=}"
-    print(description)
-    assert not problems, description
+    print(f"{problems=}")
+    assert not problems

@@ -1,4 +1,4 @@
-"""Checks pipelines with a late `$skip` or `$match` against the results of MongoDB 7.0.34. No case has a fault."""
+"""Checks pipelines with a late `$skip` or `$match` against the results of MongoDB 7.0.34. No test has a fault."""
 
 import pytest
 

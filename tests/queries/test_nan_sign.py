@@ -6,9 +6,7 @@ import math
 import pytest
 from bson import Decimal128
 
-from harness import REGIONS, Cluster, require_condition
-
-TARGET_REGION, SOURCE_REGION = REGIONS[:2]
+from harness import Cluster, require_condition
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""Checks the CPU time of pipelines that are interrupted or read in many batches. No case has a fault."""
+"""Checks the CPU time of pipelines that are interrupted or read in many batches. No test has a fault."""
 
 import os
 import time

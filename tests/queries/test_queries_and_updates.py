@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, index, no-any-return, type-arg"
 """Checks the results of queries, updates and TTL changes. Expected query results were recorded from MongoDB 7.0.34.
 
-The slow case restart_with_long_index_keys runs only when named, and needs --memory-cap-mib 9000 and 3 GB in TMPDIR.
+The slow test restart_with_long_index_keys runs only when named, and needs --memory-cap-mib 9000 and 3 GB in TMPDIR.
 """
 
 import time
@@ -12,10 +12,8 @@ from pymongo.collection import Collection
 from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
-
-Document = dict[str, Any]
 
 # Within max_database_bytes, but two copies of these keys exceed 1 GiB.
 INDEX_KEY_BYTES = 580_000_000
@@ -66,11 +64,10 @@ def test_restart_with_long_index_keys(small_cluster: Cluster, text_bytes: int) -
     outcome = capture_outcome(bystander.items.find_one, max_time_ms=20_000)
     log = "".join(path.read_text() for path in (small_cluster.directory / "logs").glob("*store-0*"))
     errors = [line[:400] for line in log.splitlines() if '"ERROR"' in line or "damage" in line]
-    description = (
+    print(
         f"the other database gave {outcome}; peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}; errors={errors[:2]}"
     )
-    print(description)
-    assert outcome == {"_id": 1}, description
+    assert outcome == {"_id": 1}
 
 
 def apply_ttl_schema(cluster: Cluster, ttl_s: int | None, **other_collections: Document) -> None:

@@ -1,4 +1,4 @@
-"""Checks generated ids, conversions and pipelines against the results of MongoDB 7.0.34. No case has a fault."""
+"""Checks generated ids, conversions and pipelines against the results of MongoDB 7.0.34. No test has a fault."""
 
 from itertools import pairwise
 

@@ -134,9 +134,8 @@ def test_retry_after_ten_minutes(small_cluster: Cluster) -> None:
         database.counters.update_one({"_id": 1}, {"$inc": {"count": 1}}, session=other_session)
     status = capture_status(database_of_session.command, {**command, "txnNumber": Int64(1)}, session=session)
     balances = database.accounts.distinct("balance")
-    description = f"retry: {status}, {balances=}"
-    print(description)
-    assert balances == [100], description
+    print(f"retry: {status}, {balances=}")
+    assert balances == [100]
 
 
 @pytest.mark.slow

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from harness import REGIONS, Cluster, poll_until, require_condition
-from scenarios.administration import insert_document, require_success
+from scenarios.administration import insert_document
+from scenarios.operations import require_success
 from scenarios.two_regions import FIRST_STORE, SECOND_STORE, create_two_regions, start_second_store
 
 
@@ -35,9 +36,8 @@ def restart_draining_store(cluster: Cluster, first_name: str, is_view_corrupt: b
     poll_until(lambda: all(deployment.get_readiness(name)[0] == 200 for name in stores), 15)
     failures = [name for name in names if name.startswith(REGIONS[1]) and insert_document(client, name) != "ok"]
     exit_code, last_line = deployment.processes[SECOND_STORE].poll(), deployment.read_log(SECOND_STORE)[-1]
-    description = f"{len(failures)} of 8 inserts failed; {exit_code=} {last_line[:200]}"
-    print(description)
-    assert not failures, description
+    print(f"{len(failures)} of 8 inserts failed; {exit_code=} {last_line[:200]}")
+    assert not failures
 
 
 @pytest.mark.manual

@@ -9,7 +9,6 @@ import pytest
 from faults.deployment import Deployment
 from harness import PASSWORD, REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_outcome, capture_status, is_rejection
-from scenarios.administration import create_deployment
 from scenarios.empty_directories import (
     REVOCATION_DELAY_S,
     create_three_regions,
@@ -27,6 +26,7 @@ from scenarios.lost_regions import (
     has_loaded_directory,
     restart_first_region,
 )
+from scenarios.operations import create_deployment
 
 # Longer than all timeouts for a directory's report together.
 PAUSE_DURATION_S = 12

@@ -7,7 +7,6 @@ import pytest
 from faults.deployment import Deployment
 from harness import PASSWORD, REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_outcome, capture_status, is_rejection
-from scenarios.administration import create_deployment
 from scenarios.lost_regions import (
     ADDED_REGION,
     FIRST_REGION,
@@ -16,6 +15,7 @@ from scenarios.lost_regions import (
     create_grown_deployment,
     restart_first_region,
 )
+from scenarios.operations import create_deployment
 
 
 def create_loading_deployment(cluster: Cluster) -> Deployment:

@@ -20,8 +20,8 @@ from pymongo.collection import Collection
 from documents import count_files_with_marker
 from harness import PASSWORD, Cluster, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_server_error
+from scenarios.catalog_nodes import SHORT_RTT
 
-SHORT_RTT = ("--rtt-ms", "10-20")
 # docs/reference/guarantees.md gives a revocation 10 s.
 REVOCATION_WAIT_S = 11
 

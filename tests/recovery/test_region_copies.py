@@ -1,7 +1,7 @@
 # mypy: disable-error-code="type-arg"
 """Checks the separation of two copies of a region, and the restart of a sole voter.
 
-The upgrade cases need a build of 6d89d5c in HEARTHDB_6D89D5C.
+The upgrade tests need a build of 6d89d5c in HEARTHDB_6D89D5C.
 """
 
 import json

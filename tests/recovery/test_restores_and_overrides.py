@@ -1,9 +1,9 @@
 # mypy: disable-error-code="arg-type, func-returns-value, index, operator, type-arg, union-attr, var-annotated"
 """Checks retries across restores and drops, recovery from lost commits, and the audit log.
 
-The cases `two_databases_*` need `node` on PATH and the package mongodb 7.10 in NODE_PATH.
+The tests `two_databases_*` need `node` on PATH and the package mongodb 7.10 in NODE_PATH.
 LOST_MOVE_WAIT_SECONDS (default: 15) is how long `known_7_*` waits after the catalog's recovery.
-The cases `known_22_*` need `cc` on PATH.
+The tests `timestamp_after_restore*` need `cc` on PATH.
 """
 
 import asyncio
@@ -31,23 +31,16 @@ from pymongo.errors import PyMongoError
 from bootstrap import declare_lost_nodes, start_cluster_init
 from documents import SMALL_DATABASE_LIMIT
 from faults.deployment import Deployment
+from faults.fronts import list_front_ports
 from faults.network import ProxiedNetwork
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Proxy
 from faults.wire_client import Connection, create_session_id, get_code
 from harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
+from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names
 from scenarios.overrides import SLOW_FILTER, find_leader
 
-SHORT_RTT = ("--rtt-ms", "10-20")
 CLIENT_PROXY_PORT_OFFSET = 900
-
-
-def list_front_ports(cluster: Cluster) -> list[int]:
-    return [int(node.address.split(":")[1]) for node in cluster.list_nodes() if node.role == "front"]
-
-
-def list_catalog_names(cluster: Cluster) -> list[str]:
-    return [node.name for node in cluster.list_nodes() if node.role == "catalog"]
 
 
 def start_node(cluster: Cluster, name: str, *arguments: object) -> None:
@@ -193,7 +186,7 @@ def test_commit_across_restore(small_cluster: Cluster, restores_database: bool) 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=SHORT_RTT)
 @pytest.mark.parametrize("uses_restore", [True, False], ids=["trigger", "control"])
-def test_known_22_timestamp_after_restore(small_cluster: Cluster, uses_restore: bool) -> None:
+def test_timestamp_after_restore(small_cluster: Cluster, uses_restore: bool) -> None:
     """Generated timestamps increase across a restore into a region whose clocks are 30 s behind.
 
     Control: the same across a move into that region.
@@ -328,9 +321,8 @@ def test_long_staged_name_in_token(small_cluster: Cluster, name_bytes: int) -> N
         deployment.processes[front].poll(),
         [line[:330] for line in deployment.read_log(front) if "panic" in line],
     )
-    description = f"transaction {transaction_count}: {outcome}; the front's exit_code={exit_code}; {panics[:1]}"
-    print(description)
-    assert exit_code is None, description
+    print(f"transaction {transaction_count}: {outcome}; the front's exit_code={exit_code}; {panics[:1]}")
+    assert exit_code is None
 
 
 def run_schema_without_validator(cluster: Cluster, **declaration: Any) -> None:
@@ -372,7 +364,7 @@ def test_schema_with_only_validation_level_control(small_cluster: Cluster) -> No
         pytest.param(False, id="control"),
     ],
 )
-def test_known_9_aborted_commit_after_override(small_cluster: Cluster, overrides_quorum: bool) -> None:
+def test_aborted_commit_after_override(small_cluster: Cluster, overrides_quorum: bool) -> None:
     """A commit that got 251 is not applied after its cut-off leader is restarted with --lost-nodes.
 
     Control: the same if the partition heals instead.
@@ -402,7 +394,7 @@ def test_known_9_aborted_commit_after_override(small_cluster: Cluster, overrides
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("loses_catalog_disks", [True, False], ids=["trigger", "control"])
-def test_known_7_two_homes(small_cluster: Cluster, loses_catalog_disks: bool) -> None:
+def test_two_homes(small_cluster: Cluster, loses_catalog_disks: bool) -> None:
     """One region accepts writes after the source (by --lost-nodes) and the catalog have lost the same move.
 
     Control: the same if the catalog keeps its disks.
@@ -519,7 +511,7 @@ def test_lost_drop_user_overrides_later_update(small_cluster: Cluster, lost_comm
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=3, arguments=SHORT_RTT)
 @pytest.mark.parametrize("has_later_revocation", [True, False], ids=["trigger", "control"])
-def test_known_13_skipped_revocation(small_cluster: Cluster, has_later_revocation: bool) -> None:
+def test_skipped_revocation(small_cluster: Cluster, has_later_revocation: bool) -> None:
     """A password change that only a returning region holds is repeated, although a role was removed meanwhile.
 
     Control: the same without the role removal.
@@ -588,7 +580,7 @@ ONE_SMALL_STORE = (
 @pytest.mark.slow
 @pytest.mark.cluster_settings(arguments=ONE_SMALL_STORE)
 @pytest.mark.parametrize("reuses_session", [False, True], ids=["trigger", "control"])
-def test_known_11_disk_usage_of_replies(small_cluster: Cluster, reuses_session: bool) -> None:
+def test_disk_usage_of_replies(small_cluster: Cluster, reuses_session: bool) -> None:
     """A database with a limit of 20 MB uses under 600 MiB of disk after findAndModify in 90 sessions.
 
     Control: the same with all commands in one session.
@@ -610,7 +602,7 @@ def test_known_11_disk_usage_of_replies(small_cluster: Cluster, reuses_session: 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(arguments=ONE_SMALL_STORE)
 @pytest.mark.parametrize("reuses_session", [False, True], ids=["trigger", "control"])
-def test_known_11_retry_loses_outcome(small_cluster: Cluster, reuses_session: bool) -> None:
+def test_retry_loses_outcome(small_cluster: Cluster, reuses_session: bool) -> None:
     """A retried findAndModify gets its first reply after another user's findAndModify of 10 MB in 150 sessions.
 
     Control: the same with the other user's commands in one session.
@@ -640,7 +632,7 @@ def fill_for_slow_filter(cluster: Cluster, duration_s: float) -> None:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("kills_leader", [True, False], ids=["trigger", "control"])
-def test_known_14_ban_after_leader_failure(small_cluster: Cluster, kills_leader: bool) -> None:
+def test_ban_after_leader_failure(small_cluster: Cluster, kills_leader: bool) -> None:
     """A harmless read of 1 s succeeds, also for another user, although SIGKILL ends its leader once.
 
     Control: the same if SIGKILL ends a follower.
@@ -756,9 +748,8 @@ def test_restore_with_lost_reply_and_sustained_overload(small_cluster: Cluster, 
     require_condition(timer.ident is not None, "the proxy drops the insert's reply")
     document_count = capture_outcome(small_cluster.client.user_a.entries.count_documents, {})
     is_correct = (result.returncode, document_count) == (0, 100)
-    description = f"exit code {result.returncode}: {result.stderr[:250]!r}; documents: {document_count}"
-    print(description)
-    assert is_correct, description
+    print(f"exit code {result.returncode}: {result.stderr[:250]!r}; documents: {document_count}")
+    assert is_correct
 
 
 @pytest.mark.slow

@@ -6,7 +6,6 @@ import os
 import shutil
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymongo import MongoClient
@@ -25,11 +24,6 @@ from scenarios.lost_shards import (
 )
 
 LONG_DEAD_STORE_TIMEOUT = (*FOUR_STORES, "--set=placement.dead_store_timeout_ms=15000")
-
-
-def restart_nodes(cluster: Cluster, names: list[str]) -> None:
-    with ThreadPoolExecutor(len(names)) as executor:
-        list(executor.map(lambda name: cluster.run_cli("cluster", "restart", name), names))
 
 
 def choose_layout_without_directory(cluster: Cluster) -> Layout:
@@ -70,13 +64,13 @@ def test_former_directory_starts_first(small_cluster: Cluster, starts_catalog_fi
         if name in layout.lost_stores or "front" in name or (starts_catalog_first and "catalog" in name)
     ]
     small_cluster.kill_running_nodes()
-    restart_nodes(small_cluster, first_names)
+    small_cluster.restart_nodes(*first_names)
     time.sleep(10)
     entries = small_cluster.connect_client(timeoutMS=5000)[layout.name].entries
     user_client = small_cluster.connect_client(username="alice", password=PASSWORD, timeoutMS=5000)
     login_status, ids = capture_status(user_client.admin.command, "ping"), capture_outcome(entries.distinct, "_id")
     insert_status = capture_status(entries.insert_one, {"_id": "later"})
-    restart_nodes(small_cluster, [name for name in names if name not in first_names])
+    small_cluster.restart_nodes(*[name for name in names if name not in first_names])
     poll_until(lambda: capture_outcome(entries.count_documents, {"_id": "new"}) == 1, 40, 1)
     final_ids = capture_outcome(entries.distinct, "_id")
     is_correct = login_status != "ok" and ids != ["dropped"] and isinstance(final_ids, list) and "new" in final_ids
@@ -91,7 +85,7 @@ def test_restart_without_placement(small_cluster: Cluster) -> None:
     small_cluster.client[layout.name].entries.insert_one({"_id": "earlier"})
     names = [node.name for node in small_cluster.list_nodes() if node.name != layout.survivor]
     small_cluster.kill_running_nodes()
-    restart_nodes(small_cluster, names)
+    small_cluster.restart_nodes(*names)
     entries = small_cluster.connect_client(timeoutMS=5000)[layout.name].entries
     poll_until(lambda: capture_outcome(entries.distinct, "_id") == ["earlier"], 30, 0.5)
     # Exceeds the lifetime of a revocation proof.

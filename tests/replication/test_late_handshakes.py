@@ -1,53 +1,29 @@
 """Checks a connection whose handshake ends after its acceptor has restarted."""
 
-import asyncio
-import contextlib
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults.network import ProxiedNetwork
 from harness import Cluster, require_condition
 from outcomes import capture_status
-from scenarios.late_probes import FRONT, PROOF_BYTES, PROOF_DELAY_S, STORE
+from scenarios.late_probes import FRONT, PROOF_DELAY_S, STORE, ProofDelayingNetwork
 from scenarios.long_reads import SLOW_FILTER
 
 # Each thread of a store has its own connection to a front.
 TWO_THREADS = ("--store-threads", "2")
 
 
-class HandshakeDelayingNetwork(ProxiedNetwork):
-    """Once `should_hold_proof` is set, holds the proof of STORE in the next connection of FRONT that is no probe."""
+class HandshakeDelayingNetwork(ProofDelayingNetwork):
+    """Once `should_hold_proof` is set, holds the proof in the next connection that is no probe."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    should_hold_proof = False
+
+    def claim_proof(self, is_probe: bool) -> bool:
+        if is_probe or not self.should_hold_proof:
+            return False
         self.should_hold_proof = False
-        self.has_proof, self.is_proof_released = threading.Event(), threading.Event()
-        super().__init__(cluster)
-
-    async def forward_connection(
-        self, acceptor: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
-            header = await reader.readexactly(8)
-            hello = await reader.readexactly(int.from_bytes(header[6:], "little"))
-            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-4] == 1
-            peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", self.peer_ports[acceptor])
-            peer_writer.write(header + hello)
-            if self.should_hold_proof and not is_probe and (initiator, acceptor) == (FRONT, STORE):
-                self.should_hold_proof = False
-                header = await peer_reader.readexactly(8)
-                writer.write(header + await peer_reader.readexactly(int.from_bytes(header[6:], "little")))
-                peer_writer.write(await reader.readexactly(PROOF_BYTES))
-                proof = await peer_reader.readexactly(PROOF_BYTES)
-                self.has_proof.set()
-                await asyncio.to_thread(self.is_proof_released.wait, 10)
-                writer.write(proof)
-            await asyncio.gather(
-                self.copy_stream(initiator, acceptor, reader, peer_writer),
-                self.copy_stream(acceptor, initiator, peer_reader, writer),
-            )
+        return True
 
     def restart_store(self, should_hold_proof: bool) -> None:
         self.processes[STORE].kill()

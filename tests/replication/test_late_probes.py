@@ -1,50 +1,27 @@
 """Checks an address probe whose last reply arrives after its sender has restarted."""
 
-import asyncio
-import contextlib
 import signal
 import threading
 import time
 
 import pytest
 
-from faults.network import ProxiedNetwork
 from harness import Cluster, require_condition
 from outcomes import capture_status
-from scenarios.late_probes import FRONT, PROOF_BYTES, PROOF_DELAY_S, STORE
+from scenarios.late_probes import FRONT, PROOF_DELAY_S, STORE, ProofDelayingNetwork
 
 
-class ProbeDelayingNetwork(ProxiedNetwork):
-    """Holds the proof of STORE in each probe of FRONT until `is_proof_released` is set."""
+class ProbeDelayingNetwork(ProofDelayingNetwork):
+    """Holds the proof in each probe."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.has_probe, self.has_proof, self.is_proof_released = (threading.Event() for _ in range(3))
+        self.has_probe = threading.Event()
         super().__init__(cluster)
 
-    async def forward_connection(
-        self, acceptor: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
-            header = await reader.readexactly(8)
-            hello = await reader.readexactly(int.from_bytes(header[6:], "little"))
-            # A hello starts with the length and the bytes of the initiator's name. It ends with `is_probe`,
-            # and then three bytes of versions unless one is finalized.
-            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-4] == 1
-            peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", self.peer_ports[acceptor])
-            peer_writer.write(header + hello)
-            if is_probe and (initiator, acceptor) == (FRONT, STORE):
-                self.has_probe.set()
-                header = await peer_reader.readexactly(8)
-                writer.write(header + await peer_reader.readexactly(int.from_bytes(header[6:], "little")))
-                peer_writer.write(await reader.readexactly(PROOF_BYTES))
-                proof = await peer_reader.readexactly(PROOF_BYTES)
-                self.has_proof.set()
-                await asyncio.to_thread(self.is_proof_released.wait, 10)
-                writer.write(proof)
-            await asyncio.gather(
-                self.copy_stream(initiator, acceptor, reader, peer_writer),
-                self.copy_stream(acceptor, initiator, peer_reader, writer),
-            )
+    def claim_proof(self, is_probe: bool) -> bool:
+        if is_probe:
+            self.has_probe.set()
+        return is_probe
 
 
 @pytest.mark.parametrize(

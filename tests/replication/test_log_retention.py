@@ -195,9 +195,8 @@ def test_power_loss_with_detached_segments(small_cluster: Cluster) -> None:
     require_condition(counts["detachments"], "a sender has detached segments")
     is_correct, actual = load.evaluate_stores(stores, counts)
     are_closed = poll_until(lambda: not any(map(count_detached_segments, senders)), 40)
-    description = f"{actual}, {are_closed=}"
-    print(description)
-    assert is_correct and are_closed, description
+    print(f"{actual}, {are_closed=}")
+    assert is_correct and are_closed
 
 
 @pytest.mark.manual
@@ -396,9 +395,8 @@ def assert_backup_over_link(cluster: Cluster, database_count: int, size_mb: int,
     poll_until(lambda: backup.poll() is not None, 600)
     transferred_mb = link.forwarded_bytes // 10**6
     require_condition(transferred_mb, "the backup uses the link")
-    description = f"exit_code={backup.poll()}, {transferred_mb=}, {cluster.read_output(0)!r}"
-    print(description)
-    assert backup.poll() == 0, description
+    print(f"exit_code={backup.poll()}, {transferred_mb=}, {cluster.read_output(0)!r}")
+    assert backup.poll() == 0
 
 
 @pytest.mark.manual

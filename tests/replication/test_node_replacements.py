@@ -1,7 +1,7 @@
 # mypy: disable-error-code="type-arg, var-annotated"
 """Checks paused nodes that are replaced at new addresses, and writes that a front answers for a missing database.
 
-The cases with a host name need `unshare` on PATH.
+The tests with a host name need `unshare` on PATH.
 """
 
 import os
@@ -19,7 +19,8 @@ from faults.disk_faults import UNSHARE_COMMAND
 from faults.fronts import start_second_front
 from harness import PASSWORD, Cluster, poll_until, require_condition
 from outcomes import capture_status
-from scenarios.administration import assign_new_addresses, create_databases, create_deployment
+from scenarios.administration import assign_new_addresses, create_databases
+from scenarios.operations import create_deployment
 
 
 def replace_node(deployment: Deployment, name: str, signal_number: int) -> None:

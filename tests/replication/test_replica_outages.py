@@ -101,9 +101,8 @@ def test_successive_dead_stores(small_cluster: Cluster) -> None:
         time.sleep(4)
         outcomes["ok" if poll_until(is_repaired, 40, 0.5) else f"no repair after {index=}"] += 1
         outcomes += count_outcomes(small_cluster, NAMES[:6], 5)
-    description = str(dict(outcomes))
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(dict(outcomes))
+    assert set(outcomes) == {"ok"}
 
 
 @pytest.mark.manual
@@ -130,6 +129,5 @@ def test_single_store_faults(small_cluster: Cluster) -> None:
             outcomes["ok" if leaders[shard] in (leader, store) else f"{fault=} changed the leader of {shard=}"] += 1
         injector.cuts = []
         injector.replicas[store].clear_fault()
-    description = str(dict(outcomes))
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(dict(outcomes))
+    assert set(outcomes) == {"ok"}

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="no-any-return, type-arg"
 """Checks schema definitions across versions and restores.
 
-The cases named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89D5C.
+The tests named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89D5C.
 """
 
 import os

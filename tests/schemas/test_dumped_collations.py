@@ -11,10 +11,16 @@ import pytest
 from pymongo.collection import Collection
 
 from harness import Cluster, require_condition
-from scenarios.administration import create_deployment
-from scenarios.dumped_collations import DOCUMENT_COUNT, RANGE_FILTER, assert_dump_and_restore, build_old_documents
+from scenarios.dumped_collations import (
+    CASE_INSENSITIVE,
+    DOCUMENT_COUNT,
+    RANGE_FILTER,
+    assert_dump_and_restore,
+    build_old_documents,
+)
 from scenarios.failed_adoptions import DAY_S, UNIQUE_INDEX, upgrade_deployment
-from scenarios.two_regions import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
+from scenarios.operations import create_deployment
+from scenarios.two_regions import DRAFT_TTL, apply_schema, count_after_expiry
 
 
 def restore_stale_index(cluster: Cluster, index: dict[str, Any], documents: list[dict[str, Any]]) -> None:

@@ -10,9 +10,10 @@ import pytest
 from dumps import restore_dump, write_dump
 from harness import Cluster, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_deployment
+from scenarios.dumped_collations import CASE_INSENSITIVE
 from scenarios.failed_adoptions import UNIQUE_INDEX, Migration, create_failed_adoption, upgrade_deployment
-from scenarios.two_regions import CASE_INSENSITIVE, apply_schema
+from scenarios.operations import create_deployment
+from scenarios.two_regions import apply_schema
 
 NOTE_COUNT = 20_000
 TAG_COUNT = 100_000

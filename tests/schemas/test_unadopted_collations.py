@@ -13,15 +13,21 @@ from pymongo.collection import Collection
 from faults.deployment import Deployment
 from harness import Cluster, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_deployment, require_success
-from scenarios.dumped_collations import DOCUMENT_COUNT, RANGE_FILTER, assert_dump_and_restore, build_old_documents
+from scenarios.dumped_collations import (
+    CASE_INSENSITIVE,
+    DOCUMENT_COUNT,
+    RANGE_FILTER,
+    assert_dump_and_restore,
+    build_old_documents,
+)
 from scenarios.failed_adoptions import (
     UNIQUE_INDEX,
     Migration,
     create_failed_adoption,
     upgrade_deployment,
 )
-from scenarios.two_regions import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
+from scenarios.operations import create_deployment, require_success
+from scenarios.two_regions import DRAFT_TTL, apply_schema, count_after_expiry
 
 EXPLICIT_COLLATION = {"collation": CASE_INSENSITIVE}
 # These filters match "Published" only under the simple collation.

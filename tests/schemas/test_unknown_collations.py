@@ -16,9 +16,10 @@ from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
 from harness import Cluster, poll_until, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_deployment
+from scenarios.dumped_collations import CASE_INSENSITIVE
 from scenarios.failed_adoptions import DAY_S, UNIQUE_INDEX, upgrade_deployment
-from scenarios.two_regions import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
+from scenarios.operations import create_deployment
+from scenarios.two_regions import DRAFT_TTL, apply_schema, count_after_expiry
 
 
 def restore_collated_dump(cluster: Cluster, first_binary: str) -> None:

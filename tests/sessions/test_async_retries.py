@@ -9,12 +9,11 @@ from collections.abc import Callable
 
 import pytest
 from pymongo import AsyncMongoClient
-from pymongo.errors import PyMongoError
 
 from faults.fronts import build_uri, find_leader, list_front_ports, signal_nodes
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from harness import Cluster, require_condition
-from scenarios.equal_writes import assert_counts, send_equal_writes
+from scenarios.equal_writes import assert_counts, increment_count, send_equal_writes
 
 ELECTION_COUNT = 4
 
@@ -33,15 +32,7 @@ def run_retry(cluster: Cluster, before_close: Callable[[], object]) -> None:
     proxy = Proxy(cluster.base_port + 900, ports[1:2], select_action, switch_front)
     cluster.cleanup.callback(proxy.close)
 
-    async def increment_count() -> str:
-        async with AsyncMongoClient(build_uri(cluster, proxy.port)) as client:
-            try:
-                await client.user_a.entries.update_one({"_id": 0}, {"$inc": {"count": 1}}, upsert=True)
-            except PyMongoError as error:
-                return str(error)[:150]
-            return "ok"
-
-    status, counts = asyncio.run(increment_count()), entries.distinct("count")
+    status, counts = asyncio.run(increment_count(build_uri(cluster, proxy.port))), entries.distinct("count")
     require_condition(next(actions, None) is None, "the proxy has dropped a reply")
     assert status == "ok" and counts == [1], f"{status=}, {counts=}"
 

@@ -1,10 +1,9 @@
-# mypy: disable-error-code="no-any-return, var-annotated"
+# mypy: disable-error-code="var-annotated"
 """Checks the reruns of Mongoose transactions and the retries of Node.js writes. Needs `node` and `mongoose`."""
 
 import asyncio
-import json
+import functools
 import socket
-import subprocess
 import threading
 import time
 from collections import Counter
@@ -16,17 +15,11 @@ from pymongo import AsyncMongoClient
 
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, PROGRAM_DIRECTORY, REGIONS, Cluster, require_condition
+from harness import PASSWORD, REGIONS, Cluster, require_condition
 from outcomes import capture_status
-from scenarios.driver_programs import build_uri, start_proxy, start_second_front
+from scenarios.driver_programs import build_uri, run_node_scenario, start_proxy, start_second_front
 
-
-def run_scenario(cluster: Cluster, uri: str, scenario: str, **options: Any) -> dict[str, Any]:
-    cluster.create_named_database()
-    command = ["node", str(PROGRAM_DIRECTORY / "sessions.js"), uri, json.dumps({"scenario": scenario, **options})]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    require_condition(result.returncode == 0, f"{scenario} succeeds, but it printed {result.stderr[-300:]!r}")
-    return json.loads(result.stdout)
+run_scenario = functools.partial(run_node_scenario, "sessions.js")
 
 
 def assert_losses(report: dict[str, Any]) -> None:

@@ -1,3 +1,4 @@
+# mypy: disable-error-code="arg-type"
 """Checks writes that the Node.js driver or a front sends again. Needs `node` and `mongoose`."""
 
 import contextlib

@@ -1,10 +1,9 @@
-# mypy: disable-error-code="no-any-return, type-arg, var-annotated"
-"""Checks retries and delayed requests. The cases that run retries.js need `node` and `mongoose`."""
+# mypy: disable-error-code="type-arg, var-annotated"
+"""Checks retries and delayed requests. The tests that run retries.js need `node` and `mongoose`."""
 
 import asyncio
+import functools
 import itertools
-import json
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -19,20 +18,15 @@ from faults.deployment import start_deployment
 from faults.network import ProxiedNetwork
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, PROGRAM_DIRECTORY, REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, REGIONS, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_status
-from scenarios.driver_programs import build_uri, start_proxy, start_second_front
+from scenarios.driver_programs import build_uri, run_node_scenario, start_proxy, start_second_front
 from scenarios.overrides import SLOW_FILTER, find_leader
 
 UNIQUE_INDEX = {"key": {"key": 1}, "name": "key_1", "unique": True}
 
 
-def run_scenario(cluster: Cluster, uri: str, scenario: str, **options: Any) -> dict[str, Any]:
-    cluster.create_named_database()
-    command = ["node", str(PROGRAM_DIRECTORY / "retries.js"), uri, json.dumps({"scenario": scenario, **options})]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    require_condition(result.returncode == 0, f"{scenario} succeeds, but it printed {result.stderr[-300:]!r}")
-    return json.loads(result.stdout)
+run_scenario = functools.partial(run_node_scenario, "retries.js")
 
 
 def assert_losses(report: dict[str, Any]) -> None:

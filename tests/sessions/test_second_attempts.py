@@ -1,4 +1,3 @@
-# mypy: disable-error-code="var-annotated"
 """Checks the reported outcome of a retry after its front has stopped."""
 
 import asyncio
@@ -7,13 +6,11 @@ import signal
 import time
 
 import pytest
-from pymongo import AsyncMongoClient
-from pymongo.errors import PyMongoError
 
 from faults.fronts import build_uri, connect_to_port, signal_nodes, start_second_front
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from harness import Cluster, assert_promise
-from scenarios.equal_writes import PROXY_PORT_OFFSET
+from scenarios.equal_writes import PROXY_PORT_OFFSET, increment_count
 
 
 @pytest.mark.parametrize(
@@ -52,13 +49,5 @@ def test_retry_after_front_stop(small_cluster: Cluster, signal_number: int) -> N
     proxy = Proxy(small_cluster.base_port + PROXY_PORT_OFFSET, ports[:1], select_action, stop_front)
     small_cluster.cleanup.callback(proxy.close)
 
-    async def increment_count() -> str:
-        async with AsyncMongoClient(build_uri(small_cluster, proxy.port)) as client:
-            try:
-                await client.user_a.entries.update_one({"_id": 0}, {"$inc": {"count": 1}}, upsert=True)
-            except PyMongoError as error:
-                return str(error)[:150]
-            return "ok"
-
-    status, counts = asyncio.run(increment_count()), entries.distinct("count")
+    status, counts = asyncio.run(increment_count(build_uri(small_cluster, proxy.port))), entries.distinct("count")
     assert_promise(status == "ok" and counts == [1], f"{status=}, {counts=}")

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, type-arg, union-attr, var-annotated"
 """Checks what the session registry costs correct programs, and what it misses.
 
-Some cases need `node`.
+Some tests need `node`.
 """
 
 import asyncio

@@ -18,7 +18,8 @@ from pymongo.collection import Collection
 from pymongo.database import Database as GenericDatabase
 from pymongo.errors import OperationFailure
 
-Document = dict[str, Any]
+from harness import Document
+
 Database = GenericDatabase[Document]
 
 RESULTS_PATH = Path(__file__).with_name("mongodb_results.json")

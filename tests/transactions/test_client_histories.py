@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, attr-defined, index, type-arg, var-annotated"
 """Checks what clients see of concurrent statements, retries, revocations and late commands.
 
-The Node.js cases need `node` on PATH, and the package mongodb 7.10 in a directory that NODE_PATH names.
+The Node.js tests need `node` on PATH, and the package mongodb 7.10 in a directory that NODE_PATH names.
 """
 
 import asyncio

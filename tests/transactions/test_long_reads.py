@@ -115,9 +115,8 @@ def run_version_limit(cluster: Cluster, read_count: int, written_mib: int) -> No
         writer.result()
     failures = [status for status in statuses if status != "ok"]
     read_statuses = [read.result() if read.done() else "running" for read in reads]
-    description = f"{len(failures)} of 50 new transactions failed {failures[:1]}; {cursor_status=} {read_statuses=}"
-    print(description)
-    assert not failures and cursor_status == "ok", description
+    print(f"{len(failures)} of 50 new transactions failed {failures[:1]}; {cursor_status=} {read_statuses=}")
+    assert not failures and cursor_status == "ok"
 
 
 @pytest.mark.slow

@@ -77,9 +77,8 @@ def test_rejected_statement_after_eviction(small_cluster: Cluster, reuses_sessio
     is_expected = getattr(idle_status, "code", idle_status) == ("ok" if reuses_sessions else 251)
     require_condition(is_expected, f"only new sessions evict a later claim, but {reuses_sessions=}, {idle_status=}")
     stored_ids = items.distinct("_id")
-    description = f"second statement: {rejection}; commit: {status}; {stored_ids=}"
-    print(description)
-    assert status != "ok" and not stored_ids, description
+    print(f"second statement: {rejection}; commit: {status}; {stored_ids=}")
+    assert status != "ok" and not stored_ids
 
 
 @pytest.mark.slow

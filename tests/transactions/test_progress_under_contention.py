@@ -1,5 +1,5 @@
 # mypy: disable-error-code="arg-type, index, type-arg"
-"""Checks progress under contention, the use of query threads, and the outcomes of retries. Two cases need Node.js."""
+"""Checks progress under contention, the use of query threads, and the outcomes of retries. Two tests need Node.js."""
 
 import contextlib
 import json

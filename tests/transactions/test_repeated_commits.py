@@ -9,8 +9,8 @@ from pymongo import MongoClient
 
 from harness import Cluster, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_status
-from scenarios.administration import create_deployment
 from scenarios.lost_regions import FIRST_REGION
+from scenarios.operations import create_deployment
 
 SETUP_TIMEOUT_S = 60
 

@@ -233,9 +233,8 @@ def test_idle_load_of_abandoned_transactions(small_cluster: Cluster, is_ended: b
             session.with_transaction(lambda session: items.insert_one({}, session=session))
             durations_ms.append((time.monotonic() - start_time) * 1000)
     p99_ms = sorted(durations_ms)[296]
-    description = f"without requests {core_count=:.2f}; transactions of another database: {p99_ms=:.0f}"
-    print(description)
-    assert core_count < 0.25, description
+    print(f"without requests {core_count=:.2f}; transactions of another database: {p99_ms=:.0f}")
+    assert core_count < 0.25
 
 
 def run_eviction(cluster: Cluster, session_count: int, reuses_sessions: bool, is_evicted: bool) -> None:
@@ -252,9 +251,8 @@ def run_eviction(cluster: Cluster, session_count: int, reuses_sessions: bool, is
         front.send_signal(signal.SIGCONT)
         status = capture_status(session.commit_transaction)
     outcome = (getattr(status, "code", status), items.count_documents({}))
-    description = f"{status=}, (code, stored documents)={outcome}"
-    print(description)
-    assert outcome == ((251, 0) if is_evicted else ("ok", 1)), description
+    print(f"{status=}, (code, stored documents)={outcome}")
+    assert outcome == ((251, 0) if is_evicted else ("ok", 1))
 
 
 @pytest.mark.manual

@@ -1,7 +1,7 @@
 # mypy: disable-error-code="arg-type, index, misc, no-any-return, type-arg, union-attr, var-annotated"
 """Checks outcomes of the transaction core: sessions, atomicity, cursors, repair, TTL expiry and interruption.
 
-The cases `concurrent_statements_*` and `retry_beside_*` need `node` on PATH, and NODE_PATH set to a `node_modules`
+The tests `concurrent_statements_*` and `retry_beside_*` need `node` on PATH, and NODE_PATH set to a `node_modules`
 directory with the package `mongodb` 7.10.
 """
 

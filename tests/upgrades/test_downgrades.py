@@ -10,7 +10,8 @@ import subprocess
 import pytest
 
 from harness import Cluster, poll_until, require_condition
-from scenarios.administration import create_databases, create_deployment
+from scenarios.administration import create_databases
+from scenarios.operations import create_deployment
 
 
 @pytest.mark.slow

@@ -7,7 +7,7 @@ import pytest
 
 from documents import get_time
 from harness import REGIONS, Cluster, assert_promise, poll_until, require_condition
-from scenarios.administration import create_deployment
+from scenarios.operations import create_deployment
 
 TTL_INDEX = {"key": {"created_at": 1}, "name": "retention", "expireAfterSeconds": 1}
 

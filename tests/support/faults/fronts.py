@@ -70,20 +70,17 @@ def list_front_ports(cluster: Cluster) -> list[int]:
     return [int(node.address.rsplit(":", 1)[1]) for node in cluster.list_nodes() if node.role == "front"]
 
 
+def start_front_process(cluster: Cluster, port: int) -> None:
+    """Start us-east-front-1 at `port`, with its HTTP endpoints at the next port."""
+    config_path = cluster.directory / "config/us-east-front-0.toml"
+    addresses = ("--listen", f"127.0.0.1:{port}", "--metrics-listen", f"127.0.0.1:{port + 1}")
+    cluster.start_process("front", "--config", config_path, "--name", "us-east-front-1", *addresses)
+
+
 def start_second_front(cluster: Cluster) -> list[int]:
     """Start another front in us-east, and return the ports of both fronts of that region."""
     port = cluster.base_port + 980
-    cluster.start_process(
-        "front",
-        "--config",
-        cluster.directory / "config/us-east-front-0.toml",
-        "--name",
-        "us-east-front-1",
-        "--listen",
-        f"127.0.0.1:{port}",
-        "--metrics-listen",
-        f"127.0.0.1:{port + 1}",
-    )
+    start_front_process(cluster, port)
     client = connect_to_port(cluster, port, serverSelectionTimeoutMS=5000)
     is_serving = poll_until(lambda: capture_status(client.list_database_names) == "ok", 10)
     require_condition(is_serving, f"the second front serves; its output is {cluster.read_output(0)!r}")

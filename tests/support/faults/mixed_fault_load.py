@@ -15,8 +15,8 @@ from typing import Any
 from bson import Int64
 
 from faults.wire_client import Connection, Reply, build_transaction_fields, create_session_id, get_code
+from harness import Document
 
-Document = dict[str, Any]
 # After these codes a write or a control command may have taken effect.
 UNKNOWN_CODES = {-1, 6, 50, 262, 11601, 50940}
 # A fault explains these codes for any request.

@@ -6,8 +6,9 @@ from collections.abc import Coroutine
 
 from bson import Int64
 
-from faults.mixed_fault_load import FAULT_CODES, Client, Document, Load, build_role, build_update, get_batch
+from faults.mixed_fault_load import FAULT_CODES, Client, Load, build_role, build_update, get_batch
 from faults.wire_client import get_code
+from harness import Document
 
 PASSWORD = "rule-password"
 ROLE_PATTERNS = dict.fromkeys(["read", "readWrite", "dbOwner", "userAdmin"], "static_a*") | dict.fromkeys(

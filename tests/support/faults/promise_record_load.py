@@ -12,8 +12,9 @@ import time
 
 import bson
 
-from faults.mixed_fault_load import Client, Document, DriverConnection, Load, LoadSettings, build_update, get_batch
+from faults.mixed_fault_load import Client, DriverConnection, Load, LoadSettings, build_update, get_batch
 from faults.wire_client import get_code
+from harness import Document
 
 MAX_DATABASE_BYTES = 12_000_000
 QUERY_ROW_COUNT = 400

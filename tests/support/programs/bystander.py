@@ -1,7 +1,7 @@
 """Usage: bystander.py URI PADDING_BYTES DATABASE...
 
 Increments a counter in each database every 40 ms and checks its value, until standard input ends. Prints "ready" first,
-and the maximum latency and the errors as JSON last. It is a separate process, so that the Python threads of a case
+and the maximum latency and the errors as JSON last. It is a separate process, so that the Python threads of a test
 cannot delay it.
 """
 

@@ -2,27 +2,15 @@
 """Deployments whose nodes change their addresses."""
 
 from collections.abc import Sequence
-from typing import Any
 
 import pymongo
 from pymongo import MongoClient
 
 from bootstrap import EMPTY_NODE_REASON
-from faults.deployment import Deployment, start_deployment
-from harness import REGIONS, Cluster, require_condition
+from faults.deployment import Deployment
+from harness import REGIONS, Cluster
 from outcomes import Failure, capture_status
-
-
-def create_deployment(cluster: Cluster, binary: str = "", **options: Any) -> Deployment:
-    """Start nodes from a configuration file, instead of the case's local cluster."""
-    cluster.kill_running_nodes()
-    context = start_deployment(binary or cluster.binary, cluster.base_port + 200, **options)
-    return cluster.cleanup.enter_context(context)
-
-
-def require_success(deployment: Deployment, *arguments: object) -> None:
-    result = deployment.run_cli(*arguments)
-    require_condition(result.returncode == 0, f"{arguments[0]} succeeds, but it printed {result.stderr!r}")
+from scenarios.operations import create_deployment
 
 
 def create_databases(client: MongoClient, count: int, body: bytes = b"", region: str = REGIONS[0]) -> list[str]:

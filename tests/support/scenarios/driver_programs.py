@@ -8,6 +8,7 @@ import urllib.request
 from collections.abc import Sequence
 from typing import Any
 
+from faults.fronts import start_front_process
 from faults.tcp_proxy import Proxy
 from harness import PROGRAM_DIRECTORY, Cluster, poll_until, require_condition
 
@@ -22,17 +23,7 @@ def start_second_front(cluster: Cluster) -> list[int]:
         return False
 
     port = cluster.base_port + 800
-    cluster.start_process(
-        "front",
-        "--config",
-        cluster.directory / "config" / "us-east-front-0.toml",
-        "--name",
-        "us-east-front-1",
-        "--listen",
-        f"127.0.0.1:{port}",
-        "--metrics-listen",
-        f"127.0.0.1:{port + 1}",
-    )
+    start_front_process(cluster, port)
     require_condition(poll_until(is_ready, 30), f"the front on {port=} is ready")
     return [cluster.base_port, port]
 
@@ -53,8 +44,14 @@ def start_load_balancer(cluster: Cluster) -> str:
     return build_uri(cluster, [start_proxy(cluster, start_second_front(cluster))])
 
 
-def run_node_script(name: str, uri: str, **options: Any) -> Any:
+def run_node_script(name: str, uri: str, *, timeout_s: float = 200, **options: Any) -> Any:
     command = ["node", str(PROGRAM_DIRECTORY / name), uri, json.dumps(options)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=200, check=False)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
     require_condition(result.returncode == 0, f"{name} succeeds, but it printed {result.stderr[-300:]!r}")
     return json.loads(result.stdout)
+
+
+def run_node_scenario(script_name: str, cluster: Cluster, uri: str, scenario: str, **options: Any) -> Any:
+    """Create user_a, and run one scenario of a program."""
+    cluster.create_named_database()
+    return run_node_script(script_name, uri, timeout_s=120, scenario=scenario, **options)

@@ -3,8 +3,8 @@
 from faults.deployment import Deployment
 from harness import PASSWORD, REGIONS, Cluster, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
-from scenarios.administration import create_deployment
 from scenarios.lost_regions import FIRST_REGION, has_loaded_directory
+from scenarios.operations import create_deployment
 
 REVOCATION_DELAY_S = 10
 

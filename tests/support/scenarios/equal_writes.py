@@ -3,8 +3,12 @@
 
 import asyncio
 
+from pymongo import AsyncMongoClient
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.asynchronous.collection import AsyncCollection
+from pymongo.errors import PyMongoError
+
+from harness import Document
 
 PROXY_PORT_OFFSET = 400
 
@@ -22,3 +26,13 @@ async def send_equal_writes(entries: AsyncCollection, session: AsyncClientSessio
 def assert_counts(counts: list[tuple[int, int]]) -> None:
     is_correct = all(acknowledged_count <= stored_count for acknowledged_count, stored_count in counts)
     assert is_correct, f"the numbers of acknowledged and stored increments are {counts}"
+
+
+async def increment_count(uri: str) -> str:
+    """Return "ok", or the error of one retryable increment in user_a.entries."""
+    async with AsyncMongoClient[Document](uri) as client:
+        try:
+            await client.user_a.entries.update_one({"_id": 0}, {"$inc": {"count": 1}}, upsert=True)
+        except PyMongoError as error:
+            return str(error)[:150]
+        return "ok"

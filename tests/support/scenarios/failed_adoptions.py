@@ -9,8 +9,9 @@ from pymongo.database import Database
 
 from faults.deployment import Deployment
 from harness import Cluster, require_condition
-from scenarios.administration import create_deployment
-from scenarios.two_regions import CASE_INSENSITIVE, apply_schema
+from scenarios.dumped_collations import CASE_INSENSITIVE
+from scenarios.operations import create_deployment
+from scenarios.two_regions import apply_schema
 
 Migration = Literal["upgrade", "restore", None]
 DAY_S = 86_400

@@ -6,7 +6,7 @@ import urllib.request
 
 from faults.deployment import Deployment
 from harness import REGIONS, Cluster, poll_until, require_condition
-from scenarios.administration import create_deployment
+from scenarios.operations import create_deployment
 
 FIRST_REGION, ADDED_REGION = REGIONS[:2]
 NEW_ROOT_PASSWORD = "new-root-password"

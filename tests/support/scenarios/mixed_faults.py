@@ -16,6 +16,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from bootstrap import start_cluster_init
@@ -61,6 +62,7 @@ FREQUENT_COPIES = (
     *("--set", "storage.memory_budget_bytes=134217728"),
 )
 SECOND_FRONT_PORT_OFFSET = 960
+LOAD_DURATION_S = float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
 
 
 class FaultInjector(ProxiedNetwork):
@@ -382,6 +384,42 @@ class FaultInjector(ProxiedNetwork):
             self.restart_exited_nodes()
 
 
+def prepare_record(injector: FaultInjector) -> None:
+    """Keep a copy of the record if HEARTHDB_RECORD_DIRECTORY is set."""
+    # The proxies' tasks log their cancellation at the end of the test.
+    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
+    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
+        copy_path = Path(output_directory, time.strftime("%H%M%S"))
+        injector.cluster.cleanup.callback(shutil.copytree, injector.record_directory, copy_path)
+
+
+def start_recorded_load(
+    injector: FaultInjector, workloads: Sequence[str], function: Callable[..., None], *arguments: object
+) -> BaseProcess:
+    """Run `function` on the load's settings and `arguments` in a new process, and wait for its databases."""
+    prepare_record(injector)
+    cluster, directory = injector.cluster, injector.record_directory
+    ports, password = injector.front_ports, read_root_password(cluster)
+    settings = LoadSettings(ports, password, LOAD_DURATION_S, directory, cluster.binary, tuple(workloads))
+    load = multiprocessing.get_context("spawn").Process(target=function, args=[settings, *arguments])
+    load.start()
+    cluster.cleanup.callback(load.kill)
+    require_condition(poll_until((directory / "started").exists, 60), "the load has created its databases")
+    return load
+
+
+def inject_concurrent_faults(injector: FaultInjector, fault_names: Sequence[str], fault_count: int) -> None:
+    """Inject up to `fault_count` faults at a time for LOAD_DURATION_S, and then start the nodes that have exited."""
+    deadline = time.monotonic() + LOAD_DURATION_S
+    with ThreadPoolExecutor(8) as executor:
+        results = [executor.submit(injector.inject_faults, fault_names, deadline) for _ in range(fault_count)]
+        time.sleep(LOAD_DURATION_S)
+        for result in results:
+            result.result()
+    time.sleep(1)
+    injector.restart_exited_nodes()
+
+
 def run_history(
     cluster: Cluster,
     fault_names: Sequence[str],
@@ -391,27 +429,9 @@ def run_history(
     injector_class: type[FaultInjector] = FaultInjector,
 ) -> None:
     injector = injector_class(cluster, fault_names, time_scale)
-    duration_s = float(os.environ.get("HEARTHDB_LOAD_SECONDS", "90"))
-    # The proxies' tasks log their cancellation at the end of the case.
-    logging.getLogger("asyncio").setLevel(logging.CRITICAL)
-    directory, password = injector.record_directory, read_root_password(cluster)
-    if output_directory := os.environ.get("HEARTHDB_RECORD_DIRECTORY"):
-        cluster.cleanup.callback(shutil.copytree, directory, Path(output_directory, time.strftime("%H%M%S")))
-    settings = LoadSettings(injector.front_ports, password, duration_s, directory, cluster.binary, tuple(workloads))
-    load = multiprocessing.get_context("spawn").Process(target=run_load, args=[settings, create_rule_clients])
-    load.start()
-    cluster.cleanup.callback(load.kill)
-    require_condition(poll_until((directory / "started").exists, 60), "the load has created its databases")
-    deadline = time.monotonic() + duration_s
-    with ThreadPoolExecutor(8) as executor:
-        results = [
-            executor.submit(injector.inject_faults, fault_names, deadline) for _ in range(concurrent_fault_count)
-        ]
-        time.sleep(duration_s)
-        for result in results:
-            result.result()
-    time.sleep(1)
-    injector.restart_exited_nodes()
+    directory = injector.record_directory
+    load = start_recorded_load(injector, workloads, run_load, create_rule_clients)
+    inject_concurrent_faults(injector, fault_names, concurrent_fault_count)
     nodes = list(injector.replicas.values())
     is_ready = wait_until_ready(nodes)
     reasons = {node.name: node.fetch_endpoint("/ready") for node in nodes if not node.is_ready()}
@@ -437,9 +457,8 @@ def run_history(
     (directory / "violations.txt").write_text("".join(lines))
     violations = {promise: (len(details), details[0][:300]) for promise, details in checker.violations.items()}
     require_condition(violations or checker.check_counts["DUR-1"] > 100, "over 100 writes were acknowledged")
-    description = f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}"
-    print(description)
-    assert not violations, description
+    print(f"{violations=}, check_counts={dict(sorted(checker.check_counts.items()))}")
+    assert not violations
 
 
 def run_raised_ttl_during_outage(cluster: Cluster, has_earlier_reads: bool) -> None:

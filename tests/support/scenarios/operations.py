@@ -17,8 +17,8 @@ from outcomes import Failure, capture_outcome
 FRONT = "us-east-front-0"
 
 
-def create_deployment(cluster: Cluster, port_offset: int = 600, binary: str = "", **options: Any) -> Deployment:
-    """Start nodes from a configuration file, in place of the case's local cluster."""
+def create_deployment(cluster: Cluster, binary: str = "", port_offset: int = 600, **options: Any) -> Deployment:
+    """Start nodes from a configuration file, in place of the test's local cluster."""
     cluster.kill_running_nodes()
     context = start_deployment(binary or cluster.binary, cluster.base_port + port_offset, **options)
     return cluster.cleanup.enter_context(context)

@@ -8,9 +8,9 @@ from pymongo.collection import Collection
 
 from faults.deployment import Deployment
 from harness import REGIONS, Cluster
-from scenarios.administration import create_databases, create_deployment, require_success
+from scenarios.administration import create_databases
+from scenarios.operations import create_deployment, require_success
 
-CASE_INSENSITIVE = {"locale": "en", "strength": 2}
 DRAFT_TTL = {"key": {"at": 1}, "name": "ttl", "expireAfterSeconds": 3600, "partialFilterExpression": {"state": "draft"}}
 FIRST_STORE, SECOND_STORE = "store-3", "second-store"
 
