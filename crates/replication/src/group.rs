@@ -143,6 +143,12 @@ impl Group {
              applied={applied_index} commit={commit_index} durable={durable_index} last={last_index} first_cached={}",
             self.entries.get_first_cached_index()
         );
+        debug_assert!(
+            self.entries.get_last_position().term <= self.term,
+            "shard {shard} has an entry of a later term than its own: term={} last={:?}",
+            self.term,
+            self.entries.get_last_position()
+        );
     }
 
     pub fn handle_message(&mut self, shared: &mut SharedGroupState, from: NodeId, term: u64, body: MessageBody) {

@@ -363,6 +363,13 @@ impl SharedLog {
     ) {
         let active = self.get_active_segment();
         let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
+        debug_assert!(
+            frame == self.durable_frame + 1 && frame + 1 == self.pending_frame,
+            "a write must have the only frame that is closed and not durable: frame={frame} durable_frame={} \
+             pending_frame={}",
+            self.durable_frame,
+            self.pending_frame
+        );
         let directory = self.directory.clone();
         // The background job that prepares the spare can be late, and a frame that finds the disk full cannot be
         // rejected.

@@ -51,6 +51,11 @@ pub struct Recovery {
 /// Returns the time from which a majority of `node_count` copies, among them those of `horizons`, lacks no claim.
 fn find_majority_horizon(horizons: impl Iterator<Item = Horizon>, node_count: usize) -> Option<Horizon> {
     let mut horizons = Vec::from_iter(horizons);
+    debug_assert!(
+        horizons.len() <= node_count,
+        "a voter's copy is counted twice: copy_count={} node_count={node_count}",
+        horizons.len()
+    );
     horizons.sort_unstable();
     horizons.get(node_count / 2).copied()
 }

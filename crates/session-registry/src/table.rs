@@ -64,6 +64,15 @@ fn count_splits(record: &ClaimRecord) -> u8 {
     if record.is_split { record.previous_split_count.saturating_add(1) } else { 0 }
 }
 
+/// Returns whether `new` keeps all that `previous` has decided. Otherwise one `txnNumber` could be granted twice.
+fn is_valid_successor(previous: &ClaimRecord, new: &ClaimRecord) -> bool {
+    new.number > previous.number
+        || (new.number == previous.number
+            && new.owner == previous.owner
+            && (new.is_aborted || !previous.is_aborted)
+            && (new.is_committed || !previous.is_committed))
+}
+
 fn build_record(request: &SessionRequest) -> ClaimRecord {
     ClaimRecord {
         number: request.id.number,
@@ -151,12 +160,18 @@ impl SessionTable {
         };
         let (mut status, mut split_count, mut horizon) = (ClaimStatus::Missing, 0, table_horizon);
         if let Some(claim) = claim {
+            let previous = claim.record;
             match request.action {
                 SessionAction::Verify | SessionAction::FindCommit => {}
                 SessionAction::Abort => claim.merge_record(ClaimRecord { is_aborted: true, ..record }, false),
                 SessionAction::RecordCommit => claim.merge_record(ClaimRecord { is_committed: true, ..record }, false),
                 SessionAction::Claim { .. } | SessionAction::Notify { .. } => claim.merge_record(record, false),
             }
+            debug_assert!(
+                is_valid_successor(&previous, &claim.record),
+                "a request has changed the owner of a txnNumber or undone its abort: previous={previous:?} new={:?}",
+                claim.record
+            );
             (status, horizon) = (claim.get_status(request), claim.horizon.min(table_horizon));
             split_count = if claim.record.number == record.number { count_splits(&claim.record) } else { 0 };
             if (request.action, status) == (SessionAction::Verify, ClaimStatus::Granted) && !claim.is_copied {

@@ -88,6 +88,15 @@ impl<'a> ScanMerge<'a> {
             position -= 1;
         }
         queue[position] = entry;
+        debug_assert!(
+            queue.is_sorted_by(|later, earlier| {
+                let order = self
+                    .range
+                    .compare_keys(cursors[earlier.cursor_index].get_key(), cursors[later.cursor_index].get_key());
+                order.then(earlier.cursor_index.cmp(&later.cursor_index)).is_lt()
+            }),
+            "the queue is not ordered by key and age: cursor_index={cursor_index} position={position}"
+        );
     }
 
     /// Passes the cursor of each live row to `visit`, until that returns `Break`.

@@ -64,6 +64,11 @@ impl CommitClock {
 
     pub fn allocate_commit_time(&mut self, unix_time_ms: i64) -> CommitTime {
         let time = self.next_time.max(CommitTime::from_unix_ms(unix_time_ms));
+        debug_assert!(
+            time > self.latest_time,
+            "a commit time does not increase: time={time:?} latest_time={:?}",
+            self.latest_time
+        );
         self.advance_past(time);
         time
     }
@@ -79,6 +84,11 @@ impl CommitClock {
             batch.put(CLOCK_KEYSPACE, CEILING_KEY, &encode_value(&self.proposed_ceiling));
         }
         let ceiling = self.proposed_ceiling;
+        debug_assert!(
+            self.applied_ceiling.max(time) <= ceiling,
+            "a later leader could repeat a commit time: time={time:?} ceiling={ceiling:?} applied_ceiling={:?}",
+            self.applied_ceiling
+        );
         match self.unapplied_proposals.back_mut() {
             Some(last) if last.id == proposal => last.ceiling = ceiling,
             _ => self.unapplied_proposals.push_back(UnappliedProposal { id: proposal, time, ceiling }),

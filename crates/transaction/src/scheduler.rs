@@ -388,7 +388,8 @@ impl TaskScheduler {
         }
         self.jobs.held_output_count += usize::from(jobs::has_large_output(&task));
         let entry = Entry { task, state, state_changed_at: now, is_long_running: false };
-        self.tasks.insert(id, Box::new(entry));
+        let previous = self.tasks.insert(id, Box::new(entry));
+        debug_assert!(previous.is_none(), "two tasks have one id: id={id:?}");
     }
 }
 

@@ -144,7 +144,13 @@ impl Catalog {
         if must_wait {
             return defer_command("an earlier command on the same name is in progress".to_owned());
         }
+        let open_size_bytes = self.state.get_open_size_bytes();
         let result = self.execute_command(context, command);
+        debug_assert!(
+            !matches!(result, Err(Failure::Blocked(Blocked::OnRow(_))))
+                || self.state.get_open_size_bytes() == open_size_bytes,
+            "a command has written before a read that blocked, so it cannot be repeated: name={name:?}"
+        );
         if matches!(result, Ok(_) | Err(Failure::Rejected(_))) {
             self.ordering.record_command(name, order);
         }

@@ -98,7 +98,13 @@ impl CommandOrdering {
         }
         self.last_position += 1;
         let name = self.release_reservation(name, order);
-        self.recent_positions.insert(name, if order.is_reserved { order.position } else { self.last_position });
+        let position = if order.is_reserved { order.position } else { self.last_position };
+        let previous_position = self.recent_positions.insert(name, position);
+        debug_assert!(
+            previous_position <= Some(position),
+            "the position of a name falls, which would admit a delayed command: previous_position={previous_position:?} \
+             position={position}"
+        );
     }
 
     pub fn expire_reservations(&mut self, now: Instant) {

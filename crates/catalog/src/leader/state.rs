@@ -254,6 +254,19 @@ impl State {
 
     /// Publishes `topology` as the next version, and returns its sequence number in the control feed.
     pub fn publish_topology(&mut self, topology: Topology) -> u64 {
+        debug_assert!(
+            topology.leaving_region.is_none_or(|region| topology.draining_regions.contains(&region)),
+            "the leaving region is not draining: leaving_region={:?} draining_regions={:?}",
+            topology.leaving_region,
+            topology.draining_regions
+        );
+        debug_assert!(
+            topology.removed_regions.iter().all(|removed| topology
+                .regions
+                .iter()
+                .all(|region| region.id != removed.id && region.name != removed.name)),
+            "the id or the name of a removed region is used again: topology={topology:?}"
+        );
         let version = topology.version.max(self.metadata.history.build_id(0)) + 1;
         self.metadata.topology = Arc::new(Topology { version, ..topology });
         self.publish_entry(EntryKey::Topology, Some(Entry::Topology(self.metadata.topology.clone())))

@@ -357,7 +357,8 @@ impl Tasks {
 
     fn insert_task(&mut self, task: Task, commit_number: u64) {
         if !task.is_cleanup() {
-            self.ids_by_database.insert(task.database, task.id);
+            let other_id = self.ids_by_database.insert(task.database, task.id);
+            debug_assert!(other_id.is_none(), "a database has two tasks: other_id={other_id:?} task={task:?}");
         }
         if let Some((_, target)) = task.get_move() {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() += 1;

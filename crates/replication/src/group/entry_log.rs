@@ -132,6 +132,11 @@ impl EntryLog {
     }
 
     pub fn push_entry(&mut self, entry: Entry, frame: FrameNumber) {
+        debug_assert!(
+            self.slots.back().is_none_or(|slot| slot.frame <= frame),
+            "an entry is in an earlier frame than its predecessor: frame={frame} previous_index={}",
+            self.get_last_index()
+        );
         let start_bytes = self.slots.back().map_or(self.base_end_bytes, |slot| slot.end_bytes);
         let end_bytes = start_bytes + ENTRY_OVERHEAD_BYTES + entry.data.len() as u64;
         self.slots.push_back(Slot { term: entry.term, frame, end_bytes });
@@ -151,6 +156,12 @@ impl EntryLog {
     /// Removes the entries up to `base`, which must be within the log.
     pub fn truncate_prefix(&mut self, base: SnapshotMetadata) {
         let index = base.position.index;
+        debug_assert!(
+            (self.get_base_index()..=self.get_last_index()).contains(&index),
+            "the new base is outside the log: index={index} base_index={} last_index={}",
+            self.get_base_index(),
+            self.get_last_index()
+        );
         self.evict_entries(index, index, 0);
         if let Some(slot) = self.slots.drain(..(index - self.base.position.index) as usize).next_back() {
             self.base_end_bytes = slot.end_bytes;

@@ -88,6 +88,12 @@ impl Group {
 
     /// Removes the entries from `first_index` on, which are not committed.
     pub(super) fn truncate_log(&mut self, shared: &mut SharedGroupState, first_index: u64) {
+        debug_assert!(
+            first_index > self.commit_index && !matches!(self.role, Role::Leader(_)),
+            "shard {} truncates a committed entry or a leader's log: first_index={first_index} commit_index={}",
+            self.shard,
+            self.commit_index
+        );
         self.entries.truncate_suffix(first_index - 1);
         self.durable_index = self.durable_index.min(first_index - 1);
         self.write_state(shared);
@@ -142,6 +148,12 @@ impl Group {
     }
 
     fn advance_follower_commit(&mut self, shared: &mut SharedGroupState, commit_index: u64) {
+        debug_assert!(
+            commit_index <= self.entries.get_last_index(),
+            "shard {} commits beyond its log: commit_index={commit_index} last_index={}",
+            self.shard,
+            self.entries.get_last_index()
+        );
         self.commit_index = self.commit_index.max(commit_index);
         self.announce_commit(shared);
     }

@@ -184,6 +184,12 @@ impl Group {
     }
 
     /// Commits the entries up to the highest index of this term that a quorum has synced.
+    ///
+    /// - An index below `Leadership::first_index` is never counted. A later leader can overwrite an entry of an earlier
+    ///   term even if a majority holds it, so such an entry commits only through one of this term.
+    /// - This replica counts with `durable_index`, because a crash loses the entries after it.
+    /// - A follower counts only from `get_first_counted_index` on, so a quorum that includes a restarted follower also
+    ///   holds the registration of its incarnation.
     pub(super) fn advance_leader_commit(&mut self, shared: &mut SharedGroupState) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let membership = self.entries.get_membership();
@@ -203,6 +209,12 @@ impl Group {
         let Some(index) = match_indexes.filter(|&index| index >= min_index && is_committed(index)).max() else {
             return;
         };
+        debug_assert_eq!(
+            self.entries.get_term(index),
+            Some(self.term),
+            "the leader of shard {} commits an entry of another term by counting replicas: index={index}",
+            self.shard
+        );
         self.commit_index = index;
         if self.state != ReplicaState::Recovered {
             let registration = membership.find_registration(shared.node);

@@ -92,6 +92,17 @@ impl Group {
     pub(super) fn append_membership(&mut self, shared: &mut SharedGroupState, mut membership: Membership) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let last_index = self.entries.get_last_index();
+        // A quorum override changes the membership with the first entry of its term.
+        debug_assert!(
+            leadership.first_index > last_index
+                || leadership.first_index.max(self.entries.get_membership().position.index) <= self.commit_index,
+            "shard {} changes its membership before the previous change and the term's first entry are committed: \
+             previous={:?} first_index={} commit_index={}",
+            self.shard,
+            self.entries.get_membership().position,
+            leadership.first_index,
+            self.commit_index
+        );
         membership.position = LogPosition { term: self.term, index: last_index + 1 };
         let Membership { voters, inactive_voters, learners, .. } = &membership;
         tracing::info!(shard = %self.shard, ?voters, ?inactive_voters, ?learners, "changing membership");
@@ -109,6 +120,14 @@ impl Group {
         assert!(
             membership.voters.contains(&shared.node) && has_active_majority(&membership),
             "the leader of shard {} is no voter, or half of the voters are inactive: {membership:?}",
+            self.shard
+        );
+        let current = self.entries.get_membership();
+        debug_assert!(
+            membership.position != current.position
+                || (&membership.voters, &membership.inactive_voters, &membership.learners)
+                    == (&current.voters, &current.inactive_voters, &current.learners),
+            "a registration in shard {} changes the members: current={current:?} new={membership:?}",
             self.shard
         );
         let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };

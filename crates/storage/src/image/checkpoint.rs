@@ -161,10 +161,23 @@ impl CheckpointWriter<'_> {
         if let Some(number) = self.collected_segments.iter().find(|number| self.live_bytes[number] > 0) {
             return Err(describe_wrong_usage(*number));
         }
-        shard.segments.append(&mut self.segments.finish()?);
+        let mut new_segments = self.segments.finish()?;
+        debug_assert!(
+            new_segments.keys().all(|number| self.new_numbers.contains(number) && !shard.contains_segment(*number)),
+            "a segment number is reused: numbers={:?} new_numbers={:?}",
+            new_segments.keys(),
+            self.new_numbers
+        );
+        shard.segments.append(&mut new_segments);
         let mut replaced_paths = Vec::new();
         shard.segments.retain(|number, (segment, usage)| {
             usage.live_bytes = self.live_bytes.get(number).copied().unwrap_or(0);
+            debug_assert!(
+                usage.live_bytes <= usage.data_bytes,
+                "a segment's tables exceed its size: number={number} live_bytes={} data_bytes={}",
+                usage.live_bytes,
+                usage.data_bytes
+            );
             let is_live = usage.live_bytes > 0;
             replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path(usage)));
             is_live

@@ -184,6 +184,12 @@ impl ErasureState {
         let oldest_versions = shard.directory.readers.find_oldest_versions();
         let mut segment_entries = BTreeMap::<_, Vec<_>>::new();
         for entry in std::mem::take(&mut self.released_ranges) {
+            debug_assert!(
+                entry.version <= shard.version,
+                "the durable manifest still refers to a released range: release_version={} durable_version={}",
+                entry.version,
+                shard.version
+            );
             if !oldest_versions.has_reader_before(entry.keyspace, entry.version) {
                 segment_entries.entry(entry.range.segment_number).or_default().push(entry);
             } else if clock.now - entry.release_time < max_wait {

@@ -103,6 +103,12 @@ impl Subscriptions {
             let prefix = prefixes.max_by_key(|prefix| prefix.len()).expect("there are two subscriptions");
             self.insert_subscription(format!("{prefix}*"), SubscriptionKind::Merged, time);
         }
+        debug_assert!(
+            self.0.len() <= MAX_SUBSCRIPTION_COUNT
+                && self.0.is_sorted_by(|first, second| first.pattern < second.pattern),
+            "the patterns are too many, unsorted or repeated: patterns={:?}",
+            self.list_patterns()
+        );
     }
 
     fn insert_subscription(&mut self, pattern: String, kind: SubscriptionKind, time: SubscriptionTime) {

@@ -208,6 +208,11 @@ impl Database {
         if progress.segment_part_index.is_some() {
             return Err(Blocked::Wait);
         }
+        debug_assert!(
+            part.chunk.is_some() || progress.buffered_chunks.is_empty(),
+            "changes or a seal precede a buffered chunk: database={} part_index={part_index}",
+            shard.database.0
+        );
         let checksum = progress.checksum;
         Ok(self.store_changes(shard, keyspace, part, checksum))
     }

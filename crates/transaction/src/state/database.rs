@@ -343,6 +343,13 @@ impl Database {
         if self.record_proposal.is_some() {
             return Err(Blocked::Wait);
         }
+        debug_assert!(
+            !self.is_loaded || self.copy.is_some() == self.record.get_serving_copy().is_some(),
+            "the serving copy and the record disagree: database={} has_copy={} ownership_state={:?}",
+            shard.database.0,
+            self.copy.is_some(),
+            self.record.ownership_state
+        );
         if !self.check_ownership(shard, &task.kind)? {
             return Ok(());
         }

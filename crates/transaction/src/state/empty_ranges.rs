@@ -30,6 +30,10 @@ impl EmptyRanges {
             let other_end = self.0.remove(&other_start).expect("the range was found above");
             (start, end) = (start.min(other_start), end.max(other_end));
         }
+        debug_assert!(
+            self.find_last_from(&end).is_none_or(|(_, other_end)| *other_end < start),
+            "a range overlaps or touches another: start={start:?} end={end:?}"
+        );
         self.0.insert(start, end);
     }
 

@@ -254,6 +254,11 @@ impl Versions {
 
     pub fn add_commit(&mut self, proposal: ProposalId, writes: WriteSet) {
         assert!(self.get_pending_large_writes().is_none(), "a commit follows a large commit that is not applied");
+        debug_assert!(!self.is_backlogged(), "a commit is added to a backlog: pending_bytes={}", self.pending_bytes);
+        debug_assert!(
+            self.pending.back().is_none_or(|last| last.proposal <= proposal),
+            "a commit has an earlier proposal than its predecessor: proposal={proposal:?}"
+        );
         self.pending_bytes += writes.get_memory_bytes();
         self.pending.push_back(PendingCommit { proposal, writes, replaced_versions: Vec::new() });
     }
