@@ -217,7 +217,7 @@ impl Catalog {
             .drain(..)
             .map(|((keyspace, key), work)| ((context.get_snapshot(keyspace), key), work))
             .unzip();
-        // The repeated work gets any error again.
+        // The job only fills the cache. It ignores errors, because `work` repeats the read and handles them.
         let read_rows = move || reads.iter().for_each(|(snapshot, key)| drop(snapshot.get(key, ReadMode::Blocking)));
         self.read_jobs.insert(context.spawn_job(Job::new(JobClass::Read, read_rows)), work);
     }

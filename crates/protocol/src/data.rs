@@ -242,7 +242,7 @@ pub enum DataResponse {
     /// This delivery of a `Write` was not executed. Its claim names the leader's term.
     StaleTerm,
     /// This delivery of a `Read`, `Write` or `Begin` under a staged name was not executed, because the leader may have
-    /// forgotten that the database is live. Confirm the name again, and resend the request with `copy_token`.
+    /// evicted the fact that the database is live. Confirm the name again, and resend the request with `copy_token`.
     StaleCopy {
         copy_token: u64,
     },

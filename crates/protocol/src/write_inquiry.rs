@@ -69,7 +69,7 @@ pub struct WorkerHeartbeat {
     pub watermark_us: u64,
     pub exceptions: Vec<(u64, AttemptState)>,
     /// The sessions that have written to another database while the reply to their previous write through this front
-    /// may have been outstanding. The front's crash would cause a retry with that number, and erase the evidence.
+    /// may have been outstanding. The front's crash would cause a retry with that number, and erase the record of it.
     pub database_switches: Vec<(SessionKey, NumberUse)>,
     /// Later switches wait for the next periodic heartbeat, so a crash can lose them.
     pub defers_switches: bool,

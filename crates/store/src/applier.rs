@@ -133,7 +133,8 @@ impl Applier {
                 }
             }
             if entry.data.is_empty() {
-                // The first entry of every term is empty.
+                // The first entry of every term has no data, so this discards the parts that earlier leaders left
+                // uncommitted.
                 host.engine.discard_uncommitted_parts(shard, entry.term);
                 host.update_checkpoint_metadata(shard);
             }

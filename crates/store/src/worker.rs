@@ -260,7 +260,7 @@ impl StoreWorker {
                 }
                 self.store_registry.record_announcement(*store, now)
             }
-            // Otherwise the map distributes the addresses.
+            // While placement is reachable, the region map distributes the addresses and the notice is ignored.
             StoreMessage::AddressNotice(stores) if !self.placement_client.is_placement_reachable() => {
                 stores.iter().for_each(|store| context.register_peer(store));
             }

@@ -154,7 +154,8 @@ impl Database {
                 shard.propose(|batch| write_dropped_sessions(batch, database, &[]));
             }
             LifecycleOperation::Drop => match self.record.ownership_state {
-                // Only a catalog that has lost the move sends this here.
+                // Only a catalog that has lost the move sends `Drop` to its source, so the response names the new
+                // `home`.
                 OwnershipState::Moved(home) => response = LifecycleResponse::Moved(home),
                 _ => response = self.drop_database(shard, progress)?,
             },

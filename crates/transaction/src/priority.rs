@@ -43,7 +43,7 @@ const MAX_OVERTAKEN_COUNT: usize = 4;
 struct Holder {
     session: SessionKey,
     access_set: Rc<AccessSet>,
-    /// The holder has delayed nobody before this time.
+    /// The holder has delayed no other task before this time.
     uncontended_at: Instant,
     /// The request that the leader is working on. The client is not idle meanwhile.
     task: Option<TaskId>,

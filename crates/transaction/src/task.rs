@@ -75,7 +75,7 @@ impl Task {
 /// Why a task ends without a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cancellation {
-    /// Nobody waits for it. It gets no response, like a lost message, which is always safe.
+    /// No caller waits for it. It gets no response, like a lost message, which is always safe.
     Abandoned,
     Killed,
     /// A later request of its session has taken its position in a retry queue.

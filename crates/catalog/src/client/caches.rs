@@ -126,7 +126,8 @@ impl Caches {
     pub fn merge_topology(&mut self, topology: Arc<Topology>) {
         if should_adopt_topology(&self.topology, &topology) {
             if topology.removed_regions.len() > self.topology.removed_regions.len() {
-                // No shard is left there to redirect a request.
+                // A removed region has no shard that could return `NotHere`, so a cached route to it would never be
+                // corrected.
                 self.routes.retain_routes(|route| !topology.is_region_removed(route.home.shard.region));
             }
             self.topology = topology.clone();

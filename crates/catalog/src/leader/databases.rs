@@ -296,7 +296,7 @@ impl Catalog {
     pub(super) fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
         let schema_rows = self.read_schema_rows(context, &task.name)?;
         if !task.sessions.is_empty() {
-            // No later database has the same staged name.
+            // A staged name is never reused, so no database could inherit `task.sessions` under it.
             if StagedName::parse(&task.name).is_none() {
                 self.store_dropped_sessions(context, &task.name, &task.sessions)?;
             }

@@ -168,7 +168,8 @@ impl Catalog {
     ) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
         let home_region = database.route.home.shard.region;
-        // Such a move can end without a request to any shard.
+        // A move to `home_region` can succeed without a request to any shard, so nothing else would detect a stale
+        // home.
         if to_region == home_region {
             self.confirm_home(context, &database)?;
         }

@@ -368,7 +368,8 @@ impl Recovery {
                 if (1..self.metadata.topology.count_region_ids()).contains(&old_region_count) {
                     self.metadata.region_addition_sequence = self.metadata.feeds.control.log.sequence;
                 } else if self.metadata.topology.removed_regions.len() > old_removed_count {
-                    // A removal follows the acknowledgement of the last addition.
+                    // A removal starts only after the last addition is acknowledged, so no addition remains to wait
+                    // for.
                     self.metadata.region_addition_sequence = 0;
                 }
             }

@@ -18,7 +18,7 @@ pub const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
 
 const PAYLOAD_BITS: u32 = 18;
 const PAYLOAD_MASK: u32 = (1 << PAYLOAD_BITS) - 1;
-/// The payload and the kind.
+/// The width of a mark: `PAYLOAD_BITS`, and 2 bits for its kind.
 const MARK_BITS: u32 = PAYLOAD_BITS + 2;
 /// The transaction has failed with a retry label.
 const RERUN_KIND: u32 = 1;

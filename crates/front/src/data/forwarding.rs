@@ -283,7 +283,8 @@ impl FrontWorker {
             *term = self.router.get_leader_term(shard);
             operation.delivery.write_deliveries.record_call(&route, *term, self.now);
         }
-        // These are normally served from a log entry.
+        // A write with a term and a commit are normally confirmed by their log entry, so their responses need no term
+        // claim.
         let expects_claim =
             !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
         self.record_request(&route);

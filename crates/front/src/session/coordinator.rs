@@ -516,7 +516,7 @@ impl<T> SessionCoordinator<T> {
     ) -> Decision {
         let now = environment.now;
         let Some(registration) = self.registry.find_registration(id) else {
-            // The failure of the same request has collected the outcome.
+            // The failure of the same request has already collected the outcome and removed the registration.
             return Decision::Fail(SessionFailure::Unavailable);
         };
         match registration.poll_outcome(now) {
@@ -584,7 +584,7 @@ impl<T> SessionCoordinator<T> {
 
     fn advance_inquiry(&mut self, environment: &mut Environment<'_>, key: u64) {
         let (Some(pending), now) = (self.inquiries.get_mut(&key), environment.now) else { return };
-        // This worker's own response needs no relay.
+        // This worker reads the state of its own attempts directly, without a message through a relay.
         if pending.get_next_poll_time() <= now {
             let inquiry = *pending.get_inquiry();
             pending.handle_worker_response(

@@ -38,7 +38,7 @@ pub enum RegistryError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoundState {
     Running,
-    /// By the partition's voters.
+    /// A majority of the partition's voters has confirmed the request.
     Confirmed,
     Substituted,
     Skipped,
@@ -49,7 +49,7 @@ pub enum RoundState {
 pub struct Round {
     pub region: RegionId,
     pub state: RoundState,
-    /// Otherwise the round is skipped instead of failing.
+    /// If false, the round ends as `Skipped` instead of `Failed`.
     pub is_required: bool,
     pub start_time: Instant,
     pub resend_time: Instant,
@@ -216,7 +216,7 @@ impl Registration {
         {
             round.incomplete_responders.push(node);
         } else if coverage >= LEASE_EXPIRY_DELAY {
-            // A lease that the store's previous process has granted is over.
+            // With this `coverage`, every lease of the store's previous process has expired, so the store counts.
             round.responders.push((node, result.partition));
         }
         if partition.is_some_and(|partition| is_majority(&partition.voters, |node| round.has_vote(node, partition))) {

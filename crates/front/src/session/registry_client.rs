@@ -270,7 +270,7 @@ impl RegistryClient {
         }
     }
 
-    /// Sends `RecordCommit` to the front's own region. Nobody awaits the result.
+    /// Sends `RecordCommit` to the front's own region. No operation awaits the result.
     pub fn record_commit(
         &mut self,
         context: &mut dyn Context,

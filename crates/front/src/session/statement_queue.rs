@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// About the shortest time that a statement takes.
+/// The delay for each request ahead in the queue, which is about the shortest duration of a statement.
 const POLL_INTERVAL_PER_POSITION: Duration = Duration::from_micros(200);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Polling adds at most the running statement's duration divided by this.

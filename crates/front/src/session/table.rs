@@ -95,7 +95,8 @@ impl Transaction {
         if self.is_open() {
             self.phase = phase;
             if phase == Phase::Aborted {
-                // The name of a rejected first statement can have any length.
+                // A rejected first statement can have a `database_name` of any length, so the session does not retain
+                // it.
                 self.database_name = Arc::default();
             }
             releases.extend(self.store.clone());
@@ -117,14 +118,14 @@ pub struct LastWrite {
     /// As in `NumberUse`.
     database_hash: u64,
     pub attempt: WriteAttempt,
-    /// Its database has responded to it.
+    /// The write has a response from its database's leader.
     pub is_finished: bool,
 }
 
 pub struct Session {
     id: TransactionId,
     last_use_time: Instant,
-    /// From the numbers that this front has received.
+    /// Derived only from the values of `txnNumber` that this front has received for the session.
     numbering: Numbering,
     /// Set only if the driver can reuse numbers.
     last_write: Option<LastWrite>,
@@ -417,7 +418,7 @@ impl SessionTable {
     pub fn record_claim(&mut self, user: UserId, request: SessionNumber, claim: HeldClaim) {
         let _ = self.update_session(user, request, |session, _| {
             let known_claim = &mut session.transaction.as_mut()?.claim;
-            // Two commits can verify the claim at once.
+            // Two commits can verify the claim concurrently, so only the grant with the later `start_time` is kept.
             known_claim.is_none_or(|known| known.start_time <= claim.start_time).then(|| *known_claim = Some(claim))
         });
     }

@@ -25,7 +25,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const WATERMARK_DELAY: Duration = Duration::from_millis(500);
 /// Another region gets heartbeats for this long after a write to one of its databases.
 const REMOTE_HEARTBEAT_DURATION: Duration = Duration::from_secs(2);
-/// A later retry gets an unknown outcome.
+/// How long the state of a failed attempt is kept. A retry after that gets an unknown outcome.
 const FAILURE_RETENTION: Duration = Duration::from_secs(120);
 const MAX_FAILURE_COUNT: usize = 65_536;
 /// A heartbeat lists this many of the latest failures at most, and as many running attempts.

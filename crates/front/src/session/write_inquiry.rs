@@ -25,7 +25,7 @@ use std::time::Duration;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A driver closes the connection before it retries. A disconnect that comes this much later may be an idle timeout.
 const MAX_DISCONNECT_DELAY: Duration = Duration::from_millis(250);
-/// Added to that if a response must come from another region.
+/// Added to `MAX_DISCONNECT_DELAY` if a response must come from another region.
 const MAX_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A front that has not responded after this time has failed.
 const FRONT_TIMEOUT: Duration = Duration::from_millis(2300);
@@ -143,7 +143,7 @@ impl PendingInquiry {
         self.has_majority_report |= report.region == report.subject.region && 2 * report_count > relay_count;
         self.advance_state(self.inquiry.subject, report.subject_state, now);
         self.record_number_use(report.number_use);
-        // Another region's relays may have had no heartbeat for long.
+        // Only a report from the subject's region counts: other regions' relays may have an outdated `defers_switches`.
         self.defers_switches |= report.defers_switches && report.region == report.subject.region;
         for other in report.other_inquirers {
             if self.kind == InquiryKind::Repetition {
@@ -238,11 +238,11 @@ impl PendingInquiry {
 
     fn decide_equal_write(&self, now: Instant) -> Option<bool> {
         let (subject, is_late) = (self.inquiry.subject, self.is_late(now));
-        // Only a relay knows the other inquirers.
+        // Only a relay lists the other inquirers, so the decision waits for `has_report`.
         let has_report = self.has_majority_report
             || (is_late && (self.kind == InquiryKind::SlowWrite || !self.reporting_relays.is_empty()));
         let has_timed_out = now - self.start_time >= FRONT_TIMEOUT;
-        // A session that waits for a retry takes no later number.
+        // A session takes no later `txnNumber` while a retry is outstanding, so a superseded write is not a retry.
         let may_be_retry = self.numbering >= Numbering::FollowsPrevious && !self.is_superseded;
         let decide_attempt = |(attempt, state): (&WriteAttempt, &AttemptState)| match state {
             AttemptState::Rejected => Some(true),

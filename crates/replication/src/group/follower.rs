@@ -35,7 +35,7 @@ impl Group {
     pub(super) fn handle_append(&mut self, shared: &mut SharedGroupState, leader: NodeId, append: Append) {
         let backlog_bytes = self.entries.count_bytes(self.applied_index, self.commit_index);
         if backlog_bytes.max(shared.log.get_pending_bytes()) > 2 * shared.config.max_backlog_bytes {
-            // The leader treats this as a lost message.
+            // The backlog is too large, so the append is dropped. The leader resends it like a lost message.
             return;
         }
         let mut history_id = append.previous_history_id;

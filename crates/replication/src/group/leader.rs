@@ -55,7 +55,7 @@ impl Group {
                 membership.learners.retain(|learner| *learner != shared.node);
                 membership.voters.push(shared.node);
             }
-            // The survivors may be the voters that were suspended.
+            // The survivors may be the suspended voters, so all become active; otherwise they could form no quorum.
             membership.inactive_voters.clear();
             let surviving_term = self.entries.get_last_position().term;
             membership.overrides.push(QuorumOverride { term: self.term, surviving_term });

@@ -70,7 +70,7 @@ pub fn replay_log(directory: &LogDirectory, mut visit_record: impl FnMut(u64, Re
             });
         match expected_number {
             Some(end_frame) if !frame_ends.is_empty() => {
-                // A torn frame, or the file's earlier use.
+                // Nonzero bytes after the last frame are from a torn frame or from the recycled file's earlier use.
                 let has_stale_tail = buffer[offset..].iter().any(|byte| *byte != 0);
                 let has_entry_data = data_unix_time_ms.is_some();
                 let first_frame = end_frame - frame_ends.len() as u64;

@@ -27,7 +27,7 @@ impl Client {
         driver.close_connection();
         match result {
             Ok(_) => true,
-            // A front that is cut off can tell nobody.
+            // A front that is partitioned from the registry cannot register the abort, and its error says so.
             Err(Failure::Reply(reply)) => !reply.get_str("errmsg").unwrap().contains("have not registered the abort"),
             Err(Failure::NotSent | Failure::NoReply) => false,
         }

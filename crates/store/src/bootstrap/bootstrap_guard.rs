@@ -73,7 +73,7 @@ impl BootstrapGuard {
             Message::Response { response: Response::Placement(PlacementResponse::Map(delta)), .. } => {
                 delta.changes.bootstrap_id
             }
-            // A store of another region must get placement's rejection.
+            // A heartbeat from another region is not checked here, so that placement returns an error to its sender.
             Message::Request { shard, request: Request::Placement(PlacementRequest::Heartbeat(report)), .. }
                 if report.node.region == host.settings.node.region =>
             {

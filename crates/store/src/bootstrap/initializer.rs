@@ -335,7 +335,7 @@ impl Initializer {
                 "`regions` lists {names:?}, but the configuration of {name} {other_names:?}"
             ));
         }
-        // Otherwise an earlier run was interrupted.
+        // Data is an error only if the catalog nodes have none. If they have some, an earlier run was interrupted.
         match self.node_statuses.iterate_nodes().find(|(_, status)| status.is_some_and(|status| status.has_data)) {
             Some((node, _)) if self.node_statuses.find_node_with_data(&Group::Catalog).is_none() => {
                 reject_existing_group(format!(

@@ -184,7 +184,7 @@ impl FeedServer {
             waiting.is_prepared = true;
         }
         context.set_timer(self.next_maintenance_at);
-        // The snapshots must agree with the state.
+        // A job starts only once `state_proposal` is applied, so that its snapshots match the feed's state.
         while shard.feed.state_proposal <= shard.applied_proposal
             && self.running_reads.len() < MAX_JOB_COUNT
             && let Some(index) = self.waiting_reads.iter().position(|waiting| self.can_start_job(waiting.read.user))

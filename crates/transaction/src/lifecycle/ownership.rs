@@ -119,7 +119,8 @@ impl Database {
         }
         match &self.ownership_check {
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
-                // Nobody repeats these tasks, and the copy starts no other while one of them is unfinished.
+                // These tasks wait instead of failing: no caller resends them, and the copy starts no other while one
+                // is unfinished.
                 if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
                     return Err(Blocked::WaitUntil(*retry_at));
                 }
@@ -197,7 +198,7 @@ impl Database {
         let Some(location @ &DatabaseLocation { home, running_move, activating_source, .. }) = location else {
             return self.finish_ownership_check(shard, record);
         };
-        // An override can also have taken the source's copy.
+        // A quorum override can also have lost the copy of `source`, so this shard queries whether that still exists.
         if let Some(source) = activating_source.filter(|_| record.ownership_state == OwnershipState::Absent) {
             let location = DatabaseLocation { activating_source: None, ..*location };
             let without_source_copy = reconcile_record(self.record.clone(), Some(&location), own_shard, applied_index);

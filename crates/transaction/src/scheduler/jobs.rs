@@ -269,7 +269,7 @@ impl TaskScheduler {
                 Some(_) => control.run_time.compute_duration(shard.now),
                 None => shard.now - entry.state_changed_at,
             };
-            // Memory within the budget is no evidence, because the store is sized for it.
+            // Memory within the budget does not count against the statement, because the store is sized for it.
             let memory_bytes = control.get_memory_bytes();
             let is_over_budget = memory_bytes >= LARGE_STATEMENT_BYTES
                 && memory_bytes > shard.resources.store_memory.statements.get_largest_capacity_bytes();

@@ -91,7 +91,8 @@ impl ServingCopy {
         if is_too_large || (is_first_write && kind == StatementKind::Query) {
             return Ok(StatementDecision::Reply);
         }
-        // An abort is worse than a long step, as in a commit.
+        // As in a commit, `time_limit` is raised to `MAX_INLINE_DURATION`, because an abort costs more than a long
+        // step.
         shard.time_limit = MAX_INLINE_DURATION;
         let access_set = Rc::new(self.build_access_set(shard, session, kind, (program, output)));
         let open = &self.transactions[&session];

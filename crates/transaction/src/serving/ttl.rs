@@ -170,7 +170,7 @@ impl ServingCopy {
         self.refresh_forecast(shard)?;
         let expiry = &self.expiry;
         let is_applied = expiry.unapplied_time_ms.is_none();
-        // A write runs on the newest state.
+        // A `Write` runs on the newest state, which includes `unapplied_change`, so it does not wait for that.
         let unapplied_change = expiry.unapplied_change.filter(|_| !matches!(operation, DataOperation::Write { .. }));
         if unapplied_change.is_none() && expiry.forecast.as_ref().is_some_and(|forecast| forecast.time_ms.is_none()) {
             return Ok(None);

@@ -102,7 +102,7 @@ impl LostShards {
             Some(Response::Lifecycle(LifecycleResponse::Dropped(_))) => {
                 self.send_operation(context, call, LifecycleOperation::DeleteSessions);
             }
-            // The catalog has lost this move.
+            // The catalog has lost the move to `home`, so it drops the database there and releases the source's copy.
             Some(Response::Lifecycle(LifecycleResponse::Moved(home))) if home.epoch > call.home.epoch => {
                 let release = LifecycleOperation::Release { source_epoch: call.home.epoch };
                 self.send_operation(context, DropCall { home, ..call }, LifecycleOperation::Drop);

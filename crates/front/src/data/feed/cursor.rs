@@ -225,7 +225,7 @@ impl FeedCursor {
             due_shards.truncate(MAX_ROUND_SHARD_COUNT);
         }
         self.round += 1;
-        // Barriers count as items.
+        // Barriers count toward `max_event_count`, so it exceeds `batch_size` by a margin.
         let max_event_count =
             if self.is_open() { batch_size.saturating_add(16).min(u32::MAX as usize) as u32 } else { 0 };
         let max_bytes = (ROUND_BYTES / due_shards.len().max(1)).max(MIN_READ_BYTES) as u32;

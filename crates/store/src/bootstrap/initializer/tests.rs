@@ -37,7 +37,7 @@ struct MockCluster {
     has_root_permission: bool,
     /// A store that the catalog nodes know from one second after the start.
     late_store: Option<NodeDescriptor>,
-    /// The name of a node that responds from one second after the start.
+    /// The name of a node that starts to respond one second after the start.
     late_node: Option<&'static str>,
 }
 
