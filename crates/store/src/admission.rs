@@ -198,7 +198,7 @@ impl StoreAdmission {
         let database_count = if self.backlog.is_ordering(now) { 0 } else { newer.1.max(older.1) };
         let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count };
         let mut clients = self.control.poll_admitted(now, load);
-        // A request in `grants` runs as soon as its front resends it, so it counts toward `BATCH_SIZE`.
+        // A granted request runs when it returns.
         let batch_size = BATCH_SIZE.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
         clients.extend(std::iter::from_fn(|| self.backlog.pop_request()).take(batch_size));
         let mut decisions = Vec::new();
