@@ -1,15 +1,16 @@
-# mypy: disable-error-code="no-any-return, type-arg"
+# mypy: disable-error-code="no-any-return"
 """Checks that a restore brings back what the backup holds, and that a failed restore or drop destroys nothing."""
 
 import os
 import time
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pymongo.collection import Collection
 
 from documents import SMALL_DATABASE_LIMIT, fill_to_size_limit
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 
 UNIQUE_INDEX_SCHEMA = {"entries": {"indexes": [{"key": {"key": 1}, "name": "key", "unique": True}]}}
@@ -25,12 +26,14 @@ def restore_backup(cluster: Cluster, path: Path, *arguments: str) -> str | Failu
     return cluster.run_cli("restore", "--input", path, *arguments, check=False)
 
 
-def count_documents(collection: Collection) -> int | Failure:
+def count_documents(collection: Collection[Document]) -> int | Failure:
     """Unlike PyMongo's count methods, return the error and not 0 for a missing database."""
     return capture_outcome(lambda: collection.database.command("count", collection.name)["n"])
 
 
-def assert_replacement(status: str | Failure, entries: Collection, backup_ids: list, live_ids: list) -> None:
+def assert_replacement(
+    status: str | Failure, entries: Collection[Document], backup_ids: list[Any], live_ids: list[Any]
+) -> None:
     """Check that `entries` has `backup_ids` after a restore whose `status` is "ok", and `live_ids` otherwise."""
     ids = capture_outcome(lambda: sorted(entries.distinct("_id")))
     assert ids == (backup_ids if status == "ok" else live_ids), f"restore: {status}, {ids=}"

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the order and the rejections of control commands, and a front's saved addresses."""
 
 import signal
@@ -12,16 +11,16 @@ from pymongo import MongoClient, WriteConcern
 
 from documents import get_time
 from faults.deployment import start_deployment
-from harness import PASSWORD, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names, start_proxy
 
 ROLES = [{"role": "readWrite", "db": "user_a"}]
 
 
-def connect_other_driver(cluster: Cluster, uri: str, **options: Any) -> MongoClient:
+def connect_other_driver(cluster: Cluster, uri: str, **options: Any) -> Client:
     """Return a client that has the Go driver's name and, like that driver, no retries after overload errors."""
-    client: MongoClient = MongoClient(uri, connect=False, maxAdaptiveRetries=0, **options)
+    client: Client = MongoClient(uri, connect=False, maxAdaptiveRetries=0, **options)
     attribute_name = "_PoolOptions__metadata"
     getattr(client.options.pool_options, attribute_name)["driver"] = {"name": "mongo-go-driver", "version": "1.17.0"}
     cluster.cleanup.enter_context(client).admin.command("ping")
@@ -126,7 +125,7 @@ def test_delayed_schema_in_two_segments(small_cluster: Cluster, description_byte
     assert (document_count, ttl_s) == (1, 86_400), f"expireAfterSeconds={ttl_s}; {document_count} of 1 documents"
 
 
-def create_users(client: MongoClient, prefix: str, user_count: int) -> Counter[int]:
+def create_users(client: Client, prefix: str, user_count: int) -> Counter[int]:
     """Return the number of failed items for each error code."""
     users = [{"user": f"{prefix}_{index}", "pwd": PASSWORD, "roles": ROLES} for index in range(user_count)]
     return Counter(error["code"] for error in client.admin.command("createUsers", users)["errors"])
@@ -168,7 +167,7 @@ def test_delayed_drop_after_resent_creation(small_cluster: Cluster, retry_delay_
     """
     delay, creator = RequestDelay(), connect_other_driver(small_cluster, small_cluster.get_uri())
     uri = start_proxy(small_cluster, delay.delay_request)
-    delayed_client: MongoClient = small_cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=500))
+    delayed_client: Client = small_cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=500))
     entries, command = small_cluster.create_named_database().entries, {"createDatabase": "user_a", "region": "us-east"}
     time.sleep(1.5)
     first_status = capture_status(creator.admin.command, command)
@@ -216,7 +215,7 @@ def test_uncontended_drop_on_slow_link(small_cluster: Cluster, round_trip_s: flo
     Control: the same with a round trip of 100 ms.
     """
     uri = start_proxy(small_cluster, lambda _: time.sleep(round_trip_s))
-    slow_client: MongoClient = small_cluster.cleanup.enter_context(MongoClient(uri, maxAdaptiveRetries=0))
+    slow_client: Client = small_cluster.cleanup.enter_context(MongoClient(uri, maxAdaptiveRetries=0))
     slow_client.admin.command("ping")
     counts: Counter[str] = Counter()
     for index in range(6):
@@ -260,7 +259,7 @@ def test_delayed_switch(small_cluster: Cluster, is_delivered: bool) -> None:
     """
     delay, entries = RequestDelay(), small_cluster.create_named_database().entries
     uri = start_proxy(small_cluster, delay.delay_request)
-    client: MongoClient = small_cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=3000))
+    client: Client = small_cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=3000))
     staged_name = client.admin.command("stageDatabase", "user_a", replace=True)["stagedName"]
     delay.marker = b"commitStagedDatabase"
     status = capture_status(client.admin.command, "commitStagedDatabase", staged_name)

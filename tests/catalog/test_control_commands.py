@@ -1,4 +1,4 @@
-# mypy: disable-error-code="misc, type-arg"
+# mypy: disable-error-code="misc"
 """Checks control commands and the recovery of the catalog."""
 
 import os
@@ -15,7 +15,7 @@ from pymongo import MongoClient
 
 from bootstrap import start_cluster_init
 from faults.deployment import start_deployment
-from harness import REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names, start_proxy
 
@@ -43,7 +43,7 @@ def test_move_on_slow_link(small_cluster: Cluster, round_trip_s: float) -> None:
     Control: the same with a round trip of 50 ms.
     """
     uri = start_proxy(small_cluster, lambda _: time.sleep(round_trip_s))
-    slow_client: MongoClient = small_cluster.cleanup.enter_context(MongoClient(uri))
+    slow_client: Client = small_cluster.cleanup.enter_context(MongoClient(uri))
     slow_client.admin.command("ping")
     small_cluster.create_named_database()
     with ThreadPoolExecutor(1) as executor:
@@ -256,12 +256,12 @@ def test_move_lost_with_old_catalog_disks(small_cluster: Cluster, has_old_disks:
     assert ids == [["eu-west", "first", "moved", "us-east"]] * 2, f"the fronts of us-east and eu-west read {ids}"
 
 
-def run_request_across_rebuild(cluster: Cluster, send_request: Callable[[MongoClient], object]) -> None:
+def run_request_across_rebuild(cluster: Cluster, send_request: Callable[[Client], object]) -> None:
     old_entries = cluster.create_named_database("user_a").entries
     old_entries.insert_one({})
     first_front, second_front = (cluster.get_node(f"{region}-front-0") for region in REGIONS[:2])
     user_info = cluster.get_uri().rpartition("@")[0]
-    old_client: MongoClient = cluster.cleanup.enter_context(
+    old_client: Client = cluster.cleanup.enter_context(
         MongoClient(f"{user_info}@{first_front.address}", retryWrites=False, timeoutMS=20_000)
     )
     old_client.user_a.entries.find_one()
@@ -275,7 +275,7 @@ def run_request_across_rebuild(cluster: Cluster, send_request: Callable[[MongoCl
             shutil.rmtree(cluster.directory / name, ignore_errors=True)
         cluster.restart_nodes(*names)
         start_cluster_init(cluster)
-        new_client: MongoClient = cluster.cleanup.enter_context(MongoClient(f"{user_info}@{second_front.address}"))
+        new_client: Client = cluster.cleanup.enter_context(MongoClient(f"{user_info}@{second_front.address}"))
         command = {"createDatabase": "user_b", "region": "us-east"}
         is_serving = poll_until(lambda: capture_status(new_client.admin.command, command) == "ok", 30)
         require_condition(is_serving, "the new cluster serves")

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks restores of collated collections, restores into several regions, and store names in two regions.
 
 Needs `mongodump`, `mongorestore` and `unshare` on PATH.
@@ -15,7 +14,7 @@ from pymongo.collection import Collection
 from documents import get_time
 from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import capture_status, is_rejection
 from scenarios.administration import create_databases, insert_document
 from scenarios.dumped_collations import CASE_INSENSITIVE
@@ -33,7 +32,7 @@ from scenarios.two_regions import (
 DOCUMENT_COUNT = 100
 
 
-def create_collated_entries(cluster: Cluster, has_collation: bool) -> Collection:
+def create_collated_entries(cluster: Cluster, has_collation: bool) -> Collection[Document]:
     """Return a collection with old documents that the schema's TTL matches only under CASE_INSENSITIVE."""
     apply_schema(cluster, entries=[DRAFT_TTL])
     database = cluster.create_named_database(schema="journal")
@@ -73,7 +72,9 @@ def test_unrelated_version_with_later_collation(small_cluster: Cluster, has_coll
     assert count == previous_count, f"{count} of {previous_count} documents remain"
 
 
-def create_unique_entries(cluster: Cluster, collection_options: dict[str, Any], **index_options: Any) -> Collection:
+def create_unique_entries(
+    cluster: Cluster, collection_options: dict[str, Any], **index_options: Any
+) -> Collection[Document]:
     apply_schema(cluster, tags=[])
     database = cluster.create_named_database(schema="journal")
     database.command("create", "entries", **collection_options)
@@ -83,7 +84,9 @@ def create_unique_entries(cluster: Cluster, collection_options: dict[str, Any], 
     return database.entries
 
 
-def assert_dump_restore(cluster: Cluster, source: Collection, target: Collection, *options: str) -> None:
+def assert_dump_restore(
+    cluster: Cluster, source: Collection[Document], target: Collection[Document], *options: str
+) -> None:
     path = write_dump(cluster.get_uri(), cluster.temporary_directory, source.database.name)
     result = restore_dump(cluster.get_uri(), path, target.database.name, *options)
     count = target.count_documents({})
@@ -202,7 +205,7 @@ def test_repeated_moves_near_disk_margin(small_cluster: Cluster, disk_mib: int) 
 def assert_regions(deployment: Deployment, names: list[str]) -> None:
     """Check the initial nodes, so that a rejection of a joining store is correct."""
     time.sleep(15)
-    nodes, reasons = deployment.list_nodes("-store-") + deployment.list_nodes("-front-"), {}
+    nodes, reasons = deployment.list_nodes("-store-") + deployment.list_nodes("-front-"), dict[Any, Any]()
     for _ in range(50):
         reasons |= {name: response[1] for name in nodes if (response := deployment.get_readiness(name))[0] != 200}
         time.sleep(0.2)

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks backups, address changes, decommissioning, logging, erasure and disk space.
 
 Needs `cc` and `unshare` on PATH, and x86-64.
@@ -21,13 +20,12 @@ import bson
 import pymongo
 import pytest
 from bson.raw_bson import RawBSONDocument
-from pymongo import MongoClient
 
 from documents import SMALL_DATABASE_LIMIT, count_files_with_marker, get_time
 from faults.deployment import Deployment
 from faults.disk_faults import build_fault_shim, mount_small_disk
 from faults.machines import build_shim
-from harness import PASSWORD, REGIONS, Cluster, poll_until, require_condition
+from harness import PASSWORD, REGIONS, Client, Cluster, poll_until, require_condition
 from outcomes import Failure, capture_status
 from scenarios.administration import assign_new_addresses, create_databases, insert_document
 from scenarios.operations import create_deployment, require_success
@@ -37,7 +35,7 @@ ERASURE_DEADLINE_S = 15
 ERASURE_CONFIGURATION = f"[storage]\nerasure_deadline_seconds = {ERASURE_DEADLINE_S}"
 
 
-def create_database(client: MongoClient, name: str) -> str | Failure:
+def create_database(client: Client, name: str) -> str | Failure:
     with pymongo.timeout(3):
         return capture_status(client.admin.command, "createDatabase", name, region=REGIONS[0])
 

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks restores under new schema versions, upgrades, node names, address changes and missing files.
 
 The upgrades need a build of 6d89d5c in HEARTHDB_6D89D5C.
@@ -13,7 +12,7 @@ import pytest
 from pymongo.collection import Collection
 
 from documents import get_time
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from scenarios.administration import create_databases, insert_document
 from scenarios.operations import create_deployment, replace_initial_stores, require_success
 
@@ -144,7 +143,7 @@ def apply_schema(cluster: Cluster, ttl_seconds: int | None, has_unique_index: bo
     cluster.client.admin.command("applySchema", "app", collections={"entries": {"indexes": indexes}})
 
 
-def insert_entries(cluster: Cluster, age_s: int) -> Collection:
+def insert_entries(cluster: Cluster, age_s: int) -> Collection[Document]:
     """Create a database with 200 documents and 40 MB, of which the first and the last have the same `day`."""
     entries = cluster.create_named_database(schema="app").entries
     entries.insert_many(
@@ -154,7 +153,7 @@ def insert_entries(cluster: Cluster, age_s: int) -> Collection:
     return entries
 
 
-def assert_restore(cluster: Cluster, entries: Collection, backup_path: Path) -> None:
+def assert_restore(cluster: Cluster, entries: Collection[Document], backup_path: Path) -> None:
     require_condition(entries.count_documents({}) == 200, "the live database has all documents")
     cluster.run_cli("restore", "--input", backup_path, "--drop")
     time.sleep(2)

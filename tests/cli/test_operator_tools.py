@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, misc, type-arg, var-annotated"
+# mypy: disable-error-code="misc, var-annotated"
 """Checks the outcomes of the operator's tools and procedures.
 
 The upgrade tests need the executable of release 0.1.0 in the environment variable HEARTHDB_0_1_0.
@@ -16,7 +16,7 @@ import pytest
 from pymongo.collection import Collection
 
 from documents import get_time
-from harness import PASSWORD, REGIONS, REPOSITORY_DIRECTORY, Cluster, poll_until, require_condition
+from harness import PASSWORD, REGIONS, REPOSITORY_DIRECTORY, Cluster, Document, poll_until, require_condition
 from outcomes import capture_outcome, capture_status, is_rejection
 from scenarios.operations import (
     FRONT,
@@ -111,13 +111,13 @@ def test_front_of_previous_cluster(small_cluster: Cluster, restarts_front: bool)
     )
 
 
-def describe_collection(collection: Collection) -> dict[str, Any]:
+def describe_collection(collection: Collection[Document]) -> dict[str, Any]:
     indexes = {index["name"]: index.get("expireAfterSeconds") for index in collection.list_indexes()}
     has_validator = "validator" in collection.options()
     return {"document_count": collection.count_documents({}), "has_validator": has_validator, "indexes": indexes}
 
 
-def insert_old_entries(collection: Collection) -> None:
+def insert_old_entries(collection: Collection[Document]) -> None:
     collection.insert_many([{"email": index, "created_at": get_time(-90 * DAY_S)} for index in range(100)])
 
 
@@ -149,7 +149,7 @@ def test_schema_change_during_backup(small_cluster: Cluster, is_during_backup: b
     assert actual == expected, f"exit code {result.returncode}, stderr={result.stderr!r}; {expected} became {actual}"
 
 
-def compare_after_restore(cluster: Cluster, collection: Collection, *options: str) -> tuple[bool, str]:
+def compare_after_restore(cluster: Cluster, collection: Collection[Document], *options: str) -> tuple[bool, str]:
     path, expected = cluster.temporary_directory / "cluster.backup", describe_collection(collection)
     cluster.run_cli("backup", "--all", "--output", path)
     status = cluster.run_cli("restore", "--drop", "--input", path, *options, check=False)
@@ -178,7 +178,7 @@ def test_restore_of_extended_retention(small_cluster: Cluster, has_schema: bool)
     assert is_correct, description
 
 
-def add_own_index_to_schema(cluster: Cluster, index: dict[str, Any]) -> Collection:
+def add_own_index_to_schema(cluster: Cluster, index: dict[str, Any]) -> Collection[Document]:
     """Return a collection with its own index day_1, whose schema then gets a version that adds `index`."""
     admin = cluster.client.admin
     admin.command("applySchema", "journal", collections={"entries": {"indexes": [UNIQUE_INDEX]}})

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the writes that a store does not reject on a full disk. Needs `unshare` on PATH."""
 
 import itertools
@@ -9,10 +8,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pymongo import MongoClient
 
 from faults.disk_faults import list_stores, mount_small_disk, wait_until_ready
-from harness import Cluster, poll_until, require_condition
+from harness import Client, Cluster, poll_until, require_condition
 from outcomes import capture_status, is_rejection
 from scenarios.full_disks import ARGUMENTS, DISK_MIB
 
@@ -20,7 +18,7 @@ NAMES = [f"user_{index}" for index in range(8)]
 
 
 def run_on_full_disks(
-    cluster: Cluster, trigger: Callable[[MongoClient], object], data_mb: int = 0, has_index: bool = False
+    cluster: Cluster, trigger: Callable[[Client], object], data_mb: int = 0, has_index: bool = False
 ) -> None:
     """Insert `data_mb`, or until writes are rejected, call `trigger`, read every database, and drop all but one."""
     stores = list_stores(cluster)
@@ -62,12 +60,12 @@ def run_on_full_disks(
     assert is_correct, f"{free_mib=}, {read_statuses=}, {drop_statuses=}, {is_writable=}, {exit_codes=}"
 
 
-def add_schema_index(client: MongoClient) -> None:
+def add_schema_index(client: Client) -> None:
     indexes = [{"key": {"title": 1}, "name": "title"}]
     client.admin.command("applySchema", "journal", collections={"entries": {"indexes": indexes}})
 
 
-def store_replies(client: MongoClient, session_count: int = 1500) -> None:
+def store_replies(client: Client, session_count: int = 1500) -> None:
     profiles, update = client[NAMES[0]].profiles, {"$setOnInsert": {"picture": b""}}
     for session in [client.start_session() for _ in range(session_count)] * (1500 // session_count):
         if capture_status(profiles.find_one_and_update, {"_id": 0}, update, upsert=True, session=session) != "ok":
@@ -107,7 +105,7 @@ def test_stored_replies_on_full_disks(small_cluster: Cluster) -> None:
 def test_dropped_collections_on_full_disks(small_cluster: Cluster) -> None:
     """The same after `drop` of the collections, whose index keys have 1,000 bytes."""
 
-    def drop_collections(client: MongoClient) -> None:
+    def drop_collections(client: Client) -> None:
         for name in NAMES:
             capture_status(client[name].entries.drop)
 

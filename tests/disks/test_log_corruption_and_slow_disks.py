@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks log corruption, slow and full disks, and the first start of a region.
 
 Needs `cc` on PATH, and a build of f3f6b10 in HEARTHDB_0_1_0.
@@ -16,7 +15,7 @@ import pytest
 from pymongo.collection import Collection
 
 from faults.disk_faults import ManagedNode, list_stores, wait_until_ready
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 from scenarios.journals import create_journals, list_log_frames, start_with_fault_shim
 from scenarios.operations import create_databases, create_deployment, read_ids, replace_initial_stores, require_success
@@ -96,7 +95,7 @@ def test_moves_beside_slow_disk(small_cluster: Cluster, sync_delay_ms: int) -> N
         store.set_fault("sync", -sync_delay_ms, ".log")
     stop_event = threading.Event()
 
-    def replace_documents(journal: Collection) -> None:
+    def replace_documents(journal: Collection[Document]) -> None:
         while not stop_event.wait(0.04):
             capture_status(journal.replace_one, {"_id": "first"}, {"body": os.urandom(200_000)})
 
@@ -247,7 +246,7 @@ def test_stalled_checkpoints(small_cluster: Cluster, path_substring: str) -> Non
     store.set_fault("sync", 0, path_substring)
     start_time = time.monotonic()
 
-    def is_writable(journal: Collection) -> bool:
+    def is_writable(journal: Collection[Document]) -> bool:
         success_time = start_time
         while time.monotonic() < start_time + 20:
             with pymongo.timeout(3):

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, misc, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, index, misc, union-attr"
 """Checks of power losses and clocks that found no bug. Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.
 
 Environment: SEED, DURATION_S, STORE_COUNT.
@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from itertools import pairwise
+from typing import Any
 
 import pytest
 from pymongo import IndexModel, ReturnDocument
@@ -83,7 +84,7 @@ def test_clock_steps(small_cluster: Cluster) -> None:
     machines = start_machines(small_cluster)
     wait_until_ready(machines)
     small_cluster.create_named_database().counters.insert_one({"_id": 0, "count": 0})
-    deadline, documents, counts = time.monotonic() + DURATION_S, [], Counter()
+    deadline, documents, counts = time.monotonic() + DURATION_S, [], Counter[Any]()
     update = {"$inc": {"count": 1}, "$currentDate": {"time": {"$type": "timestamp"}}}
     clients = [small_cluster.connect_client(region) for region in REGIONS]
 
@@ -161,7 +162,7 @@ def test_clock_steps(small_cluster: Cluster) -> None:
 def test_power_loss_during_backup(small_cluster: Cluster) -> None:
     """After a power loss, a backup file exists if the command succeeded, and is complete if it exists."""
     small_cluster.create_named_database().notes.insert_many({"body": os.urandom(10_000)} for _ in range(300))
-    disk, outcomes = Machine(small_cluster, f"{REGIONS[0]}-store-0"), Counter()
+    disk, outcomes = Machine(small_cluster, f"{REGIONS[0]}-store-0"), Counter[Any]()
     disk.data_directory = small_cluster.temporary_directory / "backups"
     environment = os.environ | {
         "LD_PRELOAD": build_shim(small_cluster, "disk"),
@@ -260,7 +261,7 @@ def test_clock_steps_during_index_builds(small_cluster: Cluster) -> None:
     """Indexes and counts match the documents if clock steps restart index builds and statistics beside writes."""
     stores = start_machines(small_cluster, ["store"])
     wait_until_ready(stores)
-    notes, deadline, counts = small_cluster.create_named_database().notes, time.monotonic() + DURATION_S, Counter()
+    notes, deadline, counts = small_cluster.create_named_database().notes, time.monotonic() + DURATION_S, Counter[Any]()
     notes.insert_many({"_id": index, "a": index, "b": [index, -1]} for index in range(40_000))
 
     def write_notes(stop_event: threading.Event) -> None:

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, operator, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, operator, union-attr"
 """Power losses, steps of the wall clock, and assumptions about the kernel.
 
 Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.
@@ -15,15 +15,15 @@ import threading
 import time
 from collections.abc import Iterator
 from datetime import timedelta
+from typing import Any
 
 import pytest
 from pymongo import MongoClient
-from pymongo.database import Database
 
 from documents import count_files_with_marker, get_time
 from faults.disk_faults import ManagedNode, list_stores, wait_until_ready
 from faults.machines import Machine, build_shim, kill_machines, start_machines
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, Database, Document, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 
 READER_COUNT = 24
@@ -166,7 +166,7 @@ def test_descriptor_exhaustion_during_log_release(small_cluster: Cluster, should
     assert_notes_after_crash(database, stores, insert_notes(database, stores, segment_bytes))
 
 
-def step_clocks_during_reads(cluster: Cluster, **index_options: int) -> tuple[list[threading.Thread], list]:
+def step_clocks_during_reads(cluster: Cluster, **index_options: int) -> tuple[list[threading.Thread], list[Any]]:
     """Return the readers, which have been told to stop, and the list to which they append latencies and statuses."""
     stores, sessions = start_stores(cluster), cluster.create_named_database().sessions
     sessions.create_index("expires_at", **index_options)
@@ -326,12 +326,12 @@ def test_local_cluster_after_power_loss(small_cluster: Cluster, keep_probability
     state_path = disk.data_directory / "cluster.json"
 
     @contextlib.contextmanager
-    def run_launcher() -> Iterator[MongoClient]:
+    def run_launcher() -> Iterator[Client]:
         state_path.unlink(missing_ok=True)
         with subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.DEVNULL) as launcher:
             try:
                 require_condition(poll_until(state_path.exists, 30), "the second cluster serves")
-                with MongoClient(json.loads(state_path.read_text())["regions"][REGIONS[0]]["uri"]) as client:
+                with MongoClient[Document](json.loads(state_path.read_text())["regions"][REGIONS[0]]["uri"]) as client:
                     yield client
             finally:
                 launcher.kill()

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="assignment, misc, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="assignment, misc, union-attr"
 """Checks storage and replication under long keys, full disks, stalled disks and missing files.
 
 Needs `cc`, `prlimit` and `unshare` on PATH. The tests with long index keys or a slow link run only when named. Those
@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pymongo
 import pytest
@@ -29,7 +30,7 @@ from faults.disk_faults import (
     mount_small_disk,
     wait_until_ready,
 )
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 from scenarios.journals import (
     create_journals,
@@ -122,7 +123,7 @@ def list_free_mib(stores: Sequence[ManagedNode]) -> list[int]:
     return [entry.f_bavail * entry.f_frsize >> 20 for entry in statistics]
 
 
-def insert_megabytes(journals: Sequence[Collection], max_megabytes: int) -> str | Failure:
+def insert_megabytes(journals: Sequence[Collection[Document]], max_megabytes: int) -> str | Failure:
     """Insert about 20 MB/s until `max_megabytes`, a failure other than a rejection, or 10 s of rejections."""
     inserted_count, last_success_time = 0, time.monotonic()
     while inserted_count < max_megabytes * 4:
@@ -248,7 +249,7 @@ def stall_store(store: ManagedNode, is_disk_stalled: bool) -> None:
         store.process.send_signal(signal.SIGSTOP)
 
 
-def insert_with_timeout(journal: Collection, timeout_s: float) -> str | Failure:
+def insert_with_timeout(journal: Collection[Document], timeout_s: float) -> str | Failure:
     with pymongo.timeout(timeout_s):
         return capture_status(journal.insert_one, {})
 
@@ -266,7 +267,7 @@ def test_stalled_leader_hands_over(small_cluster: Cluster, is_disk_stalled: bool
     journals = create_journals(small_cluster, 12)
     stall_time, writable_names = time.monotonic() + 2, set()
 
-    def run_client(journal: Collection) -> None:
+    def run_client(journal: Collection[Document]) -> None:
         while time.monotonic() < stall_time + 25:
             if insert_with_timeout(journal, 3) == "ok" and time.monotonic() > stall_time + 10:
                 writable_names.add(journal.database.name)
@@ -311,7 +312,7 @@ def test_leadership_stays_off_stalled_store(small_cluster: Cluster, is_disk_stal
     initial_election_count, deadline, cursor_counts, latencies_s = (
         count_elections(),
         time.monotonic() + 30,
-        Counter(),
+        Counter[Any](),
         [],
     )
     while (open_time := time.monotonic()) < deadline:
@@ -345,7 +346,7 @@ def test_writes_at_descriptor_limit(small_cluster: Cluster, descriptor_limit: in
         store.command_prefix = ["prlimit", f"--nofile={descriptor_limit}"]
     restart_stores(stores)
     require_condition(wait_until_ready(stores), "the stores are ready")
-    journals, start_time, failures = create_journals(small_cluster, 400), time.monotonic(), []
+    journals, start_time, failures = create_journals(small_cluster, 400), time.monotonic(), list[Any]()
     status: str | Failure = "ok"
     while (elapsed_s := time.monotonic() - start_time) < (failures[0][0] + 30 if failures else 90):
         if (status := insert_with_timeout(random.choice(journals), 10)) != "ok":

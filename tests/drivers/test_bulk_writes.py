@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Runs PyMongo's `bulk_write` of mixed request types in a transaction, after a front has stopped.
 
 PyMongo retries a failed connection attempt inside a transaction too, and then sends only the first run of requests.
@@ -8,14 +7,14 @@ import pytest
 from pymongo import DeleteOne, InsertOne, MongoClient
 from pymongo.client_session import ClientSession
 
-from harness import Cluster, assert_promise, poll_until, require_condition
+from harness import Client, Cluster, Document, assert_promise, poll_until, require_condition
 from outcomes import capture_status
 from scenarios.driver_programs import build_uri, start_second_front
 
 CLIENT_COUNT = 20
 
 
-def replace_entry(client: MongoClient, index: int) -> None:
+def replace_entry(client: Client, index: int) -> None:
     def run_bulk_write(session: ClientSession) -> None:
         client.user_a.entries.bulk_write([DeleteOne({"client": index}), InsertOne({"client": index})], session=session)
 
@@ -29,7 +28,9 @@ def assert_transactions(cluster: Cluster, stops_front: bool, max_adaptive_retrie
     entries.insert_many([{"client": index} for index in range(CLIENT_COUNT)])
     uri = build_uri(cluster, start_second_front(cluster))
     clients = [
-        cluster.cleanup.enter_context(MongoClient(uri, localThresholdMS=1000, maxAdaptiveRetries=max_adaptive_retries))
+        cluster.cleanup.enter_context(
+            MongoClient[Document](uri, localThresholdMS=1000, maxAdaptiveRetries=max_adaptive_retries)
+        )
         for _ in range(CLIENT_COUNT)
     ]
     require_condition(poll_until(lambda: all(len(client.nodes) == 2 for client in clients), 10), "2 fronts are known")

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="index, type-arg, var-annotated"
+# mypy: disable-error-code="index"
 """Checks Motor, libraries around PyMongo, drivers' retries and Pulsewell. The `motor_*` cases need Motor 3.7."""
 
 import asyncio
@@ -20,7 +20,7 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure, PyMongoError
 
 from faults.tcp_proxy import DROP_REPLY, FORWARD
-from harness import PASSWORD, REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, REGIONS, Client, Cluster, Document, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_status
 from scenarios.driver_programs import build_uri, start_proxy, start_second_front
 
@@ -65,12 +65,12 @@ def test_motor_conflict_control(small_cluster: Cluster) -> None:
     run_concurrent_increments(small_cluster, pymongo.AsyncMongoClient)
 
 
-def create_wrapped_client(cluster: Cluster) -> MongoClient:
+def create_wrapped_client(cluster: Cluster) -> Client:
     """Return a client with the handshake of Flask-PyMongo 3, which keeps no state of documents."""
     return cluster.connect_client(driver=DriverInfo("Flask-PyMongo", "3.0.1"))
 
 
-def run_job_claims(cluster: Cluster, client: MongoClient) -> None:
+def run_job_claims(cluster: Cluster, client: Client) -> None:
     cluster.create_named_database().jobs.insert_many([{"_id": index, "status": "pending"} for index in range(200)])
     jobs = client.user_a.jobs
 
@@ -99,7 +99,7 @@ def test_stateless_library_conflict_control(small_cluster: Cluster) -> None:
     run_job_claims(small_cluster, small_cluster.connect_client())
 
 
-def run_insert_during_move(cluster: Cluster, client: MongoClient) -> None:
+def run_insert_during_move(cluster: Cluster, client: Client) -> None:
     entries = cluster.create_named_database().entries
 
     def insert_entry(session: ClientSession) -> None:
@@ -175,7 +175,9 @@ def test_mixed_bulk_write_after_front_stop(small_cluster: Cluster, stops_front: 
     """
     entries = small_cluster.create_named_database().entries
     uri = build_uri(small_cluster, start_second_front(small_cluster))
-    clients = [small_cluster.cleanup.enter_context(MongoClient(uri, localThresholdMS=1000)) for _ in range(20)]
+    clients = [
+        small_cluster.cleanup.enter_context(MongoClient[Document](uri, localThresholdMS=1000)) for _ in range(20)
+    ]
     require_condition(poll_until(lambda: all(len(client.nodes) == 2 for client in clients), 10), "2 fronts are known")
     if stops_front:
         small_cluster.processes[-1].terminate()
@@ -206,7 +208,10 @@ def test_commit_retry_with_rejected_login(small_cluster: Cluster, changes_passwo
             changes_password and small_cluster.client.admin.command("updateUser", "app", pwd="new-password")
         ),
     )
-    with MongoClient("127.0.0.1", port, username="app", password=PASSWORD) as client, client.start_session() as session:
+    with (
+        MongoClient[Document]("127.0.0.1", port, username="app", password=PASSWORD) as client,
+        client.start_session() as session,
+    ):
         try:
             session.with_transaction(lambda session: client.user_a.entries.insert_one({}, session=session))
         except PyMongoError as error:

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="var-annotated"
 """Checks the latency of requests that reach a front during its drain."""
 
 import asyncio
@@ -12,7 +11,7 @@ from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
 from faults.fronts import build_uri, signal_nodes, start_second_front
-from harness import Cluster
+from harness import Cluster, Document
 
 WRITER_COUNT = 20
 
@@ -21,7 +20,7 @@ async def write_during_drain(cluster: Cluster, timeout_ms: int) -> None:
     """Asynchronous PyMongo inserts through two fronts, one of which gets SIGTERM."""
     cluster.create_named_database().entries.insert_one({})
     uri, outcomes, durations_s = build_uri(cluster, *start_second_front(cluster)), Counter[str](), []
-    async with AsyncMongoClient(uri, timeoutMS=timeout_ms, minPoolSize=WRITER_COUNT) as client:
+    async with AsyncMongoClient[Document](uri, timeoutMS=timeout_ms, minPoolSize=WRITER_COUNT) as client:
         await client.aconnect()
         await asyncio.sleep(3)
         end_time, entry_ids = time.monotonic() + 4, itertools.count()

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the error of a write that is not retryable at a stopping front."""
 
 import signal
@@ -8,7 +7,7 @@ import pytest
 from pymongo import MongoClient, monitoring
 
 from faults.fronts import build_uri, connect_to_port, signal_nodes, start_second_front
-from harness import Cluster, assert_promise, poll_until, require_condition
+from harness import Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.lost_regions import FIRST_REGION
 
@@ -78,7 +77,7 @@ def test_non_retryable_write_at_stopping_front(small_cluster: Cluster, is_retrya
     small_cluster.create_named_database().entries.insert_one({"_id": 1, "count": 0})
     ports = start_second_front(small_cluster)
     listener = FrontShutdownListener(small_cluster, ports)
-    client: MongoClient = MongoClient(build_uri(small_cluster, *ports), event_listeners=[listener])
+    client: Client = MongoClient(build_uri(small_cluster, *ports), event_listeners=[listener])
     entries = small_cluster.cleanup.enter_context(client).user_a.entries
     update_documents = entries.update_one if is_retryable else entries.update_many
     status = capture_status(update_documents, {"_id": 1}, {"$inc": {"count": 1}})

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="index, union-attr, var-annotated"
+# mypy: disable-error-code="index, union-attr"
 """Checks what stock drivers report against what is stored.
 
 `node`, `mongodump` and `mongorestore` are on PATH.
@@ -17,7 +17,7 @@ from pymongo.errors import PyMongoError
 
 from dumps import restore_dump, write_dump
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command
-from harness import PASSWORD, Cluster, poll_until, require_condition
+from harness import PASSWORD, Cluster, Document, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.driver_programs import build_uri, run_node_script, start_load_balancer, start_proxy, start_second_front
 
@@ -137,7 +137,9 @@ def increment_with_lost_reply(
     cluster.client.admin.command("createUser", "app", pwd=PASSWORD, roles=APPLICATION_ROLES)
     port = start_proxy(cluster, [cluster.base_port], select_action=select_action, before_close=run_before_retry)
     error = None
-    with MongoClient(build_uri(cluster, [port]), username="app", password=PASSWORD, timeoutMS=40_000) as client:
+    with MongoClient[Document](
+        build_uri(cluster, [port]), username="app", password=PASSWORD, timeoutMS=40_000
+    ) as client:
         try:
             with client.start_session() as session:
                 session.with_transaction(increment_counter) if uses_transaction else increment_counter(session)
@@ -314,7 +316,7 @@ def test_failover_from_isolated_front(small_cluster: Cluster, should_isolate: bo
     Control: the same after that front is killed.
     """
     small_cluster.create_named_database().habits.insert_one({"_id": 1})
-    with MongoClient(build_uri(small_cluster, start_second_front(small_cluster))) as client:
+    with MongoClient[Document](build_uri(small_cluster, start_second_front(small_cluster))) as client:
         for _ in range(20):
             client.user_a.habits.find_one()
         if should_isolate:

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that erased data leaves the files of the nodes.
 
 A marker is 32 random bytes in a BSON binary value. Random bytes have no repetition that LZ4 could replace, so it stores
@@ -14,7 +13,7 @@ import pytest
 from pymongo.collection import Collection
 
 from documents import count_files_with_marker, get_time
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Document, poll_until, require_condition
 from outcomes import capture_status
 
 # Exceeds the checkpoint interval of 30 s, so that the markers reach the tables as well as the log.
@@ -22,7 +21,7 @@ CHECKPOINT_WAIT_S = 40
 EXPIRY_WAIT_S = 6
 
 
-def evaluate_erasure(cluster: Cluster, erasers: dict[str, Callable[[Collection], object]]) -> None:
+def evaluate_erasure(cluster: Cluster, erasers: dict[str, Callable[[Collection[Document]], object]]) -> None:
     """Store one marker per eraser among 40 databases of 50 kB in us-east, erase them, and search the nodes' files."""
     collections = [cluster.create_named_database(f"user_{index}").entries for index in range(40)]
     markers = {name: os.urandom(32) for name in [*erasers, "retained"]}

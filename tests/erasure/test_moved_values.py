@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that deleted values leave the target region of an unfinished move. Needs `unshare` on PATH."""
 
 import contextlib
@@ -10,12 +9,11 @@ import time
 from collections.abc import Sequence
 
 import pytest
-from pymongo.database import Database
 
 from documents import count_files_with_marker
 from faults.deployment import Deployment
 from faults.disk_faults import RateLimitedLink
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Database, poll_until, require_condition
 from scenarios.operations import create_deployment, require_success
 from scenarios.small_disks import SMALL_DISK_CONFIGURATION, limit_region_bandwidth, move_to_small_disks
 

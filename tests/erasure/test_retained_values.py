@@ -1,13 +1,11 @@
-# mypy: disable-error-code="type-arg"
 """Checks that `compact` erases the values of deleted documents that a database's metadata has copied."""
 
 import secrets
 
 import pytest
-from pymongo.database import Database
 
 from documents import count_files_with_marker
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Database, poll_until, require_condition
 from outcomes import Failure, capture_status
 
 ERASURE_DEADLINE_S = 15

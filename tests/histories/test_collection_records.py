@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, operator, var-annotated"
+# mypy: disable-error-code="arg-type, operator"
 """Records large writes, collection commands and long cursors under faults, and replays the record on a model.
 
 Each client owns its collections, so every reply has one correct value, and several clients share each database. The
@@ -114,7 +114,7 @@ class Session:
 
     async def run_transaction(self, database: str, commands: list[Document], mode: str) -> tuple[str, list[Reply]]:
         number, port = next(self.numbers), random.choice(self.load.ports)
-        fields, replies = build_transaction_fields(self.session_id, number), []
+        fields, replies = build_transaction_fields(self.session_id, number), list[Any]()
         if mode == "serial":
             for command in commands:
                 command = command | build_transaction_fields(self.session_id, number, not replies)
@@ -143,7 +143,7 @@ class Session:
         return "unknown", []
 
     async def read_rows(self, database: str, command: Document, delay_s: float = 0) -> tuple[int, list[Any]]:
-        reply, rows = await self.send_command(database, command), []
+        reply, rows = await self.send_command(database, command), list[Any]()
         while get_code(reply) == 0:
             cursor = reply["cursor"]
             rows += map(summarize_row, cursor.get("firstBatch", cursor.get("nextBatch")))

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, list-item, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, index, list-item, union-attr"
 """Runs a mixed load under overlapping random faults, and checks its record. Needs `cc` and `unshare` on PATH.
 
 The random tests run only when named. They can also hit the bugs of the other cases, and the known issue of a retry that
@@ -24,7 +24,7 @@ from faults.disk_faults import list_stores
 from faults.fronts import Proxy, build_uri, connect_to_port, list_front_ports, read_root_password, start_second_front
 from faults.mixed_fault_load import is_transient
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PROGRAM_DIRECTORY, Cluster, poll_until, require_condition
+from harness import PROGRAM_DIRECTORY, Cluster, Document, poll_until, require_condition
 from scenarios.catalog_nodes import ADDED_REGIONS
 from scenarios.mixed_faults import (
     ALL_FAULTS,
@@ -128,7 +128,7 @@ def run_late_first_attempt(cluster: Cluster, has_later_write: bool, is_restored:
     ports, front_pid = start_second_front(cluster), cluster.get_node("us-east-front-0").pid
     admin_client, preferred_ports = connect_to_port(cluster, ports[1]), [ports[0]]
     admin_client.admin.command("createDatabase", "user_a", region="us-east")
-    client = MongoClient(
+    client = MongoClient[Document](
         [f"127.0.0.1:{port}" for port in ports],
         username="root",
         password=read_root_password(cluster),

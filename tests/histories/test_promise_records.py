@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks records of statement order, queries, limits, erasure and quorum overrides under random faults.
 
 Needs `cc`, `unshare` and MongoDB 7's `mongod` on PATH, and x86-64. The tests run only when named, and read the
@@ -17,17 +16,17 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from pymongo import MongoClient
-from pymongo.database import Database
 
 from bootstrap import declare_lost_nodes
 from faults.disk_faults import wait_until_ready
 from faults.mixed_fault_checker import Event
 from faults.mixed_fault_load import UNKNOWN_CODES
 from faults.promise_record_load import MAX_DATABASE_BYTES, run_load, summarize_reply
-from harness import Cluster, poll_until, require_condition
+from harness import Client, Cluster, Database, poll_until, require_condition
 from outcomes import Failure, capture_outcome
 from scenarios.catalog_nodes import ADDED_REGIONS
 from scenarios.machine_faults import MachineFaultInjector
@@ -180,7 +179,7 @@ class RecordChecker:
         def select_events(kind: str) -> list[Event]:
             return [event for event in self.events[kind] if event["database"] == final["database"]]
 
-        links, parents = select_events("link"), {}
+        links, parents = select_events("link"), dict[Any, Any]()
         for link in links:
             parents |= {later: earlier for earlier, later in itertools.pairwise(link["ids"])}
         loss_times: dict[float, float] = {}
@@ -210,7 +209,7 @@ class RecordChecker:
         self.record_check("REC-6", set(final["codes"]) in allowed and final["drop_code"] in (0, 26), final)
 
 
-def start_reference(cluster: Cluster) -> MongoClient:
+def start_reference(cluster: Cluster) -> Client:
     directory, port = cluster.temporary_directory / "mongod", cluster.base_port + MONGOD_PORT_OFFSET
     directory.mkdir()
     command = ["mongod", "--dbpath", str(directory), "--port", str(port), "--nounixsocket"]

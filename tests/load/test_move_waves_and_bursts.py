@@ -1,4 +1,4 @@
-# mypy: disable-error-code="no-untyped-call, type-arg"
+# mypy: disable-error-code="no-untyped-call"
 """Memory, move waves, recovery and bursts under load, on one machine. Needs 16 GB of memory.
 
 The load is `hearthdb bench`, and stress_proxy.py emulates the network interfaces. The rates suit 8 cores.
@@ -18,7 +18,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
-from pymongo.database import Database
 
 from faults.disk_faults import ManagedNode
 from faults.stress import (
@@ -29,7 +28,7 @@ from faults.stress import (
     read_metric,
     run_bystanders,
 )
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Database, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status
 
 pytestmark = pytest.mark.own_process

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, no-any-return, type-arg, var-annotated"
+# mypy: disable-error-code="arg-type, index, no-any-return"
 """Crashes, hangs and unbounded memory under load. Needs 12 GB of memory.
 
 A node above --memory-cap-mib (3,072; the stores' budget is 2,048) is killed, and its test fails. Each test has a
@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from pymongo.collection import Collection
@@ -28,7 +29,7 @@ from faults.stress import (
     run_bystanders,
     start_processes,
 )
-from harness import Cluster
+from harness import Cluster, Document
 from outcomes import capture_status, is_rejection
 
 pytestmark = pytest.mark.own_process
@@ -88,7 +89,7 @@ def test_versions_of_slow_transactions(small_cluster: Cluster, keeps_snapshots_o
     update_beside_snapshots(small_cluster, uses_cursors=False, keeps_snapshots_open=keeps_snapshots_open)
 
 
-def create_mixed_collection(cluster: Cluster) -> Collection:
+def create_mixed_collection(cluster: Cluster) -> Collection[Document]:
     """Return a collection of 820 MB: 100,000 notes of 38 bytes, each followed by four photos of 2 kB."""
     entries = cluster.create_named_database().entries
     for start in range(0, 500_000, 2500):
@@ -129,7 +130,7 @@ def test_blocks_of_sorted_cursors(small_cluster: Cluster, projection: dict[str, 
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.parametrize("stages", [[], [{"$project": {"kind": 1, "day": 1}}]], ids=["trigger", "control"])
-def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict]) -> None:
+def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict[Any, Any]]) -> None:
     """A store stays under the cap during one aggregation that sorts 27 MB.
 
     Control: the same with a projection of all fields before the sort, which may be rejected with 146.
@@ -194,7 +195,7 @@ def test_long_database_names_in_sessions(small_cluster: Cluster, name_length: in
     Control: the same, with an invalid name of 100 bytes.
     """
     small_cluster.create_user("alice", "read", "user_a")
-    connection, codes = WireConnection(small_cluster, "alice"), Counter()
+    connection, codes = WireConnection(small_cluster, "alice"), Counter[Any]()
     while codes.total() < 30_000:
         command = {"find": "entries", **build_transaction_fields(create_session_id(), 1, is_first=True)}
         codes[connection.run_command("x" * name_length, command).get("code")] += 1
@@ -366,8 +367,8 @@ def test_timed_out_requests_in_send_queue(small_cluster: Cluster, max_time_ms: i
     Control: the same without maxTimeMS.
     """
 
-    def send_updates(connection: WireConnection) -> Counter:
-        codes: Counter = Counter()
+    def send_updates(connection: WireConnection) -> Counter[Any]:
+        codes: Counter[Any] = Counter()
         while time.monotonic() < deadline and not small_cluster.memory_cap.violations:
             try:
                 connection.socket.sendall(message)
@@ -422,7 +423,7 @@ def test_timed_out_requests_in_job_queue(small_cluster: Cluster, max_time_ms: in
     photos.insert_one({"body": bytes(2_000_000)})
     find = {"find": "notes", "filter": {"text": {"$regex": "(?i)" + r"[\x{0}-\x{10ffff}]" * 100}}}
     message = encode_command("local", {**find, "maxTimeMS": max_time_ms})
-    connections, codes = [WireConnection(small_cluster, "alice") for _ in range(100)], Counter()
+    connections, codes = [WireConnection(small_cluster, "alice") for _ in range(100)], Counter[Any]()
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         for connection in connections:

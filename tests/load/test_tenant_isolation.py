@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that one tenant's requests do not disturb the others. Run this group on an otherwise idle machine.
 
 Each test runs beside bystander.py, which has one database on each shard. It passes if there is no election, no
@@ -26,13 +25,13 @@ from typing import Any
 
 import bson
 import pytest
-from pymongo import MongoClient, UpdateOne
+from pymongo import UpdateOne
 from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
 from faults.elections import count_elections
 from faults.tcp_proxy import OP_MSG
-from harness import PROGRAM_DIRECTORY, PYTHON_ENVIRONMENT, Cluster, poll_until, require_condition
+from harness import PROGRAM_DIRECTORY, PYTHON_ENVIRONMENT, Client, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_status, is_rejection
 
 pytestmark = pytest.mark.own_process
@@ -103,17 +102,17 @@ def send_concurrently(send_request: Callable[[Any], object], arguments: Iterable
         return list(pool.map(lambda argument: capture_status(send_request, argument), arguments))
 
 
-def search_text(notes: Collection, pattern: str, **options: Any) -> None:
+def search_text(notes: Collection[Document], pattern: str, **options: Any) -> None:
     """Send one find as a plain command, which the driver does not retry after an outage."""
     notes.database.command("find", notes.name, filter={"text": {"$regex": pattern}}, **options)
 
 
-def run_transaction_once(client: MongoClient, run_statements: Callable[[ClientSession], object]) -> None:
+def run_transaction_once(client: Client, run_statements: Callable[[ClientSession], object]) -> None:
     with client.start_session() as session, session.start_transaction():
         run_statements(session)
 
 
-def insert_small_documents(collection: Collection, document_count: int) -> None:
+def insert_small_documents(collection: Collection[Document], document_count: int) -> None:
     for start in range(0, document_count, 10_000):
         collection.insert_many({"_id": index, "day": index * 7919 % 10007} for index in range(start, start + 10_000))
 

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="type-arg, union-attr"
+# mypy: disable-error-code="union-attr"
 """Checks moves onto a paused follower and over a slow link. Needs `unshare` on PATH."""
 
 import os
@@ -7,10 +7,9 @@ import signal
 import time
 
 import pytest
-from pymongo import MongoClient
 
 from faults.disk_faults import ManagedNode, RateLimitedLink, mount_small_disk, wait_until_ready
-from harness import REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, assert_promise, poll_until, require_condition
 from scenarios.lost_shards import list_stores, wait_until_settled
 from scenarios.operations import create_deployment
 
@@ -25,7 +24,7 @@ SMALL_MARGIN_ARGUMENTS = (
 FOLLOWER_FREE_BYTES = 44 << 20
 
 
-def create_source_databases(client: MongoClient, database_count: int, document_count: int) -> list[str]:
+def create_source_databases(client: Client, database_count: int, document_count: int) -> list[str]:
     names = [f"user_{index}" for index in range(database_count)]
     client.admin.command("createDatabases", names, region=SOURCE_REGION)
     for name in names:
@@ -33,12 +32,12 @@ def create_source_databases(client: MongoClient, database_count: int, document_c
     return names
 
 
-def start_moves(client: MongoClient, names: list[str]) -> None:
+def start_moves(client: Client, names: list[str]) -> None:
     for name in names:
         client.admin.command("moveDatabase", name, toRegion=TARGET_REGION, wait=False)
 
 
-def count_moved_databases(client: MongoClient, names: list[str]) -> int:
+def count_moved_databases(client: Client, names: list[str]) -> int:
     return sum(client.admin.command("describeDatabase", name)["region"] == TARGET_REGION for name in names)
 
 

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="operator, return-value, type-arg, union-attr"
+# mypy: disable-error-code="operator, return-value, union-attr"
 """Checks moves, stale routes, shared schemas and access control."""
 
 import os
@@ -13,12 +13,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from pymongo import MongoClient
 
 from bootstrap import start_cluster_init
 from documents import get_time
 from faults.network import ProxiedNetwork
-from harness import PASSWORD, Cluster, poll_until, require_condition, wait_until
+from harness import PASSWORD, Client, Cluster, poll_until, require_condition, wait_until
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
 from scenarios.catalog_nodes import SHORT_RTT
 from scenarios.journal_schema import apply_indexes, build_ttl_index, measure_status
@@ -48,7 +47,7 @@ def test_extended_ttl_on_idle_database(small_cluster: Cluster, is_idle: bool) ->
     assert document_count == 100, f"{document_count} of 100 documents remain; expireAfterSeconds={lifetime_s}"
 
 
-def create_moved_database(cluster: Cluster, has_stale_route: bool) -> MongoClient:
+def create_moved_database(cluster: Cluster, has_stale_route: bool) -> Client:
     """Move user_a from ap-south to eu-west through us-east's front. Return a client of eu-west's front."""
     cluster.create_named_database(region="ap-south").entries.insert_one({"_id": 0})
     client = cluster.connect_client("eu-west", retryWrites=False, retryReads=False)

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="arg-type"
 """Checks the files in which large moves reach the target's replicas, outside their logs.
 
 Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.

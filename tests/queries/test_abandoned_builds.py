@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that the build of a unique index rejects nothing after its command has ended."""
 
 import time
@@ -7,14 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymongo.collection import Collection
 
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_status
 
 # Exceeds the minute for which docs/reference/compatibility.md lets such a build reject duplicates.
 RETRY_DURATION_S = 66
 
 
-def create_large_collection(cluster: Cluster) -> Collection:
+def create_large_collection(cluster: Cluster) -> Collection[Document]:
     entries = cluster.create_named_database().entries
     entries.insert_many({"_id": index, "tags": list(range(40 * index, 40 * index + 40))} for index in range(60_000))
     return entries

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that an unfinished index build ends neither early nor late, and aborts no transaction without writes."""
 
 import time
@@ -7,20 +6,20 @@ import pytest
 from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import Failure, capture_status
 
 # Exceeds the minute after which a build counts as abandoned.
 LONG_READ_DURATION_S = 63
 
 
-def create_large_collection(cluster: Cluster) -> Collection:
+def create_large_collection(cluster: Cluster) -> Collection[Document]:
     entries = cluster.create_named_database().entries
     entries.insert_many({"_id": index, "tags": list(range(40 * index, 40 * index + 40))} for index in range(40_000))
     return entries
 
 
-def interrupt_unique_build(entries: Collection) -> None:
+def interrupt_unique_build(entries: Collection[Document]) -> None:
     status = capture_status(entries.create_index, "tags", unique=True, maxTimeMS=300)
     require_condition(isinstance(status, Failure) and status.code == 50, f"createIndexes times out, but {status=}")
     time.sleep(0.5)
@@ -29,7 +28,7 @@ def interrupt_unique_build(entries: Collection) -> None:
     )
 
 
-def repeat_reads(entries: Collection, session: ClientSession, duration_s: int) -> None:
+def repeat_reads(entries: Collection[Document], session: ClientSession, duration_s: int) -> None:
     for _ in range(duration_s):
         time.sleep(1)
         entries.find_one({"_id": 5}, session=session)

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="index, no-any-return, type-arg"
+# mypy: disable-error-code="index, no-any-return"
 """Checks TTL expiry while a store's wall clock is wrong, or replication stalls. Needs `cc` on PATH and x86-64."""
 
 import os
@@ -13,7 +13,7 @@ from pymongo.collection import Collection
 from documents import get_time
 from faults.disk_faults import describe_region, wait_until_ready
 from faults.machines import Machine, start_machines
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 
 DAY_S = 86_400
 YEAR_S = 365 * DAY_S
@@ -28,25 +28,25 @@ def start_stores(cluster: Cluster) -> dict[str, Machine]:
     return {store.name: store for store in stores}
 
 
-def find_leader(cluster: Cluster, collection: Collection) -> str:
+def find_leader(cluster: Cluster, collection: Collection[Document]) -> str:
     shard_id = cluster.client.admin.command("describeDatabase", collection.database.name)["shard"]
     return next(shard["leader"] for shard in describe_region(cluster)["shards"] if shard["id"] == shard_id)
 
 
-def create_sessions(cluster: Cluster, database_name: str, ttl_s: int) -> Collection:
+def create_sessions(cluster: Cluster, database_name: str, ttl_s: int) -> Collection[Document]:
     sessions = cluster.create_named_database(database_name).sessions
     sessions.create_index("used_at", expireAfterSeconds=ttl_s)
     return sessions
 
 
-def create_filled_collections(cluster: Cluster) -> list[Collection]:
+def create_filled_collections(cluster: Cluster) -> list[Collection[Document]]:
     collections = [create_sessions(cluster, f"user_{index}", 30 * DAY_S) for index in range(12)]
     for sessions in collections:
         sessions.insert_many({"_id": index, "used_at": get_time()} for index in range(DOCUMENT_COUNT))
     return collections
 
 
-def count_during_clock_step(store: Machine, collections: list[Collection]) -> list[int]:
+def count_during_clock_step(store: Machine, collections: list[Collection[Document]]) -> list[int]:
     """Read while `store` is a year ahead for 2 s, and return the document counts afterwards."""
     store.set_wall_clock_offset(YEAR_S)
     deadline = time.monotonic() + 2

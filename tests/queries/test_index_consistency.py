@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that indexes and statistics agree with documents under load and faults."""
 
 import random
@@ -11,10 +10,9 @@ from typing import Any
 
 import bson
 import pytest
-from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Database, poll_until, require_condition
 from outcomes import capture_status
 
 ACCOUNT_COUNT = 12_000

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, no-any-return, type-arg"
+# mypy: disable-error-code="arg-type, index, no-any-return"
 """Checks the results of queries, updates and TTL changes. Expected query results were recorded from MongoDB 7.0.34.
 
 The slow test restart_with_long_index_keys runs only when named, and needs --memory-cap-mib 9000 and 3 GB in TMPDIR.
@@ -9,10 +9,9 @@ from typing import Any
 
 import pytest
 from pymongo.collection import Collection
-from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, Document, require_condition
+from harness import Cluster, Database, Document, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 
 # Within max_database_bytes, but two copies of these keys exceed 1 GiB.
@@ -269,7 +268,7 @@ def test_bystander_after_collation(small_cluster: Cluster, character: str) -> No
     assert status == "ok", f"the sort gave {status} after {time.monotonic() - start_time:.2f} s"
 
 
-def list_ids(collection: Collection, query: Document, **options: Any) -> list[Any]:
+def list_ids(collection: Collection[Document], query: Document, **options: Any) -> list[Any]:
     return [document["_id"] for document in collection.find(query, **options)]
 
 

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the results of requests and of input files. MongoDB 7.0 is the reference where it has the feature."""
 
 import threading
@@ -18,7 +17,7 @@ from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
 from documents import SMALL_DATABASE_LIMIT, fill_to_size_limit, get_time
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 
 # MongoDB deletes expired documents every 60 s.
@@ -80,7 +79,7 @@ def measure_transactions(cluster: Cluster, run_statements: Callable[[int, Client
     return time.monotonic() - start_time
 
 
-def insert_ranked_documents(collection: Collection) -> None:
+def insert_ranked_documents(collection: Collection[Document]) -> None:
     """Insert 12,000 documents of 10 kB whose field `rank` is a permutation."""
     for start in range(0, 12_000, 1000):
         indexes = range(start, start + 1000)

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="no-any-return, type-arg"
+# mypy: disable-error-code="no-any-return"
 """Checks the outcomes of recovery procedures. A cluster that rejects to continue with an error passes."""
 
 import contextlib
@@ -14,11 +14,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
-from pymongo import MongoClient
 from pymongo.collection import Collection
 
 from documents import count_files_with_marker
-from harness import PASSWORD, Cluster, poll_until, require_condition
+from harness import PASSWORD, Client, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_server_error
 from scenarios.catalog_nodes import SHORT_RTT
 
@@ -85,13 +84,13 @@ def override_catalog_quorum(cluster: Cluster) -> str | Failure:
     return override_quorum(cluster, "ap-south-catalog-0", ["us-east-catalog-0", "eu-west-catalog-0"])
 
 
-def create_private_databases(alice: MongoClient) -> None:
+def create_private_databases(alice: Client) -> None:
     for index in range(8):
         alice.admin.command("createDatabase", f"alice_{index}", region="us-east")
         alice[f"alice_{index}"].journal.insert_one({"owner": "alice"})
 
 
-def assert_new_databases(bob: MongoClient) -> None:
+def assert_new_databases(bob: Client) -> None:
     """Create eight databases as `bob`, and check that each is empty, until the cluster rejects a request."""
     exposed_count, outcome = 0, None
     for index in range(8):
@@ -105,7 +104,7 @@ def assert_new_databases(bob: MongoClient) -> None:
     assert not exposed_count, f"bob read alice's document in {exposed_count} of 8 new databases"
 
 
-def read_ids(collection: Collection) -> list[str] | Failure:
+def read_ids(collection: Collection[Document]) -> list[str] | Failure:
     return capture_outcome(lambda: sorted(collection.distinct("_id", maxTimeMS=2000)))
 
 

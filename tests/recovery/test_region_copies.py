@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the separation of two copies of a region, and the restart of a sole voter.
 
 The upgrade tests need a build of 6d89d5c in HEARTHDB_6D89D5C.
@@ -13,11 +12,10 @@ from collections import Counter
 from collections.abc import Sequence
 
 import pytest
-from pymongo import MongoClient
 
 from faults.deployment import Deployment
 from faults.disk_faults import ManagedNode
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, poll_until, require_condition
 from scenarios.operations import create_databases, create_deployment, read_ids
 from scenarios.small_disks import mount_volumes_in_turn, start_without_volumes
 
@@ -25,7 +23,7 @@ SINGLE_STORE = ("--stores", "1")
 DATABASE_NAMES = [f"user_{index}" for index in range(6)]
 
 
-def list_unreadable_databases(client: MongoClient, timeout_s: float = 20) -> dict[str, object]:
+def list_unreadable_databases(client: Client, timeout_s: float = 20) -> dict[str, object]:
     """Return the result of each database that does not return its document within `timeout_s`."""
     poll_until(lambda: all(read_ids(client[name].entries) == [name] for name in DATABASE_NAMES), timeout_s)
     results = {name: read_ids(client[name].entries, 1) for name in DATABASE_NAMES}

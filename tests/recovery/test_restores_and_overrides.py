@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, func-returns-value, index, operator, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, func-returns-value, index, operator, union-attr, var-annotated"
 """Checks retries across restores and drops, recovery from lost commits, and the audit log.
 
 The tests `two_databases_*` need `node` on PATH and the package mongodb 7.10 in NODE_PATH.
@@ -35,7 +35,7 @@ from faults.fronts import list_front_ports
 from faults.network import ProxiedNetwork
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Proxy
 from faults.wire_client import Connection, create_session_id, get_code
-from harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, PROGRAM_DIRECTORY, Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
 from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names
 from scenarios.overrides import SLOW_FILTER, find_leader
@@ -75,7 +75,7 @@ def build_reply_dropper(command_name: str) -> Callable[[dict[str, Any]], str]:
     return lambda command: next(actions, FORWARD) if command_name in command else FORWARD
 
 
-def connect_to_uri(cluster: Cluster, uri: str) -> MongoClient:
+def connect_to_uri(cluster: Cluster, uri: str) -> Client:
     return cluster.cleanup.enter_context(MongoClient(uri, socketTimeoutMS=45_000, serverMonitoringMode="poll"))
 
 

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="var-annotated"
 """Checks a directory that is created again, and the disk reserve on a shared disk. Needs `unshare` on PATH."""
 
 import json
@@ -11,7 +10,7 @@ import pytest
 from pymongo import MongoClient
 
 from faults.disk_faults import mount_small_disk
-from harness import PASSWORD, Cluster, poll_until, require_condition
+from harness import PASSWORD, Cluster, Document, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.lost_shards import (
     FOUR_STORES,
@@ -137,7 +136,7 @@ def test_start_on_shared_disk(small_cluster: Cluster, free_mib: int) -> None:
         return launcher
 
     launcher = start_launcher()
-    with MongoClient(json.loads(state_path.read_text())["regions"][REGION]["uri"]) as client:
+    with MongoClient[Document](json.loads(state_path.read_text())["regions"][REGION]["uri"]) as client:
         client.admin.command("createDatabase", "user_a", region=REGION)
         for _ in range(70):
             client.user_a.entries.insert_one({"body": os.urandom(1 << 20)})

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, no-any-return, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, no-any-return, union-attr"
 """Checks of log segments that expire, of TTLs that a dump or a clock overrides, and of slow links.
 
 Needs `cc`, `unshare`, `mongodump` and `mongorestore` on PATH, x86-64, and TMPDIR on a tmpfs.
@@ -86,7 +86,7 @@ def cycle_power_at_sync(machine: Machine, timeout_s: float) -> bool:
 @pytest.mark.own_process
 def test_repeated_power_loss_without_quorum(small_cluster: Cluster) -> None:
     """A store that repeatedly loses power while it has no quorum keeps its log, and no acknowledged write is lost."""
-    stores, counts = start_machines(small_cluster, ["store"]), Counter()
+    stores, counts = start_machines(small_cluster, ["store"]), Counter[Any]()
     require_condition(wait_until_ready(stores), "the stores are ready")
     load, deadline = InsertLoad(small_cluster), time.monotonic() + DURATION_S
     while time.monotonic() < deadline and wait_until_ready(stores, 45):
@@ -111,7 +111,7 @@ def test_repeated_power_loss_without_quorum(small_cluster: Cluster) -> None:
 @pytest.mark.own_process
 def test_sole_voter_loses_power_at_rotation(small_cluster: Cluster) -> None:
     """A sole voter starts with all acknowledged writes after a power loss at any sync of a log rotation."""
-    stores, counts = start_machines(small_cluster, ["store"]), Counter()
+    stores, counts = start_machines(small_cluster, ["store"]), Counter[Any]()
     require_condition(wait_until_ready(stores), "the store is ready")
     load, deadline = InsertLoad(small_cluster), time.monotonic() + DURATION_S
     while time.monotonic() < deadline and (GENERATOR.random() < 0.3 or wait_until_ready(stores, 30)):
@@ -170,7 +170,7 @@ def count_detached_segments(store: ManagedNode) -> int:
 @pytest.mark.own_process
 def test_power_loss_with_detached_segments(small_cluster: Cluster) -> None:
     """The senders of a slow replica copy keep their logs after a power loss, and close detached segments after it."""
-    stores, counts = start_machines(small_cluster, ["store"]), Counter()
+    stores, counts = start_machines(small_cluster, ["store"]), Counter[Any]()
     require_condition(wait_until_ready(stores), "the stores are ready")
     load, deadline = InsertLoad(small_cluster, (10, 1000)), time.monotonic() + DURATION_S
     for collection in load.collections:
@@ -204,7 +204,7 @@ def test_power_loss_with_detached_segments(small_cluster: Cluster) -> None:
 @pytest.mark.own_process
 def test_log_rewrite_with_disk_errors(small_cluster: Cluster) -> None:
     """A lack of space or descriptors during rotations and rewrites, followed by crashes, loses no write."""
-    stores, counts = list_stores(small_cluster, has_fault_shim=True), Counter()
+    stores, counts = list_stores(small_cluster, has_fault_shim=True), Counter[Any]()
     for store in stores:
         store.kill()
         store.start()

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks paused nodes that are replaced at new addresses, and writes that a front answers for a missing database.
 
 The tests with a host name need `unshare` on PATH.
@@ -17,7 +16,7 @@ from pymongo import MongoClient
 from faults.deployment import Deployment
 from faults.disk_faults import UNSHARE_COMMAND
 from faults.fronts import start_second_front
-from harness import PASSWORD, Cluster, poll_until, require_condition
+from harness import PASSWORD, Client, Cluster, Document, poll_until, require_condition
 from outcomes import capture_status
 from scenarios.administration import assign_new_addresses, create_databases
 from scenarios.operations import create_deployment
@@ -33,7 +32,7 @@ def replace_node(deployment: Deployment, name: str, signal_number: int) -> None:
     deployment.start_node(name)
 
 
-def assert_inserts(deployment: Deployment, client: MongoClient, store: str, names: list[str]) -> None:
+def assert_inserts(deployment: Deployment, client: Client, store: str, names: list[str]) -> None:
     """Insert into each database in `names`, once the replacement of `store` leads its shards."""
     require_condition(deployment.wait_until_ready(store, 60), "the replacement is ready")
     # The replacement gets its leaders back within this time.
@@ -141,7 +140,7 @@ def test_late_delete_on_missing_database(small_cluster: Cluster, has_database: b
     if has_database:
         small_cluster.create_named_database()
     preferred_ports = ports[:1]
-    client = MongoClient(
+    client = MongoClient[Document](
         [f"127.0.0.1:{port}" for port in ports],
         username="importer",
         password=PASSWORD,

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="misc, no-any-return, type-arg, union-attr"
+# mypy: disable-error-code="misc, no-any-return, union-attr"
 """Checks commits, moves and leadership beside link measurements, slow disks and the outage of one store."""
 
 import contextlib
@@ -18,7 +18,7 @@ from pymongo.collection import Collection
 
 from faults.disk_faults import ManagedNode, RateLimitedLink, describe_region, list_stores, wait_until_ready
 from faults.network import PROXY_PORT_OFFSET
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import capture_status
 from scenarios.journal_schema import measure_status
 
@@ -110,7 +110,7 @@ def get_leaders(cluster: Cluster) -> dict[str, str]:
     return {shard["id"]: shard.get("leader") for shard in describe_region(cluster)["shards"]}
 
 
-def create_collections(cluster: Cluster, count: int) -> list[Collection]:
+def create_collections(cluster: Cluster, count: int) -> list[Collection[Document]]:
     names = [f"user_{index}" for index in range(count)]
     cluster.client.admin.command("createDatabases", names, region=REGIONS[0])
     for name in names:
@@ -118,11 +118,11 @@ def create_collections(cluster: Cluster, count: int) -> list[Collection]:
     return [cluster.client[name].entries for name in names]
 
 
-def build_inserts(collections: list[Collection], body_bytes: int) -> list[Callable[[], object]]:
+def build_inserts(collections: list[Collection[Document]], body_bytes: int) -> list[Callable[[], object]]:
     return [lambda entries=entries: entries.insert_one({"body": os.urandom(body_bytes)}) for entries in collections]
 
 
-def fill_collection(entries: Collection, size_mb: int) -> None:
+def fill_collection(entries: Collection[Document], size_mb: int) -> None:
     for _ in range(size_mb):
         entries.insert_many([{"body": os.urandom(10_000)} for _ in range(100)])
 
@@ -176,10 +176,10 @@ def limit_links_of_last_store(
     return arguments
 
 
-def build_transactions(cluster: Cluster, collections: list[Collection]) -> list[Callable[[], object]]:
+def build_transactions(cluster: Cluster, collections: list[Collection[Document]]) -> list[Callable[[], object]]:
     """Return transactions of 100 ms that have no conflict and are not retried."""
 
-    def run_transaction(entries: Collection) -> None:
+    def run_transaction(entries: Collection[Document]) -> None:
         with cluster.client.start_session() as session, session.start_transaction():
             entries.find_one({"_id": 0}, session=session)
             time.sleep(0.1)

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks transactions beside cut-off, stalled and dead stores. Needs `cc` and `unshare` on PATH."""
 
 import asyncio
@@ -6,6 +5,7 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Sequence
+from typing import Any
 
 import pytest
 
@@ -48,7 +48,7 @@ def count_outcomes(cluster: Cluster, names: Sequence[str], timeout_s: float) -> 
 
 
 def list_readable_names(cluster: Cluster) -> list[str]:
-    async def read_databases() -> list[dict]:
+    async def read_databases() -> list[dict[Any, Any]]:
         port, password = list_front_ports(cluster)[0], read_root_password(cluster)
         reads = (DriverConnection(port, "root", password).run_command(name, {"find": "none"}, 4) for name in NAMES)
         return await asyncio.gather(*reads)

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks restarts on old or corrupt disks, stopping fronts, and retries under contention. Needs `cc` on PATH."""
 
 import errno
@@ -18,7 +17,7 @@ from pymongo.collection import Collection
 
 from faults.deployment import Deployment
 from faults.disk_faults import ManagedNode, list_stores, wait_until_ready
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, Document, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.journals import create_journals, list_log_frames
 from scenarios.operations import create_databases, create_deployment, read_ids, replace_initial_stores
@@ -26,7 +25,7 @@ from scenarios.operations import create_databases, create_deployment, read_ids, 
 DOCUMENT_COUNT = 21
 
 
-def create_sole_voter(cluster: Cluster) -> tuple[ManagedNode, list[ManagedNode], list[Collection]]:
+def create_sole_voter(cluster: Cluster) -> tuple[ManagedNode, list[ManagedNode], list[Collection[Document]]]:
     """Return the survivor of a quorum override, the two stopped stores, and four collections with one document."""
     *peers, survivor = stores = list_stores(cluster, has_fault_shim=True)
     journals = create_journals(cluster, 4)
@@ -40,7 +39,7 @@ def create_sole_voter(cluster: Cluster) -> tuple[ManagedNode, list[ManagedNode],
     return survivor, peers, journals
 
 
-def rebuild_peers(cluster: Cluster, peers: list[ManagedNode], journals: list[Collection]) -> None:
+def rebuild_peers(cluster: Cluster, peers: list[ManagedNode], journals: list[Collection[Document]]) -> None:
     """Start `peers` on empty disks. Once they vote, fill each of `journals` to DOCUMENT_COUNT."""
     for peer in peers:
         shutil.rmtree(peer.data_directory)
@@ -52,7 +51,7 @@ def rebuild_peers(cluster: Cluster, peers: list[ManagedNode], journals: list[Col
 
 
 def evaluate_start_before_peers(
-    store: ManagedNode, peers: list[ManagedNode], journals: list[Collection]
+    store: ManagedNode, peers: list[ManagedNode], journals: list[Collection[Document]]
 ) -> tuple[bool, str]:
     """Stop `peers`, as in a power failure, and start them a few seconds after `store`."""
 
@@ -267,9 +266,7 @@ def test_front_stop_beside_slow_writer(small_cluster: Cluster, statement_count: 
     create_databases(deployment.create_client(), ["user_a"])
     entries = deployment.create_client(timeoutMS=5000).user_a.entries
     uri = deployment.get_uri().replace(f",127.0.0.1:{deployment.ports[other_front]}", "")
-    slow_client: pymongo.MongoClient = small_cluster.cleanup.enter_context(
-        pymongo.MongoClient(uri, serverSelectionTimeoutMS=1000)
-    )
+    slow_client: Client = small_cluster.cleanup.enter_context(pymongo.MongoClient(uri, serverSelectionTimeoutMS=1000))
     deadline = time.monotonic() + 10
 
     def insert_documents(_: int) -> Counter[bool]:

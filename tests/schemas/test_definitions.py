@@ -1,4 +1,4 @@
-# mypy: disable-error-code="no-any-return, type-arg"
+# mypy: disable-error-code="no-any-return"
 """Checks schema definitions across versions and restores.
 
 The tests named `previous_*` need the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -11,13 +11,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from pymongo import MongoClient
 from pymongo.collection import Collection
 
 from documents import get_time
 from dumps import restore_dump, write_dump
 from faults.deployment import Deployment, start_deployment
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, Document, poll_until, require_condition
 from outcomes import capture_status, is_rejection
 
 HOUR_S = 3600
@@ -29,7 +28,7 @@ CASE_INSENSITIVE = {"locale": "en", "strength": 2}
 EMAIL_INDEX = {"key": {"email": 1}, "name": "email_1"}
 
 
-def apply_schema(client: MongoClient, **collections: dict[str, Any]) -> int:
+def apply_schema(client: Client, **collections: dict[str, Any]) -> int:
     return client.admin.command("applySchema", "app", collections=collections)["version"]
 
 
@@ -37,12 +36,12 @@ def declare_ttl(seconds: int) -> dict[str, Any]:
     return {"indexes": [{"key": {"at": 1}, "name": "at_1", "expireAfterSeconds": seconds}]}
 
 
-def insert_events(events: Collection, age_s: float = 2 * HOUR_S) -> None:
+def insert_events(events: Collection[Document], age_s: float = 2 * HOUR_S) -> None:
     events.insert_many([{"at": get_time(-age_s)} for _ in range(EVENT_COUNT)])
     require_condition(events.count_documents({}) == EVENT_COUNT, "the live database keeps the events")
 
 
-def wait_for_adoption(client: MongoClient, version: int) -> tuple[bool, str]:
+def wait_for_adoption(client: Client, version: int) -> tuple[bool, str]:
     def describe_database() -> dict[str, Any]:
         client.user_a.list_collection_names()
         return client.admin.command("describeDatabase", "user_a")

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that a database gets all documents back from its own dump, if a declared index has an outdated collation.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -10,7 +9,7 @@ from typing import Any
 import pytest
 from pymongo.collection import Collection
 
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from scenarios.dumped_collations import (
     CASE_INSENSITIVE,
     DOCUMENT_COUNT,
@@ -83,7 +82,7 @@ def test_dump_with_violated_collation_control(small_cluster: Cluster) -> None:
     restore_with_violated_collation(small_cluster, small_cluster.binary, {"collation": CASE_INSENSITIVE})
 
 
-def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection:
+def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection[Document]:
     """Fail to adopt a version that replaces a TTL of an hour by one of a day with `index_options`."""
     apply_schema(cluster, entries=[DRAFT_TTL])
     database = cluster.create_named_database(schema="journal")

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="call-overload, type-arg"
+# mypy: disable-error-code="call-overload"
 """Checks collections and databases that are dropped and created again. Needs `mongodump` and `mongorestore` on PATH."""
 
 import os
@@ -12,14 +12,14 @@ from pymongo.collection import Collection
 
 from documents import get_time
 from dumps import restore_dump, write_dump
-from harness import Cluster, assert_promise, require_condition
+from harness import Cluster, Document, assert_promise, require_condition
 from outcomes import capture_status
 from scenarios.dumped_collations import CASE_INSENSITIVE
 
 HOUR_S = 3600
 
 
-def create_entries(cluster: Cluster, collation: dict[str, Any] | None, /, **index_options: Any) -> Collection:
+def create_entries(cluster: Cluster, collation: dict[str, Any] | None, /, **index_options: Any) -> Collection[Document]:
     """Create a collection with `collation`, then declare a TTL of an hour for its documents with state="draft"."""
     cluster.client.admin.command("applySchema", "app", collections={})
     database = cluster.create_named_database(schema="app")

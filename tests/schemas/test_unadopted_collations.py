@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks drops and restores in databases whose declared indexes lack the collation of the schema's newest version.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -11,7 +10,7 @@ import pytest
 from pymongo.collection import Collection
 
 from faults.deployment import Deployment
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import capture_status
 from scenarios.dumped_collations import (
     CASE_INSENSITIVE,
@@ -112,7 +111,7 @@ def test_collated_dump_beside_schema_error(small_cluster: Cluster, migration: Mi
 
 def upgrade_collated_databases(
     cluster: Cluster, index: dict[str, Any], is_stale: bool
-) -> tuple[Deployment, Collection, Collection]:
+) -> tuple[Deployment, Collection[Document], Collection[Document]]:
     """Upgrade two collated collections with `index`. The first has documents, and was dropped before if `is_stale`."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"])
     cluster.client = deployment.create_client()

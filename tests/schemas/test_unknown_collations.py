@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, type-arg"
+# mypy: disable-error-code="arg-type"
 """Checks the collations and longer TTLs of declared indexes after an upgrade or a restore.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -14,7 +14,7 @@ from pymongo.collection import Collection
 from documents import get_time
 from dumps import restore_dump, write_dump
 from faults.deployment import Deployment
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Document, poll_until, require_condition
 from outcomes import capture_status
 from scenarios.dumped_collations import CASE_INSENSITIVE
 from scenarios.failed_adoptions import DAY_S, UNIQUE_INDEX, upgrade_deployment
@@ -83,7 +83,7 @@ def test_drop_in_restored_database_with_failed_adoption(small_cluster: Cluster, 
 
 def create_longer_ttl(
     cluster: Cluster, collation: dict[str, Any] | None, indexes: list[dict[str, Any]], is_dropped: bool
-) -> tuple[Deployment, Collection]:
+) -> tuple[Deployment, Collection[Document]]:
     """Under 6d89d5c, declare `indexes`, and insert 100 documents that only a TTL of a day from collMod keeps."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"])
     cluster.client = deployment.create_client()
@@ -97,7 +97,7 @@ def create_longer_ttl(
     return deployment, entries
 
 
-def assert_corrected_database(cluster: Cluster, entries: Collection) -> None:
+def assert_corrected_database(cluster: Cluster, entries: Collection[Document]) -> None:
     def has_adopted() -> bool:
         entries.find_one()
         return not cluster.client.admin.command("describeDatabase", entries.database.name).get("schemaError")

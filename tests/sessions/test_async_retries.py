@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks that asynchronous PyMongo's retries succeed, and that its equal writes are told apart during an election."""
 
 import asyncio
@@ -6,13 +5,14 @@ import itertools
 import signal
 import time
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 from pymongo import AsyncMongoClient
 
 from faults.fronts import build_uri, find_leader, list_front_ports, signal_nodes
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from scenarios.equal_writes import assert_counts, increment_count, send_equal_writes
 
 ELECTION_COUNT = 4
@@ -62,11 +62,11 @@ async def run_elections(cluster: Cluster) -> None:
     ports, counts = list_front_ports(cluster), []
     next_ports = itertools.cycle(ports)
 
-    def select_front(servers: list) -> list:
+    def select_front(servers: list[Any]) -> list[Any]:
         port = next(next_ports)
         return [server for server in servers if server.address[1] == port] or servers
 
-    async with AsyncMongoClient(build_uri(cluster, *ports), server_selector=select_front) as client:
+    async with AsyncMongoClient[Document](build_uri(cluster, *ports), server_selector=select_front) as client:
 
         async def run_session(entry_id: int) -> tuple[int, int]:
             await asyncio.sleep(entry_id % 20 * 0.05)

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="call-overload, type-arg, var-annotated"
+# mypy: disable-error-code="call-overload"
 """Checks writes of asynchronous PyMongo in new sessions and on stale routes, and late or repeated commands."""
 
 import asyncio
@@ -7,6 +7,7 @@ import shutil
 import signal
 import threading
 import time
+from typing import Any
 
 import pytest
 from pymongo import AsyncMongoClient
@@ -14,7 +15,7 @@ from pymongo.errors import NotPrimaryError
 
 from faults.disk_faults import ManagedNode, wait_until_ready
 from faults.fronts import Proxy, build_uri, connect_to_port, find_leader, list_front_ports, signal_nodes
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import capture_outcome, capture_status
 from scenarios.equal_writes import assert_counts, send_equal_writes
 
@@ -26,7 +27,7 @@ REQUEST_DELAY_S = 12
 async def run_busy_client(cluster: Cluster, has_earlier_read: bool) -> None:
     """Other tasks occupy the client's connections, so that both writes wait for one."""
     cluster.create_named_database()
-    async with AsyncMongoClient(cluster.get_uri(), maxPoolSize=4) as client:
+    async with AsyncMongoClient[Document](cluster.get_uri(), maxPoolSize=4) as client:
         entries, counts = client.user_a.entries, []
         for entry_id in range(SESSION_COUNT):
             async with client.start_session() as session:
@@ -58,14 +59,14 @@ async def run_equal_writes(cluster: Cluster, has_stale_route: bool) -> None:
             cluster.client[name].entries.find_one()
     time.sleep(12)
 
-    def select_front(servers: list) -> list:
+    def select_front(servers: list[Any]) -> list[Any]:
         port = next(next_ports)
         return [server for server in servers if server.address[1] == port] or servers
 
     counts = []
     for name in names:
         async with (
-            AsyncMongoClient(build_uri(cluster, *ports), server_selector=select_front) as client,
+            AsyncMongoClient[Document](build_uri(cluster, *ports), server_selector=select_front) as client,
             client.start_session() as session,
         ):
             while len(client.nodes) < len(ports):
@@ -91,7 +92,7 @@ async def run_write_after_move(cluster: Cluster, has_stale_route: bool) -> None:
     """The database moves from eu-west to the client's region. Then the followers of its former shard are killed."""
     cluster.create_named_database(region="eu-west")
     leader = find_leader(cluster, "user_a")
-    async with AsyncMongoClient(cluster.get_uri("us-east")) as client:
+    async with AsyncMongoClient[Document](cluster.get_uri("us-east")) as client:
         await client.user_a.entries.insert_one({})
         cluster.connect_client("ap-south").admin.command("moveDatabase", "user_a", toRegion="us-east")
         if not has_stale_route:

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="var-annotated"
 """Checks retried deletions."""
 
 import os
@@ -9,7 +8,7 @@ import pytest
 from pymongo import MongoClient
 
 from faults.tcp_proxy import FORWARD, Command, Proxy
-from harness import PASSWORD, REGIONS, Cluster, require_condition
+from harness import PASSWORD, REGIONS, Cluster, Document, require_condition
 from scenarios.driver_programs import build_uri, start_second_front
 
 RESUMED_FRONT_WAIT_S = 3
@@ -45,7 +44,7 @@ def test_deletion_retry_on_missing_database(small_cluster: Cluster, has_database
         return proxy.port
 
     uri = build_uri(small_cluster, [start_front_proxy(index) for index in range(2)])
-    with MongoClient(uri, username="importer", password=PASSWORD, socketTimeoutMS=1000) as client:
+    with MongoClient[Document](uri, username="importer", password=PASSWORD, socketTimeoutMS=1000) as client:
         settings = client.user_a.settings
         for _ in range(20):
             settings.find_one()

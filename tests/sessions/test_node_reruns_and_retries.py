@@ -1,4 +1,3 @@
-# mypy: disable-error-code="var-annotated"
 """Checks the reruns of Mongoose transactions and the retries of Node.js writes. Needs `node` and `mongoose`."""
 
 import asyncio
@@ -15,7 +14,7 @@ from pymongo import AsyncMongoClient
 
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, REGIONS, Cluster, require_condition
+from harness import PASSWORD, REGIONS, Cluster, Document, require_condition
 from outcomes import capture_status
 from scenarios.driver_programs import build_uri, run_node_scenario, start_proxy, start_second_front
 
@@ -113,7 +112,7 @@ def test_equal_async_writes(small_cluster: Cluster, shares_session: bool) -> Non
     entries.insert_one({"_id": 0, "value": 0})
 
     async def count_acknowledgements() -> int:
-        async with AsyncMongoClient(small_cluster.get_uri()) as client, client.start_session() as session:
+        async with AsyncMongoClient[Document](small_cluster.get_uri()) as client, client.start_session() as session:
             await client.admin.command("ping")
             writes = [
                 client.user_a.entries.update_one(

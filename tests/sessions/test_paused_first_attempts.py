@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks equal writes and retries of asynchronous PyMongo while the first attempt's front is paused or stopped."""
 
 import asyncio
@@ -15,7 +14,7 @@ from pymongo import AsyncMongoClient
 from pymongo.errors import PyMongoError
 
 from faults.fronts import Proxy, build_uri, list_front_ports, signal_nodes, start_second_front
-from harness import Cluster
+from harness import Cluster, Document
 from scenarios.equal_writes import assert_counts, send_equal_writes
 
 SESSION_COUNT = 20
@@ -24,10 +23,10 @@ SESSION_COUNT = 20
 @contextlib.asynccontextmanager
 async def connect_client(
     cluster: Cluster, ports: list[int], next_ports: Iterator[int], **options: Any
-) -> AsyncIterator[AsyncMongoClient]:
+) -> AsyncIterator[AsyncMongoClient[Document]]:
     """Each request goes to the next of `next_ports`."""
 
-    def select_front(servers: list) -> list:
+    def select_front(servers: list[Any]) -> list[Any]:
         port = next(next_ports)
         return [server for server in servers if server.address[1] == port] or servers
 

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks retries and delayed requests. The tests that run retries.js need `node` and `mongoose`."""
 
 import asyncio
@@ -10,7 +9,7 @@ from typing import Any
 
 import pytest
 from bson import Int64
-from pymongo import AsyncMongoClient, MongoClient
+from pymongo import AsyncMongoClient
 from pymongo.uri_parser import parse_uri
 
 from documents import get_time
@@ -18,7 +17,7 @@ from faults.deployment import start_deployment
 from faults.network import ProxiedNetwork
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, REGIONS, Cluster, assert_promise, poll_until, require_condition
+from harness import PASSWORD, REGIONS, Client, Cluster, Document, assert_promise, poll_until, require_condition
 from outcomes import capture_status
 from scenarios.driver_programs import build_uri, run_node_scenario, start_proxy, start_second_front
 from scenarios.overrides import SLOW_FILTER, find_leader
@@ -209,7 +208,7 @@ def test_equal_writes_with_idle_timeout(small_cluster: Cluster, max_idle_time_ms
 
     async def count_acknowledgements() -> int:
         async with (
-            AsyncMongoClient(small_cluster.get_uri(), maxIdleTimeMS=max_idle_time_ms) as client,
+            AsyncMongoClient[Document](small_cluster.get_uri(), maxIdleTimeMS=max_idle_time_ms) as client,
             client.start_session() as session,
         ):
             await client.admin.command("ping")
@@ -251,7 +250,7 @@ def build_ttl_index(seconds: int) -> dict[str, Any]:
     return {"key": {"at": 1}, "name": "at_1", "expireAfterSeconds": seconds}
 
 
-def apply_indexes(client: MongoClient, *indexes: dict[str, Any]) -> None:
+def apply_indexes(client: Client, *indexes: dict[str, Any]) -> None:
     client.admin.command("applySchema", "app", collections={"events": {"indexes": indexes}})
 
 

@@ -1,11 +1,10 @@
-# mypy: disable-error-code="var-annotated"
 """Checks the retry of an applied write whose new connection cannot log in."""
 
 import pytest
 from pymongo import MongoClient
 
 from faults.tcp_proxy import DROP_REPLY, FORWARD
-from harness import PASSWORD, Cluster, assert_promise, require_condition
+from harness import PASSWORD, Cluster, Document, assert_promise, require_condition
 from outcomes import Failure, capture_status
 from scenarios.driver_programs import start_proxy
 
@@ -38,7 +37,7 @@ def test_write_retry_after_password_change(small_cluster: Cluster, changes_passw
         select_action=lambda command: next(actions, FORWARD) if "insert" in command else FORWARD,
         before_close=lambda: changes_password and admin.command("updateUser", "app", pwd="new-password"),
     )
-    with MongoClient("127.0.0.1", port, username="app", password=PASSWORD) as client:
+    with MongoClient[Document]("127.0.0.1", port, username="app", password=PASSWORD) as client:
         status = capture_status(client.user_a.entries.insert_one, {})
     require_condition(entries.count_documents({}) == 1, f"the write is applied once, but {status=}")
     code = status.code if isinstance(status, Failure) else 0

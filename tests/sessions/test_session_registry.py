@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, union-attr"
 """Checks what the session registry costs correct programs, and what it misses.
 
 Some tests need `node`.
@@ -20,14 +20,14 @@ from pymongo.errors import PyMongoError
 from faults.disk_faults import list_stores
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, PROGRAM_DIRECTORY, REGIONS, Cluster, assert_promise, require_condition
+from harness import PASSWORD, PROGRAM_DIRECTORY, REGIONS, Cluster, Document, assert_promise, require_condition
 from outcomes import capture_status
 from scenarios.driver_programs import build_uri, run_node_script, start_load_balancer, start_proxy, start_second_front
 from scenarios.overrides import SLOW_FILTER
 from scenarios.session_eviction import STORE_WARMUP_S
 
 
-async def commit_insert(client: AsyncMongoClient, timeout_s: float) -> str:
+async def commit_insert(client: AsyncMongoClient[Document], timeout_s: float) -> str:
     try:
         with pymongo.timeout(timeout_s):
             async with client.start_session() as session:
@@ -49,7 +49,7 @@ def test_transactions_beside_isolated_region(small_cluster: Cluster, is_isolated
     time.sleep(STORE_WARMUP_S)
 
     async def run_transactions() -> list[str]:
-        async with AsyncMongoClient(small_cluster.get_uri()) as client:
+        async with AsyncMongoClient[Document](small_cluster.get_uri()) as client:
             await asyncio.gather(*(client.user_a.entries.find_one() for _ in range(10)))
             require_condition(await commit_insert(client, 5) == "ok", "a transaction commits")
             if is_isolated:
@@ -76,7 +76,7 @@ def test_retry_after_rolling_restart(small_cluster: Cluster, store_count: int) -
     port = start_proxy(small_cluster, [small_cluster.base_port], select_action=select_action)
 
     async def insert_entries() -> str:
-        async with AsyncMongoClient(build_uri(small_cluster, [port])) as client:
+        async with AsyncMongoClient[Document](build_uri(small_cluster, [port])) as client:
             await client.user_a.entries.insert_one({})
             for index in range(store_count):
                 small_cluster.run_cli("cluster", "restart", f"us-east-store-{index}")

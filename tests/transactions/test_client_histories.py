@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, attr-defined, index, type-arg, var-annotated"
+# mypy: disable-error-code="arg-type, attr-defined, index"
 """Checks what clients see of concurrent statements, retries, revocations and late commands.
 
 The Node.js tests need `node` on PATH, and the package mongodb 7.10 in a directory that NODE_PATH names.
@@ -12,10 +12,11 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from bson import Int64
-from pymongo import AsyncMongoClient, MongoClient
+from pymongo import AsyncMongoClient
 
 from faults.fronts import (
     Proxy,
@@ -28,11 +29,11 @@ from faults.fronts import (
     start_second_front,
 )
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, require_condition
+from harness import PASSWORD, PROGRAM_DIRECTORY, Client, Cluster, Document, require_condition
 from outcomes import Failure, capture_outcome, capture_status
 
 
-def run_node_transactions(cluster: Cluster, uri: str, mode: str, pool_size: int) -> Counter:
+def run_node_transactions(cluster: Cluster, uri: str, mode: str, pool_size: int) -> Counter[Any]:
     """Return how often each pair of an outcome and a count of stored documents occurred."""
     items = cluster.create_named_database().items
     items.insert_one({})
@@ -59,7 +60,7 @@ def test_parallel_inserts_through_load_balancer_control(small_cluster: Cluster) 
     assert_load_balancer(small_cluster, start_second_front(small_cluster)[:1])
 
 
-def run_node_load(cluster: Cluster, ports: Sequence[int], start_count: int, *arguments: object) -> dict:
+def run_node_load(cluster: Cluster, ports: Sequence[int], start_count: int, *arguments: object) -> dict[Any, Any]:
     """Run history_stragglers.js `start_count` times for 5 s, and return the sums of its counts."""
     cluster.create_named_database()
     command = ["node", PROGRAM_DIRECTORY / "history_stragglers.js", build_uri(cluster, *ports), 5, *arguments]
@@ -118,14 +119,14 @@ def test_parallel_first_statements_control(small_cluster: Cluster) -> None:
 
 
 def assert_caught_transient_error(cluster: Cluster, ports: Sequence[int]) -> None:
-    items, counts = cluster.create_named_database().items, Counter()
+    items, counts = cluster.create_named_database().items, Counter[Any]()
 
     async def run_transaction(index: int) -> None:
-        async with AsyncMongoClient(build_uri(cluster, *ports)) as client, client.start_session() as session:
+        async with AsyncMongoClient[Document](build_uri(cluster, *ports)) as client, client.start_session() as session:
             await client.admin.command("ping")
             await asyncio.sleep(0.05)
 
-            async def insert_items(session: object) -> list:
+            async def insert_items(session: object) -> list[Any]:
                 inserts = [client.user_a.items.insert_one({"index": index}, session=session) for _ in range(3)]
                 return await asyncio.gather(*inserts, return_exceptions=True)
 
@@ -267,7 +268,7 @@ def test_commit_after_role_removal(small_cluster: Cluster, should_lose_commit: b
     assert row_count == 0, f"commits 20 s after the removal: {statuses}; stored documents: 0 before, {row_count} after"
 
 
-def move_behind_front(cluster: Cluster, should_refresh_route: bool) -> MongoClient:
+def move_behind_front(cluster: Cluster, should_refresh_route: bool) -> Client:
     """Move user_a from ap-south to eu-west through the front of us-east. Return a client of the front of eu-west."""
     cluster.create_named_database(region="ap-south")
     client = cluster.connect_client("eu-west", retryReads=False)
@@ -364,7 +365,7 @@ def test_read_after_drop_on_paused_leader(small_cluster: Cluster, should_pause: 
         signal_nodes(small_cluster, leaders, signal.SIGCONT)
         return get_code(await first.receive_reply()), get_code(await second.receive_reply())
 
-    counts = Counter()
+    counts = Counter[Any]()
     for index in range(25):
         counts[asyncio.run(run_trial(f"user_{index}"))] += 1
         time.sleep(1)

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Commits, expiry and the version limit beside long statements. See docs/internals/testing.md."""
 
 import re
@@ -10,10 +9,9 @@ from typing import Any
 
 import pytest
 from pymongo.cursor import Cursor
-from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, require_condition
+from harness import Cluster, Database, Document, require_condition
 from outcomes import Failure, capture_status
 
 SMALL_POOL = ("--set", "runtime.query_threads=2")
@@ -34,7 +32,7 @@ def create_slow_database(cluster: Cluster, name: str = "user_a") -> Database:
     return database
 
 
-def start_function(cluster: Cluster, function: Callable[..., Any], *arguments: Any, **options: Any) -> Future:
+def start_function(cluster: Cluster, function: Callable[..., Any], *arguments: Any, **options: Any) -> Future[Any]:
     executor = ThreadPoolExecutor(1)
     cluster.cleanup.callback(executor.shutdown, wait=False)
     return executor.submit(capture_status, function, *arguments, **options)
@@ -42,7 +40,7 @@ def start_function(cluster: Cluster, function: Callable[..., Any], *arguments: A
 
 def start_statement(
     cluster: Cluster, database: Database, command: dict[str, Any], timeout_ms: int = STATEMENT_TIMEOUT_MS
-) -> Future:
+) -> Future[Any]:
     return start_function(cluster, database.command, dict(command), maxTimeMS=timeout_ms)
 
 
@@ -92,7 +90,7 @@ def read_version_mib(cluster: Cluster) -> int:
     return int(total_bytes) >> 20
 
 
-def open_versioned_cursors(database: Database, cursor_count: int) -> list[Cursor]:
+def open_versioned_cursors(database: Database, cursor_count: int) -> list[Cursor[Document]]:
     """Return cursors that each retain a different version of one document of 500 kB."""
     cursors = []
     for index in range(cursor_count):

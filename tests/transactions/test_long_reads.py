@@ -1,15 +1,14 @@
-# mypy: disable-error-code="type-arg"
 """Checks the commits, transactions and TTL of a database beside long reads of another client."""
 
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 import pytest
-from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, require_condition
+from harness import Cluster, Database, require_condition
 from outcomes import capture_status, is_rejection
 from scenarios.long_reads import SLOW_FILTER
 
@@ -22,7 +21,7 @@ def create_report_database(cluster: Cluster, **options: str) -> Database:
     return database
 
 
-def start_long_reads(cluster: Cluster, read_count: int, timeout_s: int) -> list[Future]:
+def start_long_reads(cluster: Cluster, read_count: int, timeout_s: int) -> list[Future[Any]]:
     """Start queries of a user with only the `read` role. Each runs until `timeout_s`."""
     database = cluster.create_user("reporter", "read", "user_a").user_a
     executor = cluster.cleanup.enter_context(ThreadPoolExecutor(2))

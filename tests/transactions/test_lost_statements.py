@@ -1,9 +1,9 @@
-# mypy: disable-error-code="type-arg"
 """Checks a transaction of which one statement is lost with its connection before a front has read it."""
 
 import contextlib
 import queue
 import socket
+from typing import Any
 
 import pytest
 from pymongo.client_session import ClientSession
@@ -19,7 +19,9 @@ class RequestDroppingProxy(Proxy):
 
     marker: bytes | None = None
 
-    def write_requests(self, _: socket.socket, front: socket.socket, chunks: queue.SimpleQueue, __: list) -> None:
+    def write_requests(
+        self, _: socket.socket, front: socket.socket, chunks: queue.SimpleQueue[Any], __: list[Any]
+    ) -> None:
         with contextlib.suppress(OSError):
             while chunk := chunks.get()[1]:
                 if self.marker and self.marker in chunk:

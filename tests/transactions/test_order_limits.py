@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, func-returns-value, var-annotated"
+# mypy: disable-error-code="arg-type, func-returns-value"
 """Checks a transaction's time and atomicity beside unacknowledged writes, full request memory and a full registry."""
 
 import asyncio
@@ -8,7 +8,7 @@ import time
 import pytest
 from pymongo import AsyncMongoClient, MongoClient
 
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import capture_status, is_rejection
 from scenarios.driver_programs import build_uri, run_node_script, start_proxy, start_second_front
 from scenarios.session_eviction import EVICTING_SESSION_COUNT, LONG_TRANSACTIONS, STORE_WARMUP_S, run_other_sessions
@@ -56,8 +56,8 @@ def test_rejected_statement_after_eviction(small_cluster: Cluster, reuses_sessio
     # Each statement opens a connection, and the load balancer alternates. The first connection is the monitor's.
     port = start_proxy(small_cluster, [first_port, second_port])
     options = {"maxIdleTimeMS": 100, "heartbeatFrequencyMS": 600_000}
-    client = small_cluster.cleanup.enter_context(MongoClient(build_uri(small_cluster, [port]), **options))
-    idle_client = small_cluster.cleanup.enter_context(MongoClient(build_uri(small_cluster, [second_port])))
+    client = small_cluster.cleanup.enter_context(MongoClient[Document](build_uri(small_cluster, [port]), **options))
+    idle_client = small_cluster.cleanup.enter_context(MongoClient[Document](build_uri(small_cluster, [second_port])))
     time.sleep(STORE_WARMUP_S)
     with client.start_session() as session, idle_client.start_session() as idle_session:
         session.start_transaction()
@@ -95,8 +95,8 @@ def test_transactions_beside_remote_uploads(small_cluster: Cluster, writer_count
 
     async def run_clients() -> None:
         client, uploader = (
-            AsyncMongoClient(small_cluster.get_uri()),
-            AsyncMongoClient(small_cluster.get_uri(), maxPoolSize=300),
+            AsyncMongoClient[Document](small_cluster.get_uri()),
+            AsyncMongoClient[Document](small_cluster.get_uri(), maxPoolSize=300),
         )
         deadline, update = time.monotonic() + 15, {"$set": {"padding": bytes(1_500_000)}}
 

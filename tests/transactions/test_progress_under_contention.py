@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, type-arg"
+# mypy: disable-error-code="arg-type, index"
 """Checks progress under contention, the use of query threads, and the outcomes of retries. Two tests need Node.js."""
 
 import contextlib
@@ -23,7 +23,7 @@ from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
 from documents import SMALL_DATABASE_LIMIT
-from harness import PASSWORD, Cluster, require_condition
+from harness import PASSWORD, Cluster, Document, require_condition
 from outcomes import capture_status
 
 THINK_TIME_S = 0.01
@@ -52,13 +52,13 @@ def repeat_concurrently(functions: Sequence[Callable[[], object]]) -> Iterator[N
             future.result()
 
 
-def create_counters(cluster: Cluster, document_count: int, database_name: str = "user_a") -> Collection:
+def create_counters(cluster: Cluster, document_count: int, database_name: str = "user_a") -> Collection[Document]:
     counters = cluster.create_named_database(database_name).counters
     counters.insert_many({"_id": number, "count": 0} for number in range(document_count))
     return counters
 
 
-def run_read_modify_write(counters: Collection, document_id: int) -> None:
+def run_read_modify_write(counters: Collection[Document], document_id: int) -> None:
     def increment_count(session: ClientSession) -> None:
         count = counters.find_one({"_id": document_id}, session=session)["count"]
         time.sleep(THINK_TIME_S)

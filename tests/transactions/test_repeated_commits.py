@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks the reply to a repeated commit of a transaction without changes."""
 
 from typing import Any
@@ -7,7 +6,7 @@ import pytest
 from bson import Int64
 from pymongo import MongoClient
 
-from harness import Cluster, assert_promise, poll_until, require_condition
+from harness import Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_status
 from scenarios.lost_regions import FIRST_REGION
 from scenarios.operations import create_deployment
@@ -42,7 +41,7 @@ def test_repeated_commit_without_changes(small_cluster: Cluster, statement: dict
     deployment = create_deployment(small_cluster, front_count=2)
     credentials = {"username": "root", "password": (deployment.directory / "root.password").read_text().strip()}
     options: dict[str, Any] = {"host": "127.0.0.1", **credentials}
-    clients: list[MongoClient] = [
+    clients: list[Client] = [
         MongoClient(port=deployment.ports[name], **options) for name in deployment.list_nodes("front")
     ]
     first_client, second_client = (small_cluster.cleanup.enter_context(client) for client in clients)

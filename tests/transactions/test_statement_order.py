@@ -1,4 +1,4 @@
-# mypy: disable-error-code="func-returns-value, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="func-returns-value, union-attr"
 """Checks a transaction's concurrent statements and the refresh of its registry record, and their costs."""
 
 import asyncio
@@ -15,7 +15,7 @@ import pytest
 from pymongo import AsyncMongoClient, MongoClient
 
 from faults.wire_client import Connection, build_transaction_fields, create_session_id, get_code
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import capture_status
 from scenarios.driver_programs import build_uri, start_second_front
 from scenarios.session_eviction import (
@@ -178,7 +178,7 @@ def test_transactions_beside_stalled_upload(small_cluster: Cluster, withheld_byt
             front_writer.write(data)
         reply_task.cancel(), front_writer.close(), writer.close()
 
-    async def measure_transaction_s(client: AsyncMongoClient) -> float:
+    async def measure_transaction_s(client: AsyncMongoClient[Document]) -> float:
         start_time = time.monotonic()
         async with client.start_session() as session, await session.start_transaction():
             for _ in range(3):
@@ -188,8 +188,8 @@ def test_transactions_beside_stalled_upload(small_cluster: Cluster, withheld_byt
     async def run_clients() -> None:
         nonlocal is_armed
         proxy = await asyncio.start_server(forward_connection, "127.0.0.1", small_cluster.base_port + 900)
-        uploader = AsyncMongoClient(build_uri(small_cluster, [small_cluster.base_port + 900]))
-        client = AsyncMongoClient(small_cluster.get_uri())
+        uploader = AsyncMongoClient[Document](build_uri(small_cluster, [small_cluster.base_port + 900]))
+        client = AsyncMongoClient[Document](small_cluster.get_uri())
         for _ in range(10):
             await uploader.user_b.items.insert_one({"padding": bytes(1_000_000)})
         await measure_transaction_s(client)
@@ -240,7 +240,7 @@ def test_idle_load_of_abandoned_transactions(small_cluster: Cluster, is_ended: b
 def run_eviction(cluster: Cluster, session_count: int, reuses_sessions: bool, is_evicted: bool) -> None:
     items = cluster.create_named_database().items
     cluster.create_named_database("user_b")
-    client = cluster.cleanup.enter_context(MongoClient(build_uri(cluster, start_second_front(cluster)[1:])))
+    client = cluster.cleanup.enter_context(MongoClient[Document](build_uri(cluster, start_second_front(cluster)[1:])))
     front = cluster.processes[-1]
     time.sleep(STORE_WARMUP_S)
     with client.start_session() as session:

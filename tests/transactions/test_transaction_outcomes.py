@@ -1,4 +1,4 @@
-# mypy: disable-error-code="arg-type, index, misc, no-any-return, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="arg-type, index, misc, no-any-return, union-attr"
 """Checks outcomes of the transaction core: sessions, atomicity, cursors, repair, TTL expiry and interruption.
 
 The tests `concurrent_statements_*` and `retry_beside_*` need `node` on PATH, and NODE_PATH set to a `node_modules`
@@ -17,6 +17,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pymongo import MongoClient, monitoring
@@ -24,7 +25,7 @@ from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
 
 from documents import get_time
-from harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, poll_until, require_condition
+from harness import PASSWORD, PROGRAM_DIRECTORY, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 
 
@@ -58,7 +59,7 @@ def start_front(cluster: Cluster) -> tuple[subprocess.Popen[bytes], int]:
     require_condition(
         poll_until(lambda: is_listening(port), 10), f"the new front listens: {cluster.read_output(index)}"
     )
-    with MongoClient(replace_port(cluster.get_uri(), port)) as client:
+    with MongoClient[Document](replace_port(cluster.get_uri(), port)) as client:
         is_serving = poll_until(lambda: capture_status(client.list_database_names) == "ok", 20)
     require_condition(is_serving, "the new front serves")
     return process, port
@@ -179,7 +180,7 @@ def test_removed_ttl_in_idle_database(small_cluster: Cluster, is_used_after_chan
     Control: the same, with one read after applySchema.
     """
 
-    def apply_schema(indexes: list[dict]) -> None:
+    def apply_schema(indexes: list[dict[Any, Any]]) -> None:
         small_cluster.client.admin.command("applySchema", "journal", collections={"entries": {"indexes": indexes}})
 
     apply_schema([{"key": {"created_at": 1}, "name": "expiry", "expireAfterSeconds": 10}])
@@ -245,7 +246,7 @@ def test_repair_of_two_updates(small_cluster: Cluster, document_bytes: int) -> N
     """
     journals = small_cluster.create_named_database().journals
     journals.insert_one({"_id": 0, "body": bytes(document_bytes), "count": 0, "entries": []})
-    statuses = Counter()
+    statuses = Counter[Any]()
     for index in range(20):
         with small_cluster.client.start_session() as session:
             session.start_transaction()
@@ -267,7 +268,9 @@ def test_last_batch_at_reply_limit(small_cluster: Cluster, thread_count: int) ->
     photos = small_cluster.create_named_database().photos
     photos.insert_many({"_id": index, "body": bytes(10_000)} for index in range(1500))
     balancer = LoadBalancer(small_cluster, [small_cluster.base_port], delay_s=0.01)
-    client = small_cluster.cleanup.enter_context(MongoClient(replace_port(small_cluster.get_uri(), balancer.port)))
+    client = small_cluster.cleanup.enter_context(
+        MongoClient[Document](replace_port(small_cluster.get_uri(), balancer.port))
+    )
 
     def read_photos(_: int) -> object:
         outcome = capture_outcome(lambda: sum(1 for _ in client.user_a.photos.find()))
@@ -309,7 +312,7 @@ def test_commit_retry_of_recreated_user(small_cluster: Cluster, is_user_recreate
     listener, proxy = CommitListener(), LoadBalancer(small_cluster, [small_cluster.base_port])
     options = {"username": "app", "password": PASSWORD, "event_listeners": [listener], "socketTimeoutMS": 3000}
     client = small_cluster.cleanup.enter_context(
-        MongoClient(replace_port(small_cluster.get_uri(), proxy.port), **options)
+        MongoClient[Document](replace_port(small_cluster.get_uri(), proxy.port), **options)
     )
 
     def add_deposit(session: ClientSession) -> None:
@@ -359,7 +362,7 @@ SLOW_FILTER = {
 }
 
 
-def fill_for_scan_duration(collection: Collection, duration_s: float) -> None:
+def fill_for_scan_duration(collection: Collection[Document], duration_s: float) -> None:
     """Insert as many documents as SLOW_FILTER scans in `duration_s`."""
     collection.insert_many({"_id": index, "size": 20_000} for index in range(300))
     start_time = time.monotonic()
@@ -380,7 +383,7 @@ def test_commits_beside_slow_update(small_cluster: Cluster, has_conflict: bool) 
     database.tokens.create_index("time", expireAfterSeconds=0)
     fill_for_scan_duration(database.entries, 6)
     database.tokens.insert_many({"time": get_time(offset_s)} for offset_s in range(30))
-    durations_s, overdue_s = [], 0.0
+    durations_s, overdue_s = list[Any](), 0.0
 
     def insert_documents() -> None:
         while not update.done():
@@ -410,7 +413,7 @@ def test_updates_beside_slow_read(small_cluster: Cluster, document_bytes: int) -
 
     Control: the same with a document of 1.0 MB.
     """
-    database, durations_s = small_cluster.create_named_database(), []
+    database, durations_s = small_cluster.create_named_database(), list[Any]()
     fill_for_scan_duration(database.entries, 18)
     database.journals.insert_one({"_id": 0, "body": bytes(document_bytes), "count": 0})
     with ThreadPoolExecutor(1) as executor:
@@ -436,7 +439,7 @@ def test_restarted_write_of_lost_front(small_cluster: Cluster, duration_s: float
     entries = small_cluster.create_named_database().entries
     fill_for_scan_duration(entries, duration_s)
     front, port = start_front(small_cluster)
-    client = small_cluster.cleanup.enter_context(MongoClient(replace_port(small_cluster.get_uri(), port)))
+    client = small_cluster.cleanup.enter_context(MongoClient[Document](replace_port(small_cluster.get_uri(), port)))
     client.admin.command("ping")
     with ThreadPoolExecutor(1) as executor:
         executor.submit(capture_status, client.user_a.entries.update_many, SLOW_FILTER, {"$set": {"is_migrated": True}})
@@ -549,7 +552,7 @@ def test_caught_parse_error(small_cluster: Cluster, depth: int) -> None:
 
     Control: the same at depth 150.
     """
-    orders, document = small_cluster.create_named_database().orders, {}
+    orders, document = small_cluster.create_named_database().orders, dict[Any, Any]()
     for _ in range(depth):
         document = {"child": document}
     with small_cluster.client.start_session() as session:

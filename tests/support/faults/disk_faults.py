@@ -154,7 +154,7 @@ def list_stores(cluster: Cluster, has_fault_shim: bool = False) -> list[ManagedN
     return [ManagedNode(cluster, node.name, has_fault_shim) for node in cluster.list_nodes() if node.role == "store"]
 
 
-def wait_until_ready(nodes: list[ManagedNode], timeout_s: float = 60) -> bool:
+def wait_until_ready(nodes: Sequence[ManagedNode], timeout_s: float = 60) -> bool:
     return poll_until(lambda: all(node.is_ready() for node in nodes), timeout_s)
 
 

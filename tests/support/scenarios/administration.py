@@ -1,19 +1,17 @@
-# mypy: disable-error-code="type-arg"
 """Deployments whose nodes change their addresses."""
 
 from collections.abc import Sequence
 
 import pymongo
-from pymongo import MongoClient
 
 from bootstrap import EMPTY_NODE_REASON
 from faults.deployment import Deployment
-from harness import REGIONS, Cluster
+from harness import REGIONS, Client, Cluster
 from outcomes import Failure, capture_status
 from scenarios.operations import create_deployment
 
 
-def create_databases(client: MongoClient, count: int, body: bytes = b"", region: str = REGIONS[0]) -> list[str]:
+def create_databases(client: Client, count: int, body: bytes = b"", region: str = REGIONS[0]) -> list[str]:
     """Create `count` databases with one document each, and return their names."""
     names = [f"{region}_{index}" for index in range(count)]
     client.admin.command("createDatabases", names, region=region)
@@ -22,7 +20,7 @@ def create_databases(client: MongoClient, count: int, body: bytes = b"", region:
     return names
 
 
-def insert_document(client: MongoClient, name: str) -> str | Failure:
+def insert_document(client: Client, name: str) -> str | Failure:
     with pymongo.timeout(3):
         return capture_status(client[name].entries.insert_one, {})
 

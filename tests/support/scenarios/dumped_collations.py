@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Dumps and restores a collection with a collated index."""
 
 from typing import Any
@@ -7,7 +6,7 @@ from pymongo.collection import Collection
 
 from documents import get_time
 from dumps import restore_dump, write_dump
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from scenarios.two_regions import count_after_expiry
 
 DOCUMENT_COUNT = 100
@@ -19,7 +18,9 @@ def build_old_documents(state: str) -> list[dict[str, Any]]:
     return [{"state": state, "at": get_time(-7200)} for _ in range(DOCUMENT_COUNT)]
 
 
-def assert_dump_and_restore(cluster: Cluster, uri: str, source: Collection, target: Collection, *options: str) -> None:
+def assert_dump_and_restore(
+    cluster: Cluster, uri: str, source: Collection[Document], target: Collection[Document], *options: str
+) -> None:
     require_condition(count_after_expiry(source) == DOCUMENT_COUNT, "the source keeps its documents")
     path = write_dump(uri, cluster.temporary_directory, source.database.name)
     result = restore_dump(uri, path, target.database.name, "--drop", restore_options=options)

@@ -1,4 +1,4 @@
-# mypy: disable-error-code="index, type-arg"
+# mypy: disable-error-code="index"
 """Sends equal writes of asynchronous PyMongo, and counts their effects."""
 
 import asyncio
@@ -13,7 +13,9 @@ from harness import Document
 PROXY_PORT_OFFSET = 400
 
 
-async def send_equal_writes(entries: AsyncCollection, session: AsyncClientSession, entry_id: int) -> tuple[int, int]:
+async def send_equal_writes(
+    entries: AsyncCollection[Document], session: AsyncClientSession, entry_id: int
+) -> tuple[int, int]:
     """Send two increments at once, and return how many were acknowledged and how many are stored."""
     writes = [
         entries.update_one({"_id": entry_id}, {"$inc": {"count": 1}}, upsert=True, session=session) for _ in range(2)

@@ -1,14 +1,12 @@
-# mypy: disable-error-code="type-arg"
 """Databases that cannot adopt a schema version after an upgrade or a restore."""
 
 import os
 from typing import Any, Literal
 
 from pymongo.collection import Collection
-from pymongo.database import Database
 
 from faults.deployment import Deployment
-from harness import Cluster, require_condition
+from harness import Cluster, Database, Document, require_condition
 from scenarios.dumped_collations import CASE_INSENSITIVE
 from scenarios.operations import create_deployment
 from scenarios.two_regions import apply_schema
@@ -30,7 +28,7 @@ def create_failed_adoption(
     pending_index: dict[str, Any],
     migration: Migration,
     is_collated: bool = True,
-) -> tuple[str, Collection]:
+) -> tuple[str, Collection[Document]]:
     """Return the URI and a collection with `adopted_index`. Duplicate tags block the version with `pending_index`."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"]) if migration == "upgrade" else None
     if deployment:

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Databases with journals on stores with disk faults, and the frames of their logs."""
 
 import time
@@ -8,7 +7,7 @@ from pathlib import Path
 from pymongo.collection import Collection
 
 from faults.disk_faults import ManagedNode, list_stores, wait_until_ready
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 
 LEADER_BALANCING_WAIT_S = 6
 
@@ -20,7 +19,7 @@ def restart_stores(stores: Sequence[ManagedNode]) -> None:
         store.start()
 
 
-def create_journals(cluster: Cluster, count: int) -> list[Collection]:
+def create_journals(cluster: Cluster, count: int) -> list[Collection[Document]]:
     journals = [cluster.create_named_database(f"user_{index}").journal for index in range(count)]
     for journal in journals:
         journal.insert_one({"_id": "first"})

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """The operator's procedures on a deployment: rolling restarts, and the replacement of initial members."""
 
 import signal
@@ -7,11 +6,10 @@ from collections.abc import Sequence
 from typing import Any
 
 import pymongo
-from pymongo import MongoClient
 from pymongo.collection import Collection
 
 from faults.deployment import Deployment, start_deployment
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Client, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome
 
 FRONT = "us-east-front-0"
@@ -29,14 +27,14 @@ def require_success(deployment: Deployment, *arguments: object) -> None:
     require_condition(result.returncode == 0, f"{arguments[0]} succeeds, but it printed {result.stderr!r}")
 
 
-def create_databases(client: MongoClient, names: Sequence[str], region: str = REGIONS[0]) -> None:
+def create_databases(client: Client, names: Sequence[str], region: str = REGIONS[0]) -> None:
     """Create each database with one document, whose _id is the database's name."""
     for name in names:
         client.admin.command("createDatabase", name, region=region)
         client[name].entries.insert_one({"_id": name})
 
 
-def read_ids(collection: Collection, timeout_s: float = 3) -> list[Any] | str:
+def read_ids(collection: Collection[Document], timeout_s: float = 3) -> list[Any] | str:
     with pymongo.timeout(timeout_s):
         outcome = capture_outcome(collection.distinct, "_id")
     return f"error {outcome.code}" if isinstance(outcome, Failure) else outcome

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Deployments of two regions, and the schemas that restores into them use."""
 
 import time
@@ -7,7 +6,7 @@ from typing import Any
 from pymongo.collection import Collection
 
 from faults.deployment import Deployment
-from harness import REGIONS, Cluster
+from harness import REGIONS, Cluster, Document
 from scenarios.administration import create_databases
 from scenarios.operations import create_deployment, require_success
 
@@ -20,7 +19,7 @@ def apply_schema(cluster: Cluster, **indexes: list[dict[str, Any]]) -> None:
     cluster.client.admin.command("applySchema", "journal", collections=collections)
 
 
-def count_after_expiry(entries: Collection) -> int:
+def count_after_expiry(entries: Collection[Document]) -> int:
     entries.find_one()
     time.sleep(2)
     return entries.count_documents({})
