@@ -171,6 +171,8 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The differential test](testing/differential-test.md): comparing with MongoDB without running it.
 - [Fuzzing](testing/fuzzing.md): fuzz targets as ordinary tests.
 - [One test runner, and a parallel CI](testing/parallel-ci.md): tests wait for timeouts, so the disk and the ports were the limit.
+- [One test framework](testing/one-framework.md): converting 1,205 cases by script without weakening one.
+- [Review of the deleted tests](testing/deleted-tests.md): 236 tests, of which one had lost its coverage.
 - [A generator of expensive operations](testing/expensive-tenants.md): finding the inputs that stall other tenants.
 - [Review of the checks' allowances](testing/review-of-allowances.md): which exceptions in the checks hid bugs.
 - [Bugs that small transactions and short faults do not reach](testing/review.md): large values, long statements and long outages.

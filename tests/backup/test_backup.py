@@ -7,20 +7,9 @@ import bson
 import pytest
 from pymongo.errors import WriteError
 
-from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
+from harness import Cluster, Database, generate_name, run_cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, run_writers
-
-
-def read_contents(database: Database) -> Document:
-    """Returns the options, indexes and encoded documents of each collection."""
-    return {
-        collection["name"]: (
-            collection["options"],
-            database[collection["name"]].index_information(),
-            [bson.encode(document) for document in database[collection["name"]].find().sort("_id")],
-        )
-        for collection in database.list_collections()
-    }
+from scenarios.backups import read_contents
 
 
 def test_region_is_restored_into_an_empty_cluster(cluster: Cluster, tmp_path: Path) -> None:

@@ -14,10 +14,10 @@ from typing import Any
 
 import pytest
 
-from backup.test_restore import assert_round_trip
 from harness import BINARY_PATH, Cluster, generate_name
 from region_helpers import REGION, run_region
-from replication.test_node_identity import parse_address
+from scenarios.backups import assert_round_trip
+from scenarios.node_addresses import parse_address
 
 LINK_BYTES_PER_SECOND = 1_500_000
 

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from backup.test_backup import read_contents
 from control import expect_error
 from dumps import restore_dump, run_dump_tool, write_dump
 from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+from scenarios.backups import read_contents
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 
 DOCUMENT_COUNT = 100
 DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}

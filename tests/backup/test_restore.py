@@ -12,7 +12,6 @@ import bson
 import pytest
 from pymongo.errors import DuplicateKeyError, OperationFailure, PyMongoError
 
-from backup.test_backup import read_contents
 from harness import (
     BINARY_PATH,
     Cluster,
@@ -24,10 +23,10 @@ from harness import (
     run_hearthdb,
     wait_until,
 )
+from scenarios.backups import UNIQUE_TITLE, assert_round_trip, read_contents, restore_backup, write_backup
 
 MAX_DATABASE_BYTES = 40 << 20
 MAX_DOCUMENT_BYTES = 16 << 20
-UNIQUE_TITLE = {"key": {"title": 1}, "name": "by_title", "unique": True}
 
 
 @pytest.fixture(scope="module")
@@ -35,26 +34,6 @@ def cluster() -> Iterator[Cluster]:
     arguments = ["--rtt-ms", "10-10", "--set", f"limits.max_database_bytes={MAX_DATABASE_BYTES}"]
     with run_cluster(arguments=arguments) as running_cluster:
         yield running_cluster
-
-
-def write_backup(cluster: Cluster, directory: Path, *databases: Database) -> Path:
-    path = directory / generate_name("backup")
-    run_hearthdb("backup", *(database.name for database in databases), "--output", path, "--dir", cluster.directory)
-    return path
-
-
-def restore_backup(cluster: Cluster, path: Path, *arguments: object, check: bool = True) -> list[Document]:
-    """Returns the failures, followed by the summary."""
-    result = run_hearthdb("restore", "--input", path, *arguments, "--dir", cluster.directory, "--json", check=check)
-    assert check or result.returncode != 0, result.stdout
-    return [json.loads(line) for line in result.stdout.splitlines()]
-
-
-def assert_round_trip(cluster: Cluster, directory: Path, database: Database) -> None:
-    expected_contents, path = read_contents(database), write_backup(cluster, directory, database)
-    database.client.drop_database(database.name)
-    restore_backup(cluster, path, "--backup-regions")
-    assert read_contents(database) == expected_contents
 
 
 def get_home(database: Database) -> str:

@@ -9,8 +9,6 @@ from pathlib import Path
 import pytest
 from bson import Timestamp
 
-from backup.test_backup import read_contents
-from backup.test_restore import UNIQUE_TITLE, assert_round_trip, restore_backup, write_backup
 from control import expect_error
 from harness import (
     BINARY_PATH,
@@ -23,8 +21,8 @@ from harness import (
     run_hearthdb,
     wait_until,
 )
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
-from schemas.test_schemas import describe_after_use
+from scenarios.backups import UNIQUE_TITLE, assert_round_trip, read_contents, restore_backup, write_backup
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
 
 
 @pytest.fixture(scope="module")

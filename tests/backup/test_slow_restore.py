@@ -12,7 +12,7 @@ from typing import Any
 
 from harness import Cluster, run_cluster, run_hearthdb, wait_until
 from region_helpers import REGION, run_region
-from replication.test_node_identity import AddressSwitch, find_free_address, parse_address
+from scenarios.node_addresses import AddressSwitch, find_free_address, parse_address
 
 
 class StalledLink(AddressSwitch):

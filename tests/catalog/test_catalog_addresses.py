@@ -6,9 +6,9 @@ import subprocess
 
 from pymongo.errors import PyMongoError
 
-from cli.test_node_settings import get_config_path
 from harness import BINARY_PATH, run_cluster, wait_until
 from region_helpers import REGION, wait_until_ready
+from scenarios.node_addresses import get_config_path
 
 
 def test_running_front_finds_the_catalog_at_new_addresses() -> None:

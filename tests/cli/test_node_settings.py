@@ -11,14 +11,11 @@ import pytest
 from pymongo.errors import OperationFailure
 
 from control import expect_error
-from harness import BINARY_PATH, Cluster, Node, reserve_ports, run_cluster, run_hearthdb, wait_until
+from harness import BINARY_PATH, reserve_ports, run_cluster, run_hearthdb, wait_until
 from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
+from scenarios.node_addresses import get_config_path
 
 INVALID_USAGE, OPERATION_FAILED = 2, 96
-
-
-def get_config_path(cluster: Cluster, node: Node) -> Path:
-    return cluster.directory / "config" / f"{node.name}.toml"
 
 
 @pytest.mark.parametrize(

@@ -8,12 +8,11 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from disks.test_full_disk import mount_small_disk
-from disks.test_unequal_disks import SETTINGS
 from harness import BINARY_PATH, Cluster, Database, run_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
 from node_status import read_log
 from region_helpers import REGION, create_databases, run_region
+from scenarios.node_disks import SETTINGS, mount_small_disk
 
 OTHER_REGION = "eu-west"
 DOCUMENT_COUNT = 30

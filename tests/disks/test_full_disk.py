@@ -1,10 +1,7 @@
 """Disks that fill up while the stores run, so that their writes fail with ENOSPC."""
 
-import contextlib
 import errno
-import random
 import shutil
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,31 +10,14 @@ from pymongo.errors import OperationFailure
 
 from harness import Document, wait_until
 from region_helpers import REGION, run_region
+from scenarios.node_disks import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
 from store_outage import StoreOutage
-
-OUT_OF_DISK_SPACE = 14031
-UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
-
-
-@contextlib.contextmanager
-def mount_small_disk(tmp_path: Path, size_mib: int = 128) -> Iterator[Path]:
-    """A tmpfs in the mount namespace of a child process. A user namespace lets any user mount it."""
-    script = 'mount -t tmpfs -o size=$1m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
-    command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path), str(size_mib)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
-        if not (child.stdout and child.stdout.readline()):
-            pytest.skip("needs user namespaces, and a tmpfs with O_DIRECT (Linux 6.6)")
-        yield Path(f"/proc/{child.pid}/root{tmp_path}")
 
 
 @pytest.fixture
 def small_disk(tmp_path: Path) -> Iterator[Path]:
     with mount_small_disk(tmp_path) as path:
         yield path
-
-
-def generate_document(id: int) -> Document:
-    return {"_id": id, "data": random.Random(id).randbytes(100_000)}
 
 
 # Without a reserve, only ENOSPC itself tells a store that its disk is full.

@@ -12,6 +12,7 @@ from pymongo.errors import PyMongoError
 from harness import BINARY_PATH, Cluster, Database, Node, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
+from scenarios.lost_disks import restore_disk
 
 pytestmark = pytest.mark.real_disk
 
@@ -48,11 +49,6 @@ def copy_disk(cluster: Cluster, store: Node, copy_directory: Path) -> None:
     cluster.pause_node(store.name)
     shutil.copytree(store.data_dir, copy_directory)
     cluster.resume_node(store.name)
-
-
-def restore_disk(store: Node, copy_directory: Path) -> None:
-    shutil.rmtree(store.data_dir)
-    shutil.move(copy_directory, store.data_dir)
 
 
 def accept_disk(cluster: Cluster, store: Node) -> None:

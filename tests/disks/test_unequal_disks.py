@@ -11,20 +11,10 @@ import pymongo
 import pytest
 from pymongo.errors import OperationFailure
 
-from disks.test_full_disk import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
 from harness import Cluster, Database, wait_until
 from node_status import read_log
 from region_helpers import REGION, list_stores, run_region, wait_until_ready
-
-SETTINGS = [f"storage.min_free_disk_bytes={16 << 20}", f"raft_log.max_segment_bytes={1 << 20}"]
-
-
-def move_to_disk(cluster: Cluster, stores: list[str], disk: Path) -> None:
-    cluster.kill_nodes(*stores)
-    for store in map(cluster.get_node, stores):
-        Path(store.data_dir).symlink_to(shutil.move(store.data_dir, disk / store.name))
-    cluster.restart_nodes(*stores)
-    cluster.wait_for_replicas(REGION)
+from scenarios.node_disks import OUT_OF_DISK_SPACE, SETTINGS, generate_document, mount_small_disk, move_to_disk
 
 
 def count_leadership_events(log: str, shard: str, event: str) -> int:

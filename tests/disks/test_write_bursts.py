@@ -10,11 +10,10 @@ from pathlib import Path
 import pymongo
 from pymongo.errors import OperationFailure
 
-from disks.test_full_disk import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
-from disks.test_unequal_disks import move_to_disk
 from harness import Cluster, wait_until
 from node_status import read_log
 from region_helpers import list_stores, run_region, wait_until_ready
+from scenarios.node_disks import OUT_OF_DISK_SPACE, generate_document, mount_small_disk, move_to_disk
 
 MIN_FREE_DISK_BYTES = 32 << 20
 WRITER_COUNT = 4

@@ -11,13 +11,12 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import create_user, generate_session_id, send_command
-from disks.test_sole_voter_disks import restore_disk
 from harness import REPOSITORY_DIRECTORY, BrokenPromiseError, Cluster, Database, run_hearthdb, wait_until
 from journal_writers import write_entry
 from node_status import get_unreadiness, wait_until_serving
-from recovery.test_repeated_override import restart_with_lost_nodes
 from region_helpers import REGION, list_stores, run_region, wait_until_ready
-from sessions.test_session_identity import INCREMENT, generate_write_fields
+from scenarios.lost_disks import restart_with_lost_nodes, restore_disk
+from scenarios.session_commands import INCREMENT, generate_write_fields
 
 UNKNOWN_OUTCOME = 6
 

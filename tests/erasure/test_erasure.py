@@ -1,11 +1,8 @@
 """Dropped, moved, deleted, overwritten and expired documents leave every file of the stores."""
 
-import base64
 import contextlib
-import datetime
 import os
 import threading
-from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,48 +11,12 @@ from pymongo.errors import OperationFailure
 
 from harness import Cluster, Database, Node, run_cluster, wait_until
 from region_helpers import REGION, list_stores, run_region
+from scenarios.markers_on_disk import list_marked_files, store_marker, wait_for_checkpoints, wait_for_erasure
 
 pytestmark = pytest.mark.real_disk
 
 OTHER_REGION = "eu-west"
 SHORT_DEADLINE = "storage.erasure_deadline_seconds=8"
-
-
-def list_marked_files(nodes: Iterable[Node], marker: bytes) -> list[Path]:
-    """Lists the files again if one disappears, because its contents may have moved to a new file."""
-    paths = [Path(root, name) for node in nodes for root, _, names in os.walk(node.data_dir) for name in names]
-    try:
-        return [path for path in paths if marker in path.read_bytes()]
-    except FileNotFoundError:
-        return list_marked_files(nodes, marker)
-
-
-def store_marker(cluster: Cluster) -> tuple[Database, bytes]:
-    """Creates a database that holds a random marker, in a document and in an index key."""
-    database, marker = cluster.create_database(), base64.b64encode(os.urandom(18))
-    database.notes.create_index("text")
-    database.notes.insert_many({"padding": os.urandom(1000)} for _ in range(30))
-    # Compression could replace the start or the end of the text by a reference, so the search omits both.
-    text = f"{os.urandom(4).hex()}{marker.decode()}{os.urandom(4).hex()}"
-    now = datetime.datetime.now(datetime.UTC)
-    database.notes.insert_one({"_id": "secret", "text": text, "created_at": now})
-    return database, marker
-
-
-def wait_for_checkpoints(stores: list[Node], markers: Iterable[bytes]) -> None:
-    def is_in_segments(marker: bytes) -> bool:
-        return all(any(path.suffix == ".segment" for path in list_marked_files([store], marker)) for store in stores)
-
-    wait_until(lambda: all(map(is_in_segments, markers)), "every store has each marker in a segment", interval_s=0.3)
-
-
-def wait_for_erasure(stores: list[Node], markers: Mapping[str, bytes]) -> None:
-    def list_remaining_names() -> list[str]:
-        return [name for name, marker in markers.items() if list_marked_files(stores, marker)]
-
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not list_remaining_names(), "no file holds a marker", interval_s=0.3)
-    assert list_remaining_names() == []
 
 
 def write_until_stopped(database: Database, stop_event: threading.Event) -> None:

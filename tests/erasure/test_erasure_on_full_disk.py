@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from disks.test_full_disk import mount_small_disk
-from erasure.test_erasure import list_marked_files, store_marker, wait_for_checkpoints, wait_for_erasure
 from harness import BrokenPromiseError, wait_until
 from region_helpers import REGION, list_stores, run_region
+from scenarios.markers_on_disk import list_marked_files, store_marker, wait_for_checkpoints, wait_for_erasure
+from scenarios.node_disks import mount_small_disk
 
 DEADLINE_S = 15
 RESERVE_BYTES = 16 << 20

@@ -22,6 +22,7 @@ from harness import BINARY_PATH, Cluster, Database, open_cluster, reserve_ports,
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, add_store, list_stores, run_region, wait_for_members, wait_until_ready
+from scenarios.lost_disks import erase_disks, list_names
 
 # The catalog asks each region for its stores every 2 s.
 STORE_LIST_DELAY_S = 4
@@ -39,15 +40,6 @@ def replace_initial_members(cluster: Cluster, database: Database) -> tuple[list[
     cluster.kill_nodes(*initial_members, *members)
     erase_disks(cluster, initial_members)
     return initial_members, members
-
-
-def erase_disks(cluster: Cluster, names: Sequence[str]) -> None:
-    for name in names:
-        shutil.rmtree(cluster.get_node(name).data_dir)
-
-
-def list_names(cluster: Cluster, role: str, region: str | None = None) -> list[str]:
-    return [node.name for node in cluster.list_nodes(role, region)]
 
 
 def check_waiting_nodes(cluster: Cluster, names: Sequence[str]) -> None:

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from bootstrap import ALREADY_EXISTS, CREATION_MESSAGE, find_config_path, start_init
 from node_status import read_log
-from recovery.test_bootstrap import erase_disks, list_names
 from region_helpers import list_stores, run_region
+from scenarios.lost_disks import erase_disks, list_names
 
 
 def test_catalog_without_its_cached_topology_is_no_interrupted_bootstrap() -> None:

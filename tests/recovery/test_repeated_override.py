@@ -11,14 +11,10 @@ from harness import Cluster, run_hearthdb, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
+from scenarios.lost_disks import restart_with_lost_nodes
 
 # An override starts after 3 s of uptime.
 OVERRIDE_DURATION_S = 7
-
-
-def restart_with_lost_nodes(cluster: Cluster) -> None:
-    survivor, *other_stores = list_stores(cluster)
-    run_hearthdb("cluster", "restart", survivor, "--dir", cluster.directory, "--lost-nodes", ",".join(other_stores))
 
 
 def override_and_rebuild(cluster: Cluster) -> None:

@@ -14,7 +14,7 @@ import pytest
 
 from harness import BINARY_PATH, wait_until
 from region_helpers import REGION, run_region
-from replication.test_node_identity import AddressSwitch, find_free_address, get_config_path, is_ready, parse_address
+from scenarios.node_addresses import AddressSwitch, find_free_address, get_config_path, is_ready, parse_address
 
 
 class SlowLink(AddressSwitch):

@@ -10,7 +10,7 @@ from harness import BINARY_PATH, wait_until
 from journal_writers import check_entries, write_entry
 from node_status import get_unreadiness
 from region_helpers import REGION, create_databases, run_region
-from replication.test_node_identity import find_free_address, get_config_path
+from scenarios.node_addresses import find_free_address, get_config_path
 
 # Exceeds the time after which a recovered store gets its leaders back.
 LEADER_RETURN_DELAY_S = 6

@@ -8,7 +8,7 @@ import pytest
 from control import expect_error
 from dumps import restore_dump, write_dump
 from harness import Cluster, Database, generate_name, run_cluster
-from schemas.test_schema_ttl import HOUR_S, apply_indexes, build_entry, build_ttl_index
+from scenarios.schema_versions import HOUR_S, apply_indexes, build_entry, build_ttl_index
 
 TTL_INDEX = build_ttl_index(HOUR_S) | {"partialFilterExpression": {"state": "draft"}}
 

@@ -5,11 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from backup.test_restore import UNIQUE_TITLE, restore_backup, write_backup
 from dumps import restore_dump, write_dump
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
-from schemas.test_schemas import describe_after_use
+from scenarios.backups import UNIQUE_TITLE, restore_backup, write_backup
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
 
 IGNORE_CASE: Document = {"collation": {"locale": "en", "strength": 2}}
 

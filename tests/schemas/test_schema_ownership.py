@@ -7,8 +7,15 @@ from bson import Binary
 
 from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
-from schemas.test_schemas import describe_after_use
+from scenarios.schema_versions import (
+    HOUR_S,
+    YEAR_S,
+    apply_indexes,
+    build_entry,
+    build_ttl_index,
+    describe_after_use,
+    get_adopted_version,
+)
 
 ID_INDEX: Document = {"key": {"_id": 1}, "name": "_id_"}
 

@@ -2,39 +2,19 @@
 
 import time
 from collections.abc import Iterator
-from datetime import UTC, datetime, timedelta
 
 import pytest
 from pymongo import WriteConcern
 
 from control import expect_error
-from harness import Client, Cluster, Database, Document, generate_name, run_cluster, wait_until
-
-HOUR_S = 3600
-YEAR_S = 365 * 86_400
+from harness import Cluster, generate_name, run_cluster, wait_until
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
     with run_cluster(["us-east"]) as running_cluster:
         yield running_cluster
-
-
-def build_ttl_index(seconds: int) -> Document:
-    return {"key": {"created_at": 1}, "name": "retention", "expireAfterSeconds": seconds}
-
-
-def build_entry(age_s: float) -> Document:
-    return {"created_at": datetime.now(UTC) - timedelta(seconds=age_s)}
-
-
-def apply_indexes(client: Client, schema: str, *indexes: Document, **options: object) -> None:
-    client.admin.command("applySchema", schema, collections={"entries": {"indexes": list(indexes), **options}})
-
-
-def get_adopted_version(database: Database) -> int:
-    """Announces no schema version to the database."""
-    return int(database.client.admin.command("describeDatabase", database.name)["schemaVersion"])
 
 
 def test_idle_databases_follow_the_current_ttl(cluster: Cluster) -> None:

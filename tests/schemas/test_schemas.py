@@ -4,18 +4,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from control import PASSWORD, connect_regions, create_user, expect_error
 from counter_writers import run_counter_writers
-from harness import REGIONS, Client, Cluster, Database, Document, generate_name, wait_until
+from harness import REGIONS, Client, Cluster, Document, generate_name, wait_until
+from scenarios.schema_versions import describe_after_use
 
 
 def apply_schema(client: Client, name: str, max_score: int, index: Document) -> int:
     score = {"properties": {"score": {"bsonType": "int", "maximum": max_score}}}
     entries = {"validator": {"$jsonSchema": {"properties": {"mood": score}}}, "indexes": [index]}
     return int(client.admin.command("applySchema", name, collections={"entries": entries})["version"])
-
-
-def describe_after_use(database: Database) -> Document:
-    database.entries.find_one()
-    return database.client.admin.command("describeDatabase", database.name)
 
 
 def test_change_active_idle_and_moving_databases(cluster: Cluster) -> None:

@@ -9,7 +9,7 @@ from pymongo.errors import OperationFailure
 from control import expect_error, send_command
 from harness import BrokenPromiseError, Cluster, Database, Document, run_cluster, wait_until
 from region_helpers import REGION, add_store, run_region
-from sessions.test_session_identity import (
+from scenarios.session_commands import (
     FIRST,
     build_insert,
     commit_transaction,

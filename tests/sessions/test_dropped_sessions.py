@@ -6,7 +6,7 @@ from pymongo.errors import OperationFailure
 
 from control import PASSWORD, expect_error, send_command
 from harness import Cluster, Database, generate_name, wait_until
-from sessions.test_session_identity import INCREMENT, create_automatic_user, generate_write_fields
+from scenarios.session_commands import INCREMENT, create_automatic_user, generate_write_fields
 
 # Its registry has seen none of the first attempts.
 RETRY_REGION = "eu-west"

@@ -8,11 +8,13 @@ from bson import Int64
 
 from control import expect_error, send_command
 from harness import Cluster, Database
-from sessions.test_registry_loss import disconnect_client
-from sessions.test_session_identity import connect_named_driver
-from sessions.test_write_numbers import send_increments
-
-ASYNC_PYMONGO = "PyMongo|c|async"
+from scenarios.session_commands import (
+    ASYNC_PYMONGO,
+    connect_named_driver,
+    connect_single_front,
+    disconnect_client,
+    send_increments,
+)
 
 
 @pytest.mark.parametrize("numbers", [[1], [1, 2]])
@@ -45,13 +47,6 @@ def test_python_retry_succeeds_after_the_crash_of_a_front(private_cluster: Clust
     private_cluster.kill_nodes(*(node.name for node in private_cluster.list_nodes("front", "eu-west")))
     send_command(second, write)
     assert database.entries.distinct("count") == [1]
-
-
-def connect_single_front(cluster: Cluster, database: Database, region: str) -> Database:
-    """Returns `database` through a front of `region` that has cached its route."""
-    target = connect_named_driver(cluster, ASYNC_PYMONGO, region, front_index=0)[database.name]
-    target.entries.find_one()
-    return target
 
 
 @pytest.mark.parametrize("regions", [("us-east", "eu-west"), ("eu-west", "us-east"), ("ap-south", "eu-west")])

@@ -13,16 +13,17 @@ from pymongo.errors import OperationFailure
 from control import expect_error, generate_session_id, send_command
 from harness import Cluster, Database, generate_name, run_cluster
 from journal_writers import check_entries, write_entry
-from sessions.test_session_identity import (
+from scenarios.session_commands import (
     FIRST,
     INCREMENT,
     build_insert,
     commit_transaction,
+    connect_asynchronous_driver,
     connect_named_driver,
+    disconnect_client,
     generate_transaction_fields,
     generate_write_fields,
 )
-from sessions.test_write_numbers import connect_asynchronous_driver
 
 
 def list_store_names(cluster: Cluster) -> list[str]:
@@ -90,12 +91,6 @@ def test_retry_follows_a_write_from_before_a_restart(private_cluster: Cluster) -
     disconnect_client(first)
     send_command(second, write)
     assert database.entries.distinct("count") == [2]
-
-
-def disconnect_client(database: Database) -> None:
-    """Closes the pooled connections without `endSessions`, which would show that the last reply had arrived."""
-    for server in database.client._topology._servers.values():
-        server.pool.reset()
 
 
 @pytest.mark.parametrize(("driver_name", "is_disconnected"), [("nodejs", False), ("PyMongo|c|async", True)])

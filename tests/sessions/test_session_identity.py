@@ -10,44 +10,20 @@ from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error, generate_session_id, send_command
 from harness import Client, Cluster, Database, Document, generate_name
-
-FIRST: Document = {"startTransaction": True}
-INCREMENT: Document = {"update": "entries", "updates": [{"q": {"_id": 1}, "u": {"$inc": {"count": 1}}, "upsert": True}]}
-
-
-def build_insert(document_id: int) -> Document:
-    return {"insert": "entries", "documents": [{"_id": document_id}]}
-
-
-def generate_write_fields() -> Document:
-    return {"lsid": generate_session_id(), "txnNumber": Int64(1)}
-
-
-def generate_transaction_fields() -> Document:
-    return {**generate_write_fields(), "autocommit": False}
-
-
-def commit_transaction(client: Client, fields: Document) -> None:
-    send_command(client.admin, {"commitTransaction": 1, **fields})
+from scenarios.session_commands import (
+    FIRST,
+    INCREMENT,
+    build_insert,
+    commit_transaction,
+    connect_named_driver,
+    create_automatic_user,
+    generate_transaction_fields,
+    generate_write_fields,
+)
 
 
 def connect_user(cluster: Cluster, user: str, front_index: int = 0) -> Client:
     return cluster.connect_client(front_index=front_index, username=user, password=PASSWORD)
-
-
-def connect_named_driver(
-    cluster: Cluster, driver_name: str, region: str = "us-east", front_index: int | None = None
-) -> Client:
-    """Returns a client whose handshake reports `driver_name` instead of PyMongo."""
-    client = cluster.connect_client(region, front_index=front_index, connect=False)
-    client.options.pool_options._PoolOptions__metadata["driver"]["name"] = driver_name  # type: ignore[attr-defined]
-    return client
-
-
-def create_automatic_user(cluster: Cluster) -> str:
-    user, roles = generate_name("app"), [{"role": "dbOwner", "db": "user_*"}]
-    cluster.connect_client().admin.command("createUser", user, pwd=PASSWORD, roles=roles, autoCreateRegion="us-east")
-    return user
 
 
 @pytest.mark.parametrize("second_region", ["us-east", "eu-west"])

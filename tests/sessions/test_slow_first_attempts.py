@@ -10,9 +10,14 @@ from pymongo.errors import NetworkTimeout
 
 from control import expect_error, send_command
 from harness import Cluster, Database
-from sessions.test_equal_writes import ASYNC_PYMONGO, connect_single_front
-from sessions.test_session_identity import INCREMENT, connect_named_driver, generate_write_fields
-from sessions.test_write_numbers import send_increments
+from scenarios.session_commands import (
+    ASYNC_PYMONGO,
+    INCREMENT,
+    connect_named_driver,
+    connect_single_front,
+    generate_write_fields,
+    send_increments,
+)
 
 
 def get_front_name(cluster: Cluster, region: str) -> str:

@@ -4,30 +4,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from bson import Int64
 from pymongo.driver_info import DriverInfo
 
 from control import PASSWORD, expect_error, send_command
-from harness import Cluster, Database, Document
-from sessions.test_session_identity import (
+from harness import Cluster, Database
+from scenarios.session_commands import (
     INCREMENT,
+    connect_asynchronous_driver,
     connect_named_driver,
     create_automatic_user,
     generate_write_fields,
+    send_increments,
 )
-
-
-def send_increments(database: Database, numbers: list[int]) -> Document:
-    """Sends a write of a new session with each txnNumber of `numbers`, and returns the last one."""
-    write = INCREMENT | generate_write_fields()
-    for number in numbers:
-        write["txnNumber"] = Int64(number)
-        send_command(database, write)
-    return write
-
-
-def connect_asynchronous_driver(cluster: Cluster, database: Database) -> Database:
-    return cluster.connect_client(driver=DriverInfo("async"))[database.name]
 
 
 def test_write_after_consecutive_numbers_is_retried_beside_its_open_connection(

@@ -9,7 +9,7 @@ from pathlib import Path
 from control import PASSWORD
 from data_fixture import write_cluster_archive
 from harness import FIXTURE_DIRECTORY, Cluster, run_cluster, run_hearthdb
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
 
 TTL_FIXTURE_DIRECTORY = FIXTURE_DIRECTORY / "ttl"
 TTL_BACKUP_DIRECTORY = FIXTURE_DIRECTORY / "ttl_backups"

@@ -11,8 +11,7 @@ import pytest
 from control import PASSWORD
 from data_fixture import FIXTURE_REGIONS, write_cluster_archive
 from harness import FIXTURE_DIRECTORY, Client, Cluster, Document, open_cluster, run_cluster, run_hearthdb, wait_until
-from schemas.test_schema_ttl import HOUR_S, apply_indexes, build_entry, build_ttl_index
-from schemas.test_schemas import describe_after_use
+from scenarios.schema_versions import HOUR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
 
 ARCHIVE_PATH = FIXTURE_DIRECTORY / "suspended_ttls/abacb91.tar.xz"
 BACKUP_FILE_NAME = "suspended.backup"

@@ -6,12 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from backup.test_restore import restore_backup
 from control import PASSWORD
 from data_fixture import FIXTURE_REGIONS
 from harness import Client, open_cluster, run_cluster, run_hearthdb, wait_until
-from schemas.test_schema_ttl import HOUR_S, apply_indexes, build_ttl_index, get_adopted_version
-from schemas.test_schemas import describe_after_use
+from scenarios.backups import restore_backup
+from scenarios.schema_versions import HOUR_S, apply_indexes, build_ttl_index, describe_after_use, get_adopted_version
 from ttl_fixture import BACKUP_FILE_NAME, ENTRY_COUNT, RAISED_TTL_S, TTL_BACKUP_DIRECTORY, TTL_FIXTURE_DIRECTORY
 
 

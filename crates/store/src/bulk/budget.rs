@@ -21,12 +21,17 @@ pub(crate) struct BulkWindow {
     pub copy_bytes: u64,
 }
 
-impl ReplicaHost {
+impl BulkWindow {
     /// Returns whether a segment may follow `segment_bytes` of others. One always may, so that moves never starve.
+    fn is_open(&self, segment_bytes: u64, margin_bytes: u64) -> bool {
+        segment_bytes == 0 || segment_bytes + self.copy_bytes < MAX_WINDOW_BYTES.min(margin_bytes / MARGIN_DIVISOR)
+    }
+}
+
+impl ReplicaHost {
     pub(super) fn is_bulk_window_open(&self, segment_bytes: u64) -> bool {
         let margin_bytes = self.settings.storage.min_free_disk_bytes / u64::from(self.settings.worker_count);
-        segment_bytes == 0
-            || segment_bytes + self.bulk_window.copy_bytes < MAX_WINDOW_BYTES.min(margin_bytes / MARGIN_DIVISOR)
+        self.bulk_window.is_open(segment_bytes, margin_bytes)
     }
 
     pub fn get_bulk_budget(&self, shard: ShardId, pressure: WritePressure) -> BulkBudget {
@@ -35,6 +40,31 @@ impl ReplicaHost {
             _ if !self.replication.has_capacity_for_moves(shard) => BulkBudget::NoDiskSpace,
             WritePressure::None if self.is_bulk_window_open(self.bulk_window.segment_bytes) => BulkBudget::Available,
             _ => BulkBudget::Exhausted,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::BulkWindow;
+
+    #[test]
+    fn limit_the_unacknowledged_bulk_data_by_the_disk_margin() {
+        for (segment_kib, copy_kib, margin_mib, expected) in [
+            (512, 0, 16, true),
+            (1024, 0, 16, false),
+            (512, 512, 16, false),
+            (1024, 0, 256, true),
+            (8191, 0, 1024, true),
+            (8192, 0, 1024, false),
+            (0, 8192, 16, true),
+        ] {
+            let window = BulkWindow { segment_bytes: segment_kib << 10, copy_bytes: copy_kib << 10 };
+            assert_eq!(
+                window.is_open(window.segment_bytes, margin_mib << 20),
+                expected,
+                "segment_kib={segment_kib} copy_kib={copy_kib} margin_mib={margin_mib}"
+            );
         }
     }
 }
