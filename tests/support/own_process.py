@@ -35,6 +35,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     if path := config.getoption(REPORT_PATH_OPTION):
         config.pluginmanager.register(ReportWriter(config, path))
+        # A shell's background job inherits SIGINT as ignored.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def run_child_process(item: pytest.Item) -> list[pytest.TestReport]:
