@@ -8,6 +8,8 @@
 //! - A replica may override only while no other node reports a later end of the shard's log, or the same end and a
 //!   higher node id. A survivor that lags does not know the newest members, and each of two memberships would otherwise
 //!   elect a leader of its own. So every node that is neither lost nor decommissioned must answer, not only the voters.
+//! - A sole voter declares itself lost to the others, so that a learner whose log is later can override in its place. A declared node
+//!   that has sent a query counts in the comparison, so only one of the two overrides.
 
 use crate::host::Host;
 use crate::recovery::sole_voters::is_sole_voter;
@@ -69,13 +71,19 @@ impl QuorumOverride {
         });
     }
 
-    fn start_survey(&mut self, shard: ShardId, declared_nodes: &[NodeId], now: Instant, duration: Duration) {
+    fn start_survey(
+        &mut self,
+        shard: ShardId,
+        declared_nodes: &[NodeId],
+        now: Instant,
+        duration: Duration,
+    ) -> &mut Survey {
         self.surveys.entry(shard).or_insert_with(|| Survey {
             declared_nodes: declared_nodes.to_vec(),
             expiry_time: now + duration,
             positions: BTreeMap::new(),
             next_log_time: now + WAIT_LOG_INTERVAL,
-        });
+        })
     }
 
     /// Handles `OverrideQuery` and `OverrideReply`. A query also passes the operator's declaration on.
@@ -88,7 +96,10 @@ impl QuorumOverride {
                 }
                 let own_position = host.replication.get_last_position(shard);
                 if own_position.is_some() {
-                    self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
+                    let survey = self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
+                    if lost_nodes.contains(&from) && !survey.declared_nodes.contains(&from) {
+                        survey.declared_nodes.push(from);
+                    }
                 }
                 host.send_to_peer(context, from, StoreMessage::OverrideReply { shard, position: own_position });
                 (shard, Some(position))
@@ -138,7 +149,9 @@ impl Survey {
         let now = context.get_time();
         let mut blocking_nodes = Vec::new();
         for node in self.list_surveyed_nodes(host, voters) {
-            let (lost_nodes, remaining_time) = (self.declared_nodes.clone(), self.expiry_time - now);
+            let own_node = accepts_own_disk.then_some(host.address.node);
+            let lost_nodes = Vec::from_iter(self.declared_nodes.iter().copied().chain(own_node));
+            let remaining_time = self.expiry_time - now;
             let lost_regions = host.catalog_permission.lost_regions.clone();
             host.send_to_peer(
                 context,
@@ -182,8 +195,10 @@ impl Survey {
             let region = host.router.get_topology().get_region(host.region);
             nodes.extend(region.iter().flat_map(|region| &region.stores).map(NodeDescriptor::get_id));
         }
-        nodes.extend(voters.iter().chain(self.positions.keys()));
-        nodes.retain(|node| *node != host.address.node && !self.declared_nodes.contains(node));
+        nodes.extend(voters);
+        nodes.retain(|node| !self.declared_nodes.contains(node));
+        nodes.extend(self.positions.keys());
+        nodes.remove(&host.address.node);
         nodes
     }
 }
