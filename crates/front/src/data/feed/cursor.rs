@@ -8,6 +8,7 @@
 //! - A barrier at time `t` is passed once each other shard's position has reached `t`, or a watermark that the shard has
 //!   reported after the barrier was seen. The database's earlier events precede both. The earliest barrier never waits for
 //!   another one, so there is no deadlock.
+//! - A feed from `FeedOrigin::Now` has a suffix of each database's events: see `align_starts`.
 //! - The checkpoint's time never decreases. A resumed feed therefore repeats a suffix of each database's events.
 
 use super::token::{Checkpoint, FeedScope, FeedToken, LaterEvents, encode_digits};
@@ -60,6 +61,8 @@ struct ShardCursor {
     drained_round: u64,
     /// Every barrier before this watermark existed in its round.
     barrier_watermark: Watermark,
+    /// `align_starts` has chosen the start.
+    is_aligned: bool,
 }
 
 impl ShardCursor {
@@ -68,6 +71,12 @@ impl ShardCursor {
             FeedStart::Now => FeedPosition::default(),
             FeedStart::Complete(position) | FeedStart::Continued(position) => position,
         }
+    }
+
+    /// Makes the opening read the shard's watermark again.
+    fn discard_start(&mut self) {
+        (self.start, self.override_term, self.is_aligned) = (FeedStart::Now, None, false);
+        self.next_read_at = Instant::default();
     }
 
     fn advance_position(&mut self, position: FeedPosition) {
@@ -105,6 +114,8 @@ pub struct FeedCursor {
     /// `None` once every shard has confirmed its start.
     origin: Option<FeedOrigin>,
     shards: BTreeMap<ShardId, ShardCursor>,
+    /// The latest choice of `align_starts`. It never increases.
+    aligned_start: Option<FeedPosition>,
     checkpoint: Checkpoint,
     /// `Checkpoint::role_hash` of the current request.
     role_hash: u32,
@@ -133,6 +144,7 @@ impl FeedCursor {
             scope,
             origin: Some(origin),
             shards,
+            aligned_start: None,
             checkpoint,
             role_hash: 0,
             later_events,
@@ -165,6 +177,11 @@ impl FeedCursor {
 
     /// Does nothing if the cursor has the shard.
     pub fn add_shard(&mut self, id: ShardId) {
+        // The new shard's start must not follow a start that is already chosen.
+        if self.is_aligning() && self.aligned_start.is_some() && !self.shards.contains_key(&id) {
+            self.shards.values_mut().for_each(ShardCursor::discard_start);
+            self.aligned_start = None;
+        }
         let has_same_roles = self.role_hash == self.checkpoint.role_hash;
         let (origin, checkpoint, later_events) = (&self.origin, &self.checkpoint, &mut self.later_events);
         self.shards.entry(id).or_insert_with(|| {
@@ -191,6 +208,7 @@ impl FeedCursor {
                 watermarks: Default::default(),
                 drained_round: 0,
                 barrier_watermark: Watermark::default(),
+                is_aligned: false,
             }
         });
     }
@@ -280,8 +298,32 @@ impl FeedCursor {
         Ok(events)
     }
 
+    fn is_aligning(&self) -> bool {
+        matches!(self.origin, Some(FeedOrigin::Now))
+    }
+
+    /// Returns whether every shard has its start. Otherwise the others must be read again.
+    ///
+    /// The shards answer at different moments. If each started at its watermark, a database that moves in between could have
+    /// events on its source, and then a gap on its target. Its commit times increase across moves, so one start time for all shards
+    /// has no gap. That is the highest watermark, once a shard's own has reached it. If a further read finds all remaining shards
+    /// behind it, they start at their highest: their events then follow, in real time, all that the other shards skip.
+    fn align_starts(&mut self) -> bool {
+        let mut shards = Vec::from_iter(self.shards.values_mut().filter(|shard| !shard.is_aligned));
+        let Some(highest_position) = shards.iter().map(|shard| shard.get_position()).max() else { return true };
+        let start = self.aligned_start.map_or(highest_position, |start| start.min(highest_position));
+        self.aligned_start = Some(start);
+        for shard in &mut shards {
+            match shard.get_position() >= start {
+                true => (shard.start, shard.is_aligned) = (FeedStart::Continued(start), true),
+                false => shard.discard_start(),
+            }
+        }
+        shards.iter().all(|shard| shard.is_aligned)
+    }
+
     fn finish_opening(&mut self) -> Result<(), CommandError> {
-        if self.find_silent_shard().is_some() {
+        if self.find_silent_shard().is_some() || (self.is_aligning() && !self.align_starts()) {
             return Ok(());
         }
         let counted_shards = self.shards.iter().filter(|(id, _)| self.checkpoint.counts_shard(id.region, id.index));

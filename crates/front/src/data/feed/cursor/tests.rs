@@ -138,6 +138,44 @@ fn deliver_each_database_in_order_without_a_gap() {
     (0..40).for_each(|seed| check_seed(seed, [2, 5, 30][seed as usize % 3]));
 }
 
+/// Databases commit and move while the shards confirm their starts, at different times.
+fn check_opening(seed: u64, shard_count: usize) {
+    let mut model = Model { random: StdRng::seed_from_u64(seed), shards: Vec::new(), databases: Vec::new() };
+    (0..shard_count).for_each(|_| model.add_shard());
+    model.databases.extend((0..DATABASE_COUNT).map(|index| (index % shard_count, 0)));
+    let (mut cursor, mut now) = (FeedCursor::new(FeedScope::default(), FeedOrigin::Now), Instant::default());
+    let (mut databases_at_open, mut sequences) = (None, vec![Vec::new(); DATABASE_COUNT]);
+    for step in 0..3000 {
+        // The front learns of the last shard late.
+        (0..shard_count - usize::from(step < 2)).for_each(|index| cursor.add_shard(build_shard_id(index)));
+        now = now + Duration::from_secs(2);
+        let mut batches = Vec::new();
+        for read in cursor.plan_round(now, 100) {
+            (0..if step < 30 { 10 } else { 0 }).for_each(|_| model.commit_or_move());
+            match model.random.random_bool(0.2) || (step < 2 && batches.is_empty()) {
+                true => cursor.record_failed_read(read.shard, now, Duration::from_millis(100)),
+                false => batches.push((read.shard, model.read_batch(&read))),
+            }
+        }
+        for event in cursor.finish_round(now, &batches, 100).unwrap() {
+            sequences[event.document[0] as usize].push(u32::from_be_bytes(*event.document.last_chunk().unwrap()));
+        }
+        if cursor.is_open() {
+            databases_at_open.get_or_insert_with(|| model.databases.clone());
+        }
+    }
+    for (database, (_, count_at_open)) in databases_at_open.unwrap().into_iter().enumerate() {
+        let first_sequence = sequences[database].first().map_or(count_at_open, |first| count_at_open.min(*first));
+        let expected = Vec::from_iter(first_sequence..model.databases[database].1);
+        assert_eq!(sequences[database], expected, "seed={seed} database={database}");
+    }
+}
+
+#[test]
+fn deliver_a_suffix_of_each_database_that_moves_during_the_opening() {
+    (0..30).for_each(|seed| check_opening(seed, [2, 5, 12][seed as usize % 3]));
+}
+
 #[test]
 fn bound_the_rounds_and_the_token_of_3072_shards() {
     let mut model = Model { random: StdRng::seed_from_u64(0), shards: Vec::new(), databases: Vec::new() };
