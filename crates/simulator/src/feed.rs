@@ -3,7 +3,7 @@
 use crate::change_stream::{AppendEvent, is_resumable_failure, parse_append};
 use crate::driver::{Driver, RECOVERY_TIMEOUT, list_documents};
 use crate::faults::Fault;
-use crate::history::{History, Lists};
+use crate::history::{Exposure, History, Lists};
 use crate::layout::REGION_NAMES;
 use crate::network::{MILLISECOND, SECOND};
 use crate::workload::COLLECTION;
@@ -141,7 +141,16 @@ pub async fn drain_feeds(driver: &mut Driver) {
 
 pub fn check_feeds(history: &History, database: &str, final_lists: &Lists) -> Result<(), String> {
     // A feed that has failed may have returned commits that the override has lost.
-    for record in history.feeds.iter().filter(|record| !(record.is_lost && history.may_have_lost_commit(0))) {
+    // So may the feed of the region that the database has left for the overridden one, which has no reason to fail.
+    let has_lost_commits = |record: &FeedRecord| match record.is_lost {
+        true => history.may_have_lost_commit(0),
+        false => {
+            history.determine_exposure(database) == Exposure::AllCommits
+                && record.region.is_some()
+                && record.region != history.find_store_loss().and_then(|loss| loss.region)
+        }
+    };
+    for record in history.feeds.iter().filter(|record| !has_lost_commits(record)) {
         let entries = record.entries.get(database).map_or(&[][..], Vec::as_slice);
         check_order(entries, final_lists, !record.is_lost)?;
         if record.region.is_none() && !record.is_lost {

@@ -106,6 +106,8 @@ pub(crate) struct Progress {
     pub finished: Option<(Box<Execution>, Reservation)>,
     /// Whether the task has ever handed a statement to a job.
     pub has_executed: bool,
+    /// The session has used a later number since, which ends the task at its next run but does not wake it.
+    pub is_superseded: bool,
     /// How often a statement's result was lost to a concurrent commit.
     pub retry_count: u8,
     /// The task has run a statement of an open transaction, and has reverted it to run it again.

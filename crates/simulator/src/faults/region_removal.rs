@@ -58,8 +58,11 @@ impl Injector {
             simulation.sleep_for(SECOND).await;
         }
         self.wait_for_exits().await;
+        // As in `status --check`. `replicas` omits a former catalog node that still votes.
         let is_in_region = |replica: &Document| replica.get_str("node").unwrap().starts_with(ADDED_REGION);
-        let has_left = |reply: &Document| !list_documents(reply, "replicas").any(is_in_region);
+        let has_left = |reply: &Document| {
+            reply.get_str("waitingFor").is_err() && !list_documents(reply, "replicas").any(is_in_region)
+        };
         driver.run_until("admin", &doc! {"describeCatalog": 1}, has_left).await;
         simulation.get_world().destroy_added_region();
     }

@@ -86,6 +86,7 @@ impl ServingCopy {
             return Ok(HandlerResult::RespondWhenApplied(response, Validity::Permanent));
         }
         if let Some(latest_number) = self.claim_number(id, &outcome) {
+            progress.is_superseded = latest_number > id.number;
             return Ok(reject_old_number(id.number, latest_number));
         }
         // A restore stops where a move does. A large insert continues even if its own parts have used the room.

@@ -306,7 +306,7 @@ impl Database {
             result => result.inspect(|()| disk_polls.record_finished_task(&task.progress)),
         };
         shard.should_poll_disk = false;
-        if is_stalled && result.is_ok() {
+        if is_stalled && result.is_ok() && !task.progress.is_superseded {
             tracing::warn!(database = shard.database.0, "a task waited for an event that did not wake it");
             debug_assert!(false, "missed wake-up: operation={:?}", task.get_data_operation());
         }
