@@ -30,7 +30,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(160);
 /// Limits a cursor that has caught up to 2,000 reads a second.
 const POLL_INTERVAL_PER_SHARD: Duration = Duration::from_micros(500);
-/// A round waits for its slowest read. So a shard that has not answered is left out for as long as the round has waited.
+/// A round waits for its slowest read. So a shard that has not responded is left out for as long as the round has
+/// waited.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_EXACT_POSITION_COUNT: usize = 16;
@@ -49,9 +50,9 @@ struct Watermark {
 }
 
 struct ShardCursor {
-    /// `Continued` once the shard has answered.
+    /// `Continued` once the shard has responded.
     start: FeedStart,
-    /// `None` until the shard has answered.
+    /// `None` until the shard has responded.
     override_term: Option<u64>,
     next_read_at: Instant,
     read_timeout: Duration,
@@ -171,7 +172,7 @@ impl FeedCursor {
     }
 
     /// Returns a shard that has not confirmed its start.
-    pub fn find_silent_shard(&self) -> Option<ShardId> {
+    pub fn find_unresponsive_shard(&self) -> Option<ShardId> {
         self.shards.iter().find(|(_, shard)| shard.override_term.is_none()).map(|(id, _)| *id)
     }
 
@@ -213,7 +214,7 @@ impl FeedCursor {
         });
     }
 
-    /// Forgets a shard that was abandoned before it formed.
+    /// Discards a shard that was abandoned before it formed.
     pub fn remove_shard(&mut self, id: ShardId) {
         if self.shards.get(&id).is_some_and(|shard| shard.override_term.is_none()) {
             self.shards.remove(&id);
@@ -304,10 +305,11 @@ impl FeedCursor {
 
     /// Returns whether every shard has its start. Otherwise the others must be read again.
     ///
-    /// The shards answer at different moments. If each started at its watermark, a database that moves in between could have
-    /// events on its source, and then a gap on its target. Its commit times increase across moves, so one start time for all shards
-    /// has no gap. That is the highest watermark, once a shard's own has reached it. If a further read finds all remaining shards
-    /// behind it, they start at their highest: their events then follow, in real time, all that the other shards skip.
+    /// The shards respond at different moments. If each started at its watermark, a database that moves in between
+    /// could have events on its source, and then a gap on its target. Its commit times increase across moves, so one
+    /// start time for all shards has no gap. That is the highest watermark, once a shard's own has reached it. If a
+    /// further read finds all remaining shards behind it, they start at their highest: their events then follow, in
+    /// real time, all that the other shards skip.
     fn align_starts(&mut self) -> bool {
         let mut shards = Vec::from_iter(self.shards.values_mut().filter(|shard| !shard.is_aligned));
         let Some(highest_position) = shards.iter().map(|shard| shard.get_position()).max() else { return true };
@@ -323,7 +325,7 @@ impl FeedCursor {
     }
 
     fn finish_opening(&mut self) -> Result<(), CommandError> {
-        if self.find_silent_shard().is_some() || (self.is_aligning() && !self.align_starts()) {
+        if self.find_unresponsive_shard().is_some() || (self.is_aligning() && !self.align_starts()) {
             return Ok(());
         }
         let counted_shards = self.shards.iter().filter(|(id, _)| self.checkpoint.counts_shard(id.region, id.index));
@@ -394,7 +396,7 @@ impl FeedCursor {
     /// A new shard joins the checkpoint once it has been read up to the checkpoint's time.
     fn advance_checkpoint(&mut self) {
         let Some(time) = self.shards.values().map(|shard| shard.get_position().time).min() else { return };
-        if time < self.checkpoint.time || self.find_silent_shard().is_some() {
+        if time < self.checkpoint.time || self.find_unresponsive_shard().is_some() {
             return;
         }
         let mut shard_counts = Vec::<(RegionId, u32)>::new();
