@@ -57,3 +57,10 @@ The simulator restarted declared-lost nodes on their old disks, and 10 of 8,000 
   placement leader does not publish. The replica stays, since it may be the last copy, but readiness ignores it.
 - A lost placement leader had abandoned a shard that the survivors kept. The tombstone outranked every membership. Giving
   it a term below that of an override would miss a shard that needed no override, so the map revokes the abandonment.
+
+## A sole voter beside a learner
+
+Three of 13,000 simulator seeds ended without a leader. After an override the survivor is the only voter, and after another restart it needs the
+override again. It then waited for a learner whose log was later, or equal with a higher node id. That learner never overrode, because none of its
+voters was declared lost. Ignoring learners would discard their later commits if the voter's disk is an old copy. The voter now declares itself lost
+in its queries, and the better of the two logs wins.

@@ -82,3 +82,7 @@ front, the network, replication and the application of the log.
   stopped when the clock recovered. The feed now counts its own time from the leaders' monotonic clocks.
 - A drop during a large commit left its staged events in memory and in the files until the term ended, because they have a keyspace of their own.
 - A full disk first dropped all segments, however small, and ended feeds for no gain.
+- A new feed first started each shard at that shard's own answer. In about 1 of 1,500 simulator seeds a database moved away and back while a
+  shard was slow to answer, and the feed skipped the commits in between. The model test had made no commit before its first token. All shards
+  now start at the highest watermark, and those whose clocks stay behind it at a later, lower one. Our first version let that second time be
+  higher than the first, which the extended model refuted at its third seed.

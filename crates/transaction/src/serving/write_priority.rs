@@ -184,6 +184,12 @@ impl WritePriority {
 }
 
 impl ServingCopy {
+    /// Returns the task that the application of its last part will wake.
+    pub fn find_task_with_unapplied_part(&self, shard: &Shard<'_>) -> Option<TaskId> {
+        let holder = self.write_priority.holder.as_ref()?;
+        (holder.last_part_proposal > shard.state.applied_proposal).then_some(holder.task)
+    }
+
     /// Every path to `propose_writes` passes through here, in the same call.
     pub(super) fn wait_until_writable(&self, shard: &Shard<'_>, progress: &Progress) -> Result<(), Blocked> {
         let is_other_commit_ahead = match self.write_priority.get_holder() {

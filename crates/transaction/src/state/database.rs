@@ -287,6 +287,9 @@ impl Database {
     /// Detects a missed wake-up, by running the tasks that have waited for long.
     fn check_stalled_tasks(&mut self, shard: &Shard<'_>) {
         self.stalled_tasks = self.scheduler.list_stalled_tasks(CLEANUP_INTERVAL, shard.now);
+        // Another database's part may have made room for that task's next one, which wakes no task.
+        let appending_task = self.copy.as_ref().and_then(|copy| copy.find_task_with_unapplied_part(shard));
+        self.stalled_tasks.retain(|id| Some(*id) != appending_task);
         if !self.stalled_tasks.is_empty() {
             self.scheduler.wake_waiting_tasks(shard.now);
         }
