@@ -9,8 +9,8 @@
 //!   higher node id. A survivor that lags does not know the newest members, and each of two memberships would otherwise
 //!   elect a leader of its own. So every node that is neither lost nor decommissioned must respond, not only the
 //!   voters.
-//! - A sole voter declares itself lost to the others, so that a learner whose log is later can override in its place. A declared node
-//!   that has sent a query counts in the comparison, so only one of the two overrides.
+//! - A sole voter declares itself lost to the others, so that a learner whose log is later can override in its place.
+//!   A declared node that has sent a query counts in the comparison, so only one of the two overrides.
 
 use crate::host::ReplicaHost;
 use crate::recovery::sole_voters::is_sole_voter;
