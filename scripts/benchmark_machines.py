@@ -19,8 +19,12 @@ from pathlib import Path
 
 from machines.deployment import EXCHANGE_PORT_OFFSET, LOAD_ROLES, BenchmarkError, Deployment, Machine
 from machines.exchange import Exchange
-from machines.processes import Processes, sample_machine_cpu
-from machines.report import Sample, report_run
+from machines.processes import Processes
+from machines.report import Sample, report_run, report_step
+from machines.usage import UsageMeter
+
+# The catalog creates databases on one thread, so more concurrent batches would only wait in its queue.
+TOTAL_CREATE_BATCH_COUNT = 96
 
 
 def sleep_until(unix_time: float) -> None:
@@ -35,6 +39,9 @@ class Step:
         self.machines = deployment.list_machines()
         self.nodes = [node for node in deployment.list_nodes() if node.machine == machine]
         self.load_roles = [role for role in LOAD_ROLES if role in machine.roles]
+        self.target_region = deployment.get_move_target(machine.region)
+        # The seconds after which each part of this step ended on this machine.
+        self.durations: dict[str, float] = {}
         self.data_directory: Path = arguments.data_directory.resolve() / "benchmark"
         self.processes = Processes(arguments.binary, deployment, self.data_directory, arguments.listen_ip)
         is_first = machine == self.machines[0]
@@ -44,18 +51,25 @@ class Step:
     def count_peers(self, role: str) -> int:
         return sum(role in machine.roles and machine.region == self.machine.region for machine in self.machines)
 
-    def get_target_region(self) -> str:
-        regions = self.deployment.list_regions()
-        return regions[(regions.index(self.machine.region) + 1) % len(regions)]
-
     def run_generator(self, role: str, options: str) -> None:
         command = [self.arguments.binary, "bench", "--region", self.machine.region]
         command += ["--model-file", str(self.data_directory / f"{role}.model"), *self.machine.list_thread_options(role)]
         uris = {
             "HEARTHDB_URI": self.deployment.build_uri(self.machine.region, self.machine),
-            "HEARTHDB_MOVE_TO_URI": self.deployment.build_uri(self.get_target_region(), self.machine),
+            "HEARTHDB_MOVE_TO_URI": self.deployment.build_uri(self.target_region, self.machine),
         }
         subprocess.run([*command, *shlex.split(options)], env=os.environ | uris, stdout=subprocess.DEVNULL, check=True)
+
+    def run_parts(self, parts: dict[str, tuple[str, str]]) -> None:
+        """Runs the generators in `parts` concurrently. It maps a label to a role and its options."""
+
+        def run_part(label: str) -> None:
+            start_time = time.monotonic()
+            self.run_generator(*parts[label])
+            self.durations[label] = time.monotonic() - start_time
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(run_part, parts))
 
     def stop_cluster(self) -> None:
         self.processes.kill_nodes()
@@ -76,25 +90,27 @@ class Step:
 
     def load_databases(self) -> None:
         arguments, prefix = self.arguments, f"m{self.machines.index(self.machine)}"
+        parts = {}
         if "generator" in self.machine.roles:
             generator_count = self.count_peers("generator")
             if idle_count := arguments.idle_databases // generator_count:
-                self.run_generator("generator", f"create --prefix {prefix}_idle_ --databases {idle_count}")
+                batch_count = TOTAL_CREATE_BATCH_COUNT // sum("generator" in other.roles for other in self.machines)
+                options = f"--databases {idle_count} --connections {max(1, batch_count)}"
+                parts["idle databases"] = ("generator", f"create --prefix {prefix}_idle_ {options}")
             options = f"--databases {arguments.databases // generator_count} --database-kb {arguments.database_kb}"
-            self.run_generator(
-                "generator", f"load --prefix {prefix}_user_ --schema pulsewell --connections 128 {options}"
-            )
+            options += f" --connections {arguments.connections}"
+            parts["active databases"] = ("generator", f"load --prefix {prefix}_user_ --schema pulsewell {options}")
         if "mover" in self.machine.roles and arguments.moving_databases:
             # A generator needs one database that does not move.
             database_count = arguments.moving_databases // self.count_peers("mover") + 1
-            options = f"--databases {database_count} --database-kb {arguments.moving_database_kb}"
-            self.run_generator("mover", f"load --prefix {prefix}_moving_ --schema pulsewell {options}")
+            options = f"--databases {database_count} --database-kb {arguments.moving_database_kb} --connections 8"
+            parts["moving databases"] = ("mover", f"load --prefix {prefix}_moving_ --schema pulsewell {options}")
             (self.data_directory / "moving_count").write_text(str(database_count - 1))
+        self.run_parts(parts)
 
     def verify_databases(self) -> None:
-        for role in self.load_roles:
-            if (self.data_directory / f"{role}.model").exists():
-                self.run_generator(role, "verify")
+        roles = [role for role in self.load_roles if (self.data_directory / f"{role}.model").exists()]
+        self.run_parts({f"{role}s": (role, "verify") for role in roles})
 
     def build_load_options(self, rate: int) -> dict[str, str]:
         """Returns the options of `bench run` for each role that takes part. A `rate` of 0 is a closed loop."""
@@ -105,7 +121,7 @@ class Step:
         if "mover" in self.machine.roles and self.arguments.moves_per_minute:
             options["mover"] = (
                 f"--rate 0 --moves-per-minute {self.arguments.moves_per_minute // self.count_peers('mover')} "
-                f"--move-to {self.get_target_region()} "
+                f"--move-to {self.target_region} "
                 f"--moving-databases {(self.data_directory / 'moving_count').read_text()}"
             )
         return options
@@ -114,6 +130,8 @@ class Step:
         arguments = self.arguments
         warmup_time = self.exchange.reduce_values(None, lambda _: int(time.time()) + arguments.setup_seconds)
         start_time = warmup_time + arguments.warmup_seconds
+        if self.exchange.is_first:
+            print(f"the measurement starts at Unix time {start_time}", flush=True)
         timing = f"--start-at {warmup_time} --warmup-seconds {arguments.warmup_seconds} --seconds {arguments.seconds}"
         if any(node.name == arguments.kill for node in self.nodes):
             delay = start_time + arguments.kill_at_seconds - time.time()
@@ -122,31 +140,38 @@ class Step:
             runs = {}
             for role, options in self.build_load_options(rate).items():
                 path = self.data_directory / f"{role}.json"
+                path.unlink(missing_ok=True)
                 options = f"run --no-reconcile --histogram-file {shlex.quote(str(path))} {timing} {options}"
-                runs[path] = executor.submit(self.run_generator, role, options)
+                runs[role] = (path, executor.submit(self.run_generator, role, options))
             sleep_until(start_time)
-            first_ticks, first_counters = sample_machine_cpu(), list(map(self.processes.sample_counters, self.nodes))
+            meter, first_counters = UsageMeter(), list(map(self.processes.sample_counters, self.nodes))
             sleep_until(start_time + arguments.seconds)
-            ticks = sample_machine_cpu() - first_ticks
+            usage = meter.measure_usage()
             pairs = zip(self.nodes, first_counters, strict=True)
             counters = {node.role: self.processes.sample_counters(node) - first for node, first in pairs}
-            for run in runs.values():
-                run.result()
         return {
             "host": self.machine.host,
+            "roles": "+".join(self.machine.roles),
             "region": self.machine.region,
-            "busy_percent": 100 * ticks["busy_ticks"] // ticks["total_ticks"],
+            "target_region": self.target_region,
+            "usage": usage,
             "counters": counters,
-            "histograms": [path.read_text() for path in runs],
+            "histograms": {role: path.read_text() for role, (path, run) in runs.items() if not run.exception()},
+            "failed_roles": [role for role, (_, run) in runs.items() if run.exception()],
         }
 
     def run_load(self) -> None:
         arguments, miss_count = self.arguments, 0
         if arguments.kill not in [None, *(node.name for node in self.deployment.list_nodes())]:
             raise BenchmarkError(f"--kill: the cluster has no node {arguments.kill!r}")
+        if arguments.cut_off_region not in [None, *self.deployment.list_regions()]:
+            raise BenchmarkError(f"--cut-off-region: the cluster has no region {arguments.cut_off_region!r}")
+        bounds = [0, *arguments.phase_starts, arguments.seconds]
+        if bounds != sorted(set(bounds)):
+            raise BenchmarkError(f"--phase-starts must be increasing, above 0 and below --seconds {arguments.seconds}")
         for rate in arguments.rates:
             is_within_limit = self.exchange.reduce_values(
-                self.measure_rate(rate), lambda samples: report_run(arguments.binary, samples, arguments.output_file)
+                self.measure_rate(rate), lambda samples: report_run(samples, arguments)
             )
             sys.stdout.flush()
             miss_count = miss_count + 1 if rate and not is_within_limit else 0
@@ -177,6 +202,7 @@ def parse_arguments() -> argparse.Namespace:
     load = steps.add_parser("load", help="create the databases; each count is per region")
     load.add_argument("--databases", type=int, required=True)
     load.add_argument("--database-kb", type=int, default=64)
+    load.add_argument("--connections", type=int, default=512, help="the databases that a generator loads at a time")
     load.add_argument("--idle-databases", type=int, default=0, help="empty ones, which get no load")
     load.add_argument("--moving-databases", type=int, default=0)
     load.add_argument("--moving-database-kb", type=int, default=4000)
@@ -191,6 +217,8 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--moves-per-minute", type=int, help="per region, to the next region of the list and back")
     run.add_argument("--kill", metavar="NODE", help="a node to kill, such as us-east-store-0")
     run.add_argument("--kill-at-seconds", type=int, default=5)
+    run.add_argument("--phase-starts", type=int, nargs="+", default=[], metavar="SECOND", help="divide the report")
+    run.add_argument("--cut-off-region", help="also report the total without this region, which you cut off")
     run.add_argument("--generator-options", default="", help="further options of `hearthdb bench run`")
     run.add_argument("--output-file", type=Path, help="append each rate's figures as a line of JSON")
     run.set_defaults(run_step=Step.run_load)
@@ -212,9 +240,13 @@ def main() -> None:
     machine = next((machine for machine in deployment.list_machines() if machine.host == arguments.host), None)
     if machine is None:
         raise BenchmarkError(f"the machine list has no host {arguments.host!r}; pass --host")
-    step, start_time = Step(arguments, deployment, machine), time.monotonic()
+    step, start_time, meter = Step(arguments, deployment, machine), time.monotonic(), UsageMeter()
     arguments.run_step(step)
     step.exchange.wait_for_all()
+    if step.exchange.reduce_values(bool(step.durations), any):
+        roles = "+".join(machine.roles)
+        sample = {"host": machine.host, "roles": roles, "durations": step.durations, "usage": meter.measure_usage()}
+        step.exchange.reduce_values(sample, report_step)
     if step.exchange.is_first:
         print(f"{arguments.step}: completed in {time.monotonic() - start_time:.0f} s")
 

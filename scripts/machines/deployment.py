@@ -88,6 +88,11 @@ class Deployment:
     def list_regions(self) -> list[str]:
         return list(dict.fromkeys(machine.region for machine in self.list_machines()))
 
+    def get_move_target(self, region: str) -> str:
+        """Returns the region to which the movers of `region` move their databases."""
+        regions = self.list_regions()
+        return regions[(regions.index(region) + 1) % len(regions)]
+
     def list_nodes(self) -> list[Node]:
         nodes, counts = [], Counter[str]()
         for machine in self.list_machines():

@@ -20,11 +20,6 @@ def read_start_ticks(process_id: int) -> str:
     return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[19]
 
 
-def sample_machine_cpu() -> Counter[str]:
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    return Counter(total_ticks=sum(ticks), busy_ticks=sum(ticks) - ticks[3] - ticks[4])
-
-
 @dataclass(frozen=True)
 class Processes:
     binary: str

@@ -1,13 +1,18 @@
 """Merges what the machines have measured in one run, and prints it."""
 
+import argparse
 import json
+import math
 import subprocess
 import tempfile
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-# A machine's `host`, `region` and `busy_percent`, its generators' `histograms`, and the `counters` of each node's role.
+from machines.deployment import BenchmarkError
+
+# What one machine has measured: its `usage`, and in a run the `histograms` and `counters` of each of its roles.
 Sample = dict[str, Any]
 Report = dict[str, Any]
 
@@ -19,11 +24,12 @@ COSTS = {
 }
 
 
-def merge_histograms(binary: str, samples: list[Sample]) -> Report:
+def merge_histograms(histograms: list[str], arguments: argparse.Namespace) -> Report:
     with tempfile.TemporaryDirectory() as directory:
-        for index, histogram in enumerate(histogram for sample in samples for histogram in sample["histograms"]):
+        for index, histogram in enumerate(histograms):
             Path(directory, f"{index}.json").write_text(histogram)
-        command = [binary, "bench", "--json", "merge", *map(str, Path(directory).iterdir())]
+        command = [arguments.binary, "bench", "--json", "merge", *map(str, Path(directory).iterdir())]
+        command += [f"--phase-starts={second}" for second in arguments.phase_starts]
         report: Report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
         return report
 
@@ -36,37 +42,96 @@ def format_latencies(summary: Report) -> str:
     return "p50/p99/max " + "/".join(format_latency(summary[key]) for key in ("p50_ms", "p99_ms", "max_ms")) + " ms"
 
 
-def print_series(label: str, report: Report) -> None:
+def format_summary(summary: Report) -> str:
+    return f"{summary['commits_per_second']:.0f}/s, {format_latencies(summary)}"
+
+
+def print_series(label: str, report: Report, phase_starts: list[int]) -> None:
     for name, series in report["series"].items():
-        errors = f"failures {series['failures']}, retries {series['retries']}"
-        print(f"  {label} {name}: {series['commits_per_second']:.0f}/s, {format_latencies(series)}, {errors}")
+        print(f"  {label} {name}: {format_summary(series)}, failures {series['failures']}, retries {series['retries']}")
+        for second, phase in zip([0, *phase_starts], series["phases"], strict=True) if phase_starts else []:
+            print(f"    from second {second}: {format_summary(phase)}, {phase['failure_count']} failures")
     if pause := report["durations"].get("write_pause"):
         print(f"  {label} write pause: {format_latencies(pause)}")
 
 
 def print_costs(samples: list[Sample], commit_count: float) -> None:
     for role in ("store", "front"):
-        hosts = [sample for sample in samples if role in sample["counters"]]
-        total = sum((Counter(sample["counters"][role]) for sample in hosts), Counter[str]())
+        total = sum((Counter(sample["counters"].get(role, {})) for sample in samples), Counter[str]())
         costs = ", ".join(f"{label} {total[name] / commit_count:.2f}" for label, name in COSTS.items() if total[name])
-        percents = [sample["busy_percent"] for sample in hosts]
-        print(f"  {role}s, per transaction: {costs}; machines {min(percents)} to {max(percents)}% busy")
+        print(f"  {role}s, per transaction: {costs}")
 
 
-def report_run(binary: str, samples: list[Sample], output_file: Path | None) -> bool:
-    """Prints the run, appends it to `output_file`, and returns whether its p99 was within 25 ms."""
-    total = merge_histograms(binary, samples)
-    steady = total["series"]["steady"]
-    print(f"offered {total['offered_rate'] or 'closed loop'}, {total['connections']} connections, {total['seconds']} s")
-    print_series("all", total)
-    print("  p99 ms by second:", *(format_latency(second["p99_ms"]) for second in steady["timeline"]))
-    print_costs(samples, max(1, steady["commits_per_second"] * total["seconds"]))
-    names = sorted({sample["region"] for sample in samples if sample["histograms"]})
-    regions = {name: merge_histograms(binary, [s for s in samples if s["region"] == name]) for name in names}
-    for name in names if len(names) > 1 else []:
-        print_series(name, regions[name])
-    if output_file:
+def format_distribution(values: list[float]) -> str:
+    """Formats the median, the 90th percentile and the maximum."""
+    values = sorted(values)
+    return "/".join(f"{values[math.ceil(len(values) * rank) - 1]:.0f}" for rank in (0.5, 0.9, 1))
+
+
+def print_usage(samples: list[Sample]) -> None:
+    for roles in sorted({sample["roles"] for sample in samples}):
+        usages = [sample["usage"] for sample in samples if sample["roles"] == roles]
+        figures = [f"{name} {format_distribution([usage[name] for usage in usages])}" for name in usages[0]]
+        print(f"  {roles} machines, p50/p90/max: {', '.join(figures)}")
+
+
+def report_step(samples: list[Sample]) -> None:
+    """Prints when the machines finished each part of a step, and their usage during all of it."""
+    for label in sorted({label for sample in samples for label in sample["durations"]}):
+        durations = {sample["host"]: sample["durations"][label] for sample in samples if label in sample["durations"]}
+        last_host = max(durations, key=durations.__getitem__)
+        print(f"  {label}, p50/p90/max: {format_distribution(list(durations.values()))} s; {last_host} was last")
+    print_usage(samples)
+
+
+def select_histograms(samples: list[Sample], excluded_region: str | None = None) -> list[str]:
+    """Omits the generators in `excluded_region`, and the movers whose databases are there for half of the time."""
+    return [
+        histogram
+        for sample in samples
+        for role, histogram in sample["histograms"].items()
+        if excluded_region not in (sample["region"], *([sample["target_region"]] if role == "mover" else []))
+    ]
+
+
+def report_run(samples: list[Sample], arguments: argparse.Namespace) -> bool:
+    """Prints the run, appends it to `--output-file`, and returns whether its p99 was within 25 ms.
+
+    If a generator has failed, this reports the others, and then raises an error.
+    """
+    groups = {"all": select_histograms(samples)}
+    if arguments.cut_off_region:
+        groups[f"outside {arguments.cut_off_region}"] = select_histograms(samples, arguments.cut_off_region)
+    regions = sorted({sample["region"] for sample in samples if sample["histograms"]})
+    groups |= {name: select_histograms([sample for sample in samples if sample["region"] == name]) for name in regions}
+    with ThreadPoolExecutor() as executor:
+        merges = {
+            label: executor.submit(merge_histograms, group, arguments) for label, group in groups.items() if group
+        }
+    reports = {label: merge.result() for label, merge in merges.items()}
+    if total := reports.get("all"):
+        print_reports(reports, regions, samples, arguments.phase_starts)
+    if arguments.output_file:
         machines = [{key: value for key, value in sample.items() if key != "histograms"} for sample in samples]
-        with output_file.open("a") as output:
-            print(json.dumps({"total": total, "regions": regions, "machines": machines}), file=output)
-    return bool(total["p99_within_limit"])
+        result = {"total": total, "regions": {name: reports[name] for name in regions}, "machines": machines}
+        with arguments.output_file.open("a") as output:
+            print(json.dumps(result | {"outside": reports.get(f"outside {arguments.cut_off_region}")}), file=output)
+    if failures := [f"the {role} on {sample['host']}" for sample in samples for role in sample["failed_roles"]]:
+        raise BenchmarkError(f"the report omits generators that have failed: {', '.join(failures)}")
+    return bool(total and total["p99_within_limit"])
+
+
+def print_reports(
+    reports: dict[str, Report], regions: list[str], samples: list[Sample], phase_starts: list[int]
+) -> None:
+    total = reports["all"]
+    print(f"offered {total['offered_rate'] or 'closed loop'}, {total['connections']} connections, {total['seconds']} s")
+    for label, report in reports.items():
+        if label not in regions:
+            print_series(label, report, phase_starts)
+        elif len(regions) > 1:
+            print_series(label, report, [])
+    if steady := total["series"].get("steady"):
+        print("  p99 ms by second:", *(format_latency(second["p99_ms"]) for second in steady["timeline"]))
+        print_costs(samples, max(1, steady["commits_per_second"] * total["seconds"]))
+    print_usage(samples)

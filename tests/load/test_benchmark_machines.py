@@ -44,6 +44,7 @@ def test_merge_the_figures_of_all_machines(tmp_path: Path) -> None:
             run_step(tmp_path, "start")
             run_step(tmp_path, "load --databases 40 --idle-databases 10 --moving-databases 2 --moving-database-kb 64")
             options = "--seconds 3 --setup-seconds 8 --moves-per-minute 120 --kill us-east-store-2 --kill-at-seconds 1"
+            options += " --phase-starts 1 --cut-off-region eu-west"
             run_step(tmp_path, f"run 100 {options} --output-file results.jsonl")
             run_step(tmp_path, "verify")
         finally:
@@ -51,6 +52,8 @@ def test_merge_the_figures_of_all_machines(tmp_path: Path) -> None:
     result = json.loads((tmp_path / "results.jsonl").read_text())
     assert result["total"]["offered_rate"] == 100
     assert result["regions"]["us-east"]["series"]["steady"]["commits_per_second"] > 0
+    assert len(result["total"]["series"]["steady"]["phases"]) == 2
+    assert list(result["outside"]["series"]) == ["steady"]
     assert "moves" in result["regions"]["eu-west"]["series"]
     assert [machine["host"] for machine in result["machines"] if not machine["counters"]["store"]] == ["127.0.0.3"]
 

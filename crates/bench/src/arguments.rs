@@ -63,6 +63,9 @@ pub enum BenchCommand {
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Also report the phases that start at these seconds of the measurement, for example at faults
+        #[arg(long, value_delimiter = ',', value_name = "SECONDS")]
+        phase_starts: Vec<u32>,
     },
 }
 

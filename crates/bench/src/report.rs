@@ -4,6 +4,7 @@ use crate::cpu::GENERATOR_ROLE;
 use crate::histogram::Histogram;
 use crate::measurement::{Interval, Measurement, Name, Series};
 use crate::scenario::steady::STEADY_SERIES;
+use anyhow::{Result, ensure};
 use comfy_table::{CellAlignment, Table, presets::NOTHING};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, ops::Range};
@@ -66,6 +67,11 @@ impl Summary {
     }
 }
 
+struct Phase {
+    label: String,
+    seconds: Range<u32>,
+}
+
 #[derive(Serialize)]
 struct SeriesReport {
     #[serde(flatten)]
@@ -73,24 +79,22 @@ struct SeriesReport {
     attempts_per_commit: f64,
     retries: BTreeMap<String, u64>,
     failures: BTreeMap<String, u64>,
-    /// The figures before, during and after the fault or burst.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    phases: Option<[Summary; 3]>,
+    /// The figures of each of the report's phases.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    phases: Vec<Summary>,
     timeline: Vec<Summary>,
 }
 
 impl SeriesReport {
-    fn new(series: &Series, measurement: &Measurement) -> Self {
-        let end = measurement.duration_seconds;
+    fn new(series: &Series, end: u32, phases: &[Phase]) -> Self {
         let success_count = merge_seconds(series, 0..end).latencies.get_success_count();
         let retry_count: u64 = series.retry_counts.values().sum();
-        let phases = measurement.event_seconds.clone().map(|event| [0..event.start, event.clone(), event.end..end]);
         Self {
             total: Summary::new(series, 0..end),
             attempts_per_commit: round_value((success_count + retry_count) as f64 / success_count as f64),
             retries: series.retry_counts.clone(),
             failures: series.failure_counts.clone(),
-            phases: phases.map(|phases| phases.map(|seconds| Summary::new(series, seconds))),
+            phases: phases.iter().map(|phase| Summary::new(series, phase.seconds.clone())).collect(),
             timeline: (0..end).map(|second| Summary::new(series, second..second + 1)).collect(),
         }
     }
@@ -117,12 +121,40 @@ pub struct Report {
     series: BTreeMap<Name, SeriesReport>,
     #[serde(skip)]
     shows_timeline: bool,
+    #[serde(skip)]
+    phases: Vec<Phase>,
 }
 
 impl Report {
+    /// If the run had a fault or a burst, the phases are the seconds before, during and after it.
     pub fn new(measurement: &Measurement) -> Self {
+        let phases = measurement.event_seconds.iter().flat_map(|event| {
+            [("before", 0..event.start), ("during", event.clone()), ("after", event.end..measurement.duration_seconds)]
+        });
+        let phases = phases.map(|(position, seconds)| Phase { label: format!("{position} the event"), seconds });
+        Self::with_phases(measurement, phases.collect())
+    }
+
+    /// Like `new`, but divides the run at the seconds in `phase_starts`, unless that is empty.
+    pub fn with_phase_starts(measurement: &Measurement, phase_starts: &[u32]) -> Result<Self> {
+        if phase_starts.is_empty() {
+            return Ok(Self::new(measurement));
+        }
+        let end = measurement.duration_seconds;
+        let bounds = [&[0], phase_starts, &[end]].concat();
+        ensure!(
+            bounds.is_sorted_by(|earlier, later| earlier < later),
+            "--phase-starts {phase_starts:?} must be increasing, above 0 and below the run's {end} seconds"
+        );
+        let build_phase =
+            |pair: &[u32]| Phase { label: format!("{} to {} s", pair[0], pair[1]), seconds: pair[0]..pair[1] };
+        Ok(Self::with_phases(measurement, bounds.windows(2).map(build_phase).collect()))
+    }
+
+    fn with_phases(measurement: &Measurement, phases: Vec<Phase>) -> Self {
+        let end = measurement.duration_seconds;
         let series = BTreeMap::from_iter(
-            measurement.series.iter().map(|(name, series)| (name.clone(), SeriesReport::new(series, measurement))),
+            measurement.series.iter().map(|(name, series)| (name.clone(), SeriesReport::new(series, end, &phases))),
         );
         let mut processes = BTreeMap::<String, RoleUsage>::new();
         for process in &measurement.processes {
@@ -147,6 +179,7 @@ impl Report {
             counters: measurement.counters.clone(),
             series,
             shows_timeline: measurement.shows_timeline,
+            phases,
         }
     }
 
@@ -183,9 +216,9 @@ impl fmt::Display for Report {
                 let title = format!("{name}: second");
                 writeln!(output, "{}\n", format_series_table(&title, series.timeline.iter().enumerate()))?;
             }
-            if let Some(phases) = &series.phases {
-                let labels = ["before the event", "during the event", "after the event"];
-                writeln!(output, "{}\n", format_series_table(name, labels.into_iter().zip(phases)))?;
+            if !self.phases.is_empty() {
+                let labels = self.phases.iter().map(|phase| &phase.label);
+                writeln!(output, "{}\n", format_series_table(name, labels.zip(&series.phases)))?;
             }
         }
         let totals = self.series.iter().map(|(name, series)| (name, &series.total));
