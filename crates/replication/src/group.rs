@@ -7,6 +7,7 @@
 //! - `state` becomes `Recovered` only through a committed entry that registers this incarnation.
 //! - A term has one leader, and the terms of the entries never decrease.
 
+mod catch_up_rounds;
 mod election;
 mod entry_log;
 mod follower;

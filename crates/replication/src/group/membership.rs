@@ -41,10 +41,15 @@ impl Group {
         match change {
             MembershipChange::AddLearner(_) => membership.learners.push(node),
             MembershipChange::PromoteLearner(_) => {
-                let progress = self.get_follower(node).ok_or(LeaderError::InvalidTarget)?;
+                let Role::Leader(leadership) = &mut self.role else { return Err(LeaderError::NotLeader) };
+                let progress = leadership.find_follower(node).ok_or(LeaderError::InvalidTarget)?;
                 let is_registered =
                     progress.find_registration_index(current).is_some_and(|index| index <= self.commit_index);
-                if !is_registered || !progress.is_caught_up(shared) || progress.match_index < current.position.index {
+                if !is_registered
+                    || !progress.is_caught_up(shared)
+                    || progress.match_index < current.position.index
+                    || !progress.catch_up_rounds.advance_round(progress.match_index, self.commit_index, shared.now)
+                {
                     return Err(LeaderError::TargetNotReady);
                 }
                 membership.learners.retain(|learner| *learner != node);

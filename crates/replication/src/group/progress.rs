@@ -1,6 +1,7 @@
 //! What a leader knows about one follower.
 
 use super::EntryLog;
+use super::catch_up_rounds::CatchUpRounds;
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{DiskHealth, DiskLatency, FollowerReply, Incarnation, Membership, ReplicaState};
@@ -41,6 +42,8 @@ pub(super) struct Progress {
     pub stalled_heartbeat_count: u32,
     /// The snapshots requested since `match_index` last advanced.
     pub snapshot_count: u32,
+    /// Used only while the follower is a learner.
+    pub catch_up_rounds: CatchUpRounds,
 }
 
 impl Progress {
@@ -62,6 +65,7 @@ impl Progress {
             lag_start_time: None,
             stalled_heartbeat_count: 0,
             snapshot_count: 0,
+            catch_up_rounds: CatchUpRounds::default(),
         }
     }
 

@@ -76,6 +76,18 @@ fn reject_unsafe_changes() {
 }
 
 #[test]
+fn promote_a_learner_only_once_it_has_the_entries_after_its_registration() {
+    let mut cluster = Cluster::with_group(7);
+    cluster.change_membership(AddLearner(D));
+    cluster.wait_for_convergence(SHARD);
+    cluster.isolate_node(D);
+    cluster.commit_entries(SHARD, 3);
+    assert_eq!(try_change(&mut cluster, PromoteLearner(D)), Err(LeaderError::TargetNotReady));
+    cluster.blocked_links.clear();
+    cluster.change_membership(PromoteLearner(D));
+}
+
+#[test]
 fn keep_voter_while_previous_change_depends_on_its_disk() {
     let mut cluster = Cluster::with_group(6);
     cluster.isolate_node(B);
