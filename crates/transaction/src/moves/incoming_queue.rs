@@ -13,6 +13,9 @@ use std::time::Duration;
 
 /// No further part enters the log while this much is unapplied.
 const MAX_UNAPPLIED_BYTES: usize = 768 << 10;
+/// A chunk that is large enough for a segment never enters the log. At its full size, a busy shard would accept only one
+/// per commit latency. It still counts, because it can wait in memory for its database's record to be applied.
+const SEGMENT_CHUNK_DIVISOR: usize = 16;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A part gets `Busy` after this long, so that its source reports the cause before its own timeout.
@@ -29,6 +32,14 @@ pub(crate) struct IncomingQueue {
 
 fn compute_part_bytes(request: &TransferRequest) -> usize {
     super::list_fields(&request.part).flatten().map(|field| field.len()).sum()
+}
+
+/// Returns what a part counts toward `MAX_UNAPPLIED_BYTES`.
+fn compute_unapplied_bytes(context: &mut dyn LeaderContext, request: &TransferRequest) -> usize {
+    let sizes = context.get_segment_context().map(|context| context.get_move_sizes());
+    let is_segment_chunk =
+        request.part.chunk.as_ref().zip(sizes).is_some_and(|(chunk, sizes)| chunk.len() >= sizes.min_segment_bytes);
+    compute_part_bytes(request) / if is_segment_chunk { SEGMENT_CHUNK_DIVISOR } else { 1 }
 }
 
 impl IncomingQueue {
@@ -70,10 +81,10 @@ impl IncomingQueue {
             return None;
         }
         let (caller, request, _) = self.queue.pop_front()?;
-        let part_bytes = compute_part_bytes(&request);
-        self.queued_bytes -= part_bytes;
-        self.unapplied_bytes += part_bytes;
-        self.unapplied.push_back((applied_proposal, part_bytes));
+        let unapplied_bytes = compute_unapplied_bytes(context, &request);
+        self.queued_bytes -= compute_part_bytes(&request);
+        self.unapplied_bytes += unapplied_bytes;
+        self.unapplied.push_back((applied_proposal, unapplied_bytes));
         Some((caller, request))
     }
 

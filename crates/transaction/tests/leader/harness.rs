@@ -104,7 +104,7 @@ pub struct TestContext {
     pub clock: Option<WorkClock>,
     pub term: u64,
     /// By proposal. Each replaces an empty batch of `unapplied`.
-    segment_entries: BTreeMap<u64, Bytes>,
+    pub segment_entries: BTreeMap<u64, Bytes>,
     engine: Box<dyn Engine>,
     applied_index: u64,
     last_id: u64,

@@ -80,6 +80,21 @@ fn log_only_the_chunks_that_are_too_small_for_a_segment() {
 }
 
 #[test]
+fn store_a_segment_while_earlier_entries_are_unapplied() {
+    let ((source, target), mut parts) = (&mut create_shards(40), Vec::new());
+    run_attempt(source, &mut TestShard::new(2, Limits::default()), |request| parts.push(request.clone()));
+    target.send_request(Request::Transfer(parts[0].clone()));
+    target.run_until_idle();
+    // The record of another database stays unapplied.
+    parts[0].database.0 += 1;
+    for request in parts.into_iter().filter(|request| request.part.chunk.is_some()) {
+        target.send_request(Request::Transfer(request));
+        target.run_jobs();
+    }
+    assert_eq!(target.context.segment_entries.len(), 1);
+}
+
+#[test]
 fn grow_the_chunks_with_the_window() {
     let ((source, target), mut chunk_sizes) = (&mut create_shards(222), Vec::new());
     run_attempt(source, target, |request| chunk_sizes.extend(request.part.chunk.as_ref().map(|chunk| chunk.len())));
