@@ -379,7 +379,7 @@ impl Catalog {
                     self.directory_waits.entry(regions).or_insert(DirectoryWait { route, deadline });
                     break;
                 }
-                let Some(target) = self.regions.choose_shard(regions.1) else { break };
+                let Some(target) = self.regions.choose_move_target(regions.1, &self.tasks) else { break };
                 // From this change in the directories, a catalog on old disks can tell that it has lost the move.
                 self.state.publish_entry(EntryKey::Route(name.clone()), Some(Entry::Route(route.clone())));
                 self.tasks.start_task(

@@ -7,6 +7,7 @@
 
 use super::recovery::divergence_merge::DivergenceMerge;
 use super::state::{Metadata, State};
+use super::tasks::Tasks;
 use crate::client::POLL_INTERVAL;
 use crate::quorum::{find_majority_among, find_majority_value};
 use hearthdb_base::{Instant, RegionId, ShardId};
@@ -157,10 +158,21 @@ impl Regions {
 
     /// Returns the shard for the next database in `region`, or `None` until its placement has responded.
     pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
+        self.take_candidate_shards(region)?.next()
+    }
+
+    /// Like `choose_shard`, but among the shards with the fewest incoming moves. The moves to a stalled shard would
+    /// otherwise fill the sources' windows, which all shards of `region` share.
+    pub fn choose_move_target(&mut self, region: RegionId, tasks: &Tasks) -> Option<ShardId> {
+        self.take_candidate_shards(region)?.min_by_key(|shard| tasks.get_incoming_move_count(*shard))
+    }
+
+    /// Advances the rotation, and returns the open shards from the one whose turn it is.
+    fn take_candidate_shards(&mut self, region: RegionId) -> Option<impl Iterator<Item = ShardId>> {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
         let index = compute_shard_index(link.assigned_database_count, link.open_shards.len());
         link.assigned_database_count += 1;
-        Some(link.open_shards[index])
+        Some(link.open_shards[index..].iter().chain(&link.open_shards[..index]).copied())
     }
 
     /// Sends applied `batches`, or a heartbeat if there are none, to every directory.

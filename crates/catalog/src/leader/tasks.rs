@@ -191,6 +191,7 @@ pub struct Tasks {
     /// The databases, by home, whose `Step::Create` waits for a directory. Their ids are in the order of the names feed.
     deferred_creations: BTreeMap<RegionId, BTreeSet<DatabaseId>>,
     move_counts: FxHashMap<RegionPair, usize>,
+    move_counts_by_target: FxHashMap<ShardId, usize>,
 }
 
 impl Tasks {
@@ -237,6 +238,10 @@ impl Tasks {
 
     pub fn get_move_count(&self, regions: RegionPair) -> usize {
         self.move_counts.get(&regions).copied().unwrap_or(0)
+    }
+
+    pub fn get_incoming_move_count(&self, target: ShardId) -> usize {
+        self.move_counts_by_target.get(&target).copied().unwrap_or(0)
     }
 
     pub fn get_total_move_count(&self) -> usize {
@@ -362,6 +367,7 @@ impl Tasks {
         }
         if let Some((_, target)) = task.get_move() {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() += 1;
+            *self.move_counts_by_target.entry(target).or_default() += 1;
         }
         match commit_number {
             0 => self.new_steps.push_front((0, task.id)),
@@ -384,6 +390,7 @@ impl Tasks {
         }
         if let Some((_, target)) = task.get_move() {
             *self.move_counts.entry((task.home.shard.region, target.region)).or_default() -= 1;
+            *self.move_counts_by_target.entry(target).or_default() -= 1;
         }
     }
 }

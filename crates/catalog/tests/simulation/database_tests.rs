@@ -6,7 +6,7 @@ use hearthdb_base::ShardId;
 use hearthdb_catalog::{DirectoryEvent, RefreshReason};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Command, MoveState, PageRequest, Query, Reply};
-use hearthdb_protocol::lifecycle::LifecycleOperation;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest};
 use hearthdb_protocol::message::{CallId, Request};
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -79,6 +79,26 @@ fn excess_moves_queue_survive_a_restart_and_can_be_cancelled() {
     cluster.run_for_ms(5000);
     let regions: String = cluster.check_converged().into_iter().map(|database| database.region).collect();
     assert_eq!(regions, "1222232221");
+}
+
+#[test]
+fn start_no_further_move_toward_a_shard_whose_move_is_stalled() {
+    let mut cluster = Cluster::new(3, 3);
+    let mut stalled_shard = None;
+    cluster.filter_request = Box::new(move |_, request| match request {
+        Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::Move { target, .. }, .. }) => {
+            *stalled_shard.get_or_insert(*target) != *target
+        }
+        _ => true,
+    });
+    for name in (0..10).map(|index| format!("user_{index}")) {
+        cluster.run_command(1, build_create(&name, 1)).unwrap();
+        cluster.run_command(1, build_move(&name, 2, false)).unwrap();
+        cluster.run_for_ms(2000);
+    }
+    let request = PageRequest { prefix: String::new(), after: None, limit: 100 };
+    let Reply::Moves(page) = cluster.run_query(Query::ListMoves(request)) else { panic!() };
+    assert_eq!(page.items.len(), 1);
 }
 
 /// The target deletes the copy of an abandoned attempt on this request, also if the source cannot reach it.
