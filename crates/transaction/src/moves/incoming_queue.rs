@@ -13,8 +13,8 @@ use std::time::Duration;
 
 /// No further part enters the log while this much is unapplied.
 const MAX_UNAPPLIED_BYTES: usize = 768 << 10;
-/// A chunk that is large enough for a segment never enters the log. At its full size, a busy shard would accept only one
-/// per commit latency. It still counts, because it can wait in memory for its database's record to be applied.
+/// A chunk that is large enough for a segment normally bypasses the log. At its full size, a busy shard would accept
+/// only one per commit latency. It still counts, because it can wait in memory for its database's record to be applied.
 const SEGMENT_CHUNK_DIVISOR: usize = 16;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
