@@ -5,7 +5,8 @@
 Do eight regions with 30 million databases carry 300,000 transactions/s and 40,000 moves of 4 MB a minute for 10 minutes, through the loss of a
 store and then of a region? If not, which resource ends first? One machine cannot answer that: one region's share alone needs about 30 cores
 and 650 MB/s of disk writes. Three regions with one eighth of the load each are the smallest cluster that has a pair of regions which
-moves databases while a third is cut off, so they come first.
+moves databases while a third is cut off, so they come first. Two regions then check the fixes and the number of
+stores against the loss of one.
 
 # Release 0.1.0
 
