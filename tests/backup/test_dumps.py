@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from backup.test_backup import read_contents
 from control import expect_error
 from dumps import restore_dump, run_dump_tool, write_dump
 from harness import Cluster, Database, Document, generate_name, run_cluster, run_hearthdb, wait_until
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
+from scenarios.backups import read_contents
+from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index
 
 DOCUMENT_COUNT = 100
 DAY_INDEX: Document = {"key": {"day": 1}, "name": "by_day"}
@@ -219,7 +219,7 @@ def test_restore_replaces_one_schema_with_another(cluster: Cluster, tmp_path: Pa
     assert count_entries(database) == 1
 
 
-def test_restore_refuses_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
+def test_restore_rejects_a_schema_that_does_not_exist(cluster: Cluster, tmp_path: Path) -> None:
     database, path = cluster.create_database(), tmp_path / "backup"
     run_hearthdb("backup", database.name, "--output", path, "--dir", cluster.directory)
     result = run_hearthdb("restore", "-i", path, "--drop", "--schema", "typo", "--dir", cluster.directory, check=False)

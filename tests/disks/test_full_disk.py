@@ -1,10 +1,7 @@
 """Disks that fill up while the stores run, so that their writes fail with ENOSPC."""
 
-import contextlib
 import errno
-import random
 import shutil
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,21 +10,8 @@ from pymongo.errors import OperationFailure
 
 from harness import Document, wait_until
 from region_helpers import REGION, run_region
+from scenarios.node_disks import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
 from store_outage import StoreOutage
-
-OUT_OF_DISK_SPACE = 14031
-UNSHARE_COMMAND = ["unshare", "--user", "--map-root-user", "--mount"]
-
-
-@contextlib.contextmanager
-def mount_small_disk(tmp_path: Path, size_mib: int = 128) -> Iterator[Path]:
-    """A tmpfs in the mount namespace of a child process. A user namespace lets any user mount it."""
-    script = 'mount -t tmpfs -o size=$1m tmpfs "$0" && dd if=/dev/null of="$0/probe" oflag=direct && echo && read line'
-    command = [*UNSHARE_COMMAND, "sh", "-c", script, str(tmp_path), str(size_mib)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
-        if not (child.stdout and child.stdout.readline()):
-            pytest.skip("needs user namespaces, and a tmpfs with O_DIRECT (Linux 6.6)")
-        yield Path(f"/proc/{child.pid}/root{tmp_path}")
 
 
 @pytest.fixture
@@ -36,13 +20,9 @@ def small_disk(tmp_path: Path) -> Iterator[Path]:
         yield path
 
 
-def generate_document(id: int) -> Document:
-    return {"_id": id, "data": random.Random(id).randbytes(100_000)}
-
-
 # Without a reserve, only ENOSPC itself tells a store that its disk is full.
 @pytest.mark.parametrize("min_free_disk_bytes", [0, 16 << 20])
-def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
+def test_writes_are_rejected_and_resume_without_a_restart(small_disk: Path, min_free_disk_bytes: int) -> None:
     settings = [f"raft_log.{key}={1 << 20}" for key in ("max_segment_bytes", "checkpoint_log_bytes")]
     with run_region(f"storage.min_free_disk_bytes={min_free_disk_bytes}", *settings) as cluster:
         outage = StoreOutage(cluster)
@@ -54,7 +34,7 @@ def test_writes_are_refused_and_resume_without_a_restart(small_disk: Path, min_f
         acknowledged: list[Document] = []
 
         def insert_next_document() -> bool:
-            """Reuses the `_id` of a refused insert, so the next call fails if that one was applied."""
+            """Reuses the `_id` of a rejected insert, so the next call fails if that one was applied."""
             document = generate_document(len(acknowledged))
             try:
                 documents.insert_one(document)

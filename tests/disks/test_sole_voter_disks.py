@@ -12,6 +12,7 @@ from pymongo.errors import PyMongoError
 from harness import BINARY_PATH, Cluster, Database, Node, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
 from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
+from scenarios.lost_disks import restore_disk
 
 pytestmark = pytest.mark.real_disk
 
@@ -25,7 +26,7 @@ def check_unavailable(database: Database) -> None:
     assert failure.value.timeout or getattr(failure.value, "code", None) == UNAVAILABLE
 
 
-def check_refusal(cluster: Cluster, store: Node, database: Database, reason: str) -> None:
+def check_rejection(cluster: Cluster, store: Node, database: Database, reason: str) -> None:
     def is_decided() -> bool:
         unreadiness = get_unreadiness(cluster, store.name)
         assert unreadiness is not None, f"{store.name} serves a disk without the latest commits"
@@ -48,11 +49,6 @@ def copy_disk(cluster: Cluster, store: Node, copy_directory: Path) -> None:
     cluster.pause_node(store.name)
     shutil.copytree(store.data_dir, copy_directory)
     cluster.resume_node(store.name)
-
-
-def restore_disk(store: Node, copy_directory: Path) -> None:
-    shutil.rmtree(store.data_dir)
-    shutil.move(copy_directory, store.data_dir)
 
 
 def accept_disk(cluster: Cluster, store: Node) -> None:
@@ -111,7 +107,7 @@ def test_former_sole_voter_on_an_old_disk_serves_no_old_data(tmp_path: Path) -> 
         cluster.kill_nodes(store.name, *peers)
         restore_disk(store, tmp_path / store.name)
         cluster.restart_node(store.name)
-        check_refusal(cluster, store, database, BLOCKED_REASON)
+        check_rejection(cluster, store, database, BLOCKED_REASON)
 
         cluster.restart_nodes(*peers)
         wait_until_ready(cluster, store.name)
@@ -131,7 +127,7 @@ def test_sole_voter_serves_a_disk_copy_only_after_an_override(tmp_path: Path) ->
         cluster.kill_nodes(store.name)
         restore_disk(store, tmp_path / store.name)
         cluster.restart_nodes(store.name, *catalog_nodes)
-        check_refusal(cluster, store, database, BLOCKED_REASON)
+        check_rejection(cluster, store, database, BLOCKED_REASON)
 
         accept_disk(cluster, store)
         database.entries.insert_one({"_id": "after_override"})
@@ -151,7 +147,7 @@ def test_sole_voter_without_a_log_continues_from_its_checkpoint_after_naming_its
         command = [str(BINARY_PATH), "store", "--config", str(config_path), "--set=allow_sole_voters=false"]
         with subprocess.Popen(command) as process:
             try:
-                check_refusal(cluster, store, database, BLOCKED_REASON)
+                check_rejection(cluster, store, database, BLOCKED_REASON)
             finally:
                 process.kill()
         run_hearthdb("override-quorum", "--data-dir", store.data_dir, "--lost-nodes", store.name)

@@ -10,11 +10,10 @@ from pathlib import Path
 import pymongo
 from pymongo.errors import OperationFailure
 
-from disks.test_full_disk import OUT_OF_DISK_SPACE, generate_document, mount_small_disk
-from disks.test_unequal_disks import move_to_disk
 from harness import Cluster, wait_until
 from node_status import read_log
 from region_helpers import list_stores, run_region, wait_until_ready
+from scenarios.node_disks import OUT_OF_DISK_SPACE, generate_document, mount_small_disk, move_to_disk
 
 MIN_FREE_DISK_BYTES = 32 << 20
 WRITER_COUNT = 4
@@ -44,7 +43,7 @@ def test_burst_of_inserts_leaves_free_space(tmp_path: Path) -> None:
     with run_on_separate_disks(tmp_path, 128) as (cluster, disks):
         databases, data = [cluster.create_database() for _ in range(WRITER_COUNT)], generate_document(0)["data"] * 5
 
-        def insert_until_refusal(index: int) -> int | None:
+        def insert_until_rejection(index: int) -> int | None:
             try:
                 while True:
                     with pymongo.timeout(30):
@@ -53,7 +52,7 @@ def test_burst_of_inserts_leaves_free_space(tmp_path: Path) -> None:
                 return error.code
 
         with ThreadPoolExecutor(WRITER_COUNT) as executor:
-            assert set(executor.map(insert_until_refusal, range(WRITER_COUNT))) == {OUT_OF_DISK_SPACE}
+            assert set(executor.map(insert_until_rejection, range(WRITER_COUNT))) == {OUT_OF_DISK_SPACE}
         # The checkpoints of the accepted inserts follow. The reserve, a quarter of the margin, counts as used.
         for _ in range(60):
             assert min(shutil.disk_usage(disk).free for disk in disks) > MIN_FREE_DISK_BYTES // 8

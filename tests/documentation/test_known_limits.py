@@ -11,13 +11,12 @@ from pymongo.driver_info import DriverInfo
 from pymongo.errors import OperationFailure
 
 from control import create_user, generate_session_id, send_command
-from disks.test_sole_voter_disks import restore_disk
 from harness import REPOSITORY_DIRECTORY, BrokenPromiseError, Cluster, Database, run_hearthdb, wait_until
 from journal_writers import write_entry
 from node_status import get_unreadiness, wait_until_serving
-from recovery.test_repeated_override import restart_with_lost_nodes
 from region_helpers import REGION, list_stores, run_region, wait_until_ready
-from sessions.test_session_identity import INCREMENT, generate_write_fields
+from scenarios.lost_disks import restart_with_lost_nodes, restore_disk
+from scenarios.session_commands import INCREMENT, generate_write_fields
 
 UNKNOWN_OUTCOME = 6
 
@@ -26,7 +25,7 @@ def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=True)
 
 
-def test_equal_writes_through_two_regions_are_both_stored_or_refused(cluster: Cluster, database: Database) -> None:
+def test_equal_writes_through_two_regions_are_both_stored_or_rejected(cluster: Cluster, database: Database) -> None:
     first, second = (
         cluster.connect_client(region, driver=DriverInfo("async"))[database.name] for region in cluster.regions[:2]
     )
@@ -55,7 +54,7 @@ def test_restore_of_all_databases_revives_no_dropped_user(tmp_path: Path) -> Non
 
 
 @mark_known_issue("a switch replaces the database with its later writes")
-def test_write_during_a_restore_is_kept_or_refused(database: Database) -> None:
+def test_write_during_a_restore_is_kept_or_rejected(database: Database) -> None:
     admin = database.client.admin
     staged_name = admin.command("stageDatabase", database.name, replace=True)["stagedName"]
     reply = database.command("insert", "entries", documents=[{"_id": 1}], check=False)
@@ -65,7 +64,7 @@ def test_write_during_a_restore_is_kept_or_refused(database: Database) -> None:
 
 
 @pytest.mark.xfail(reason="a front serves for 8 s after its last contact", raises=BrokenPromiseError, strict=False)
-def test_cut_off_region_refuses_its_own_clients_after_3_s(private_cluster: Cluster) -> None:
+def test_cut_off_region_rejects_its_own_clients_after_3_s(private_cluster: Cluster) -> None:
     database = private_cluster.create_database()
     database.entries.insert_one({"_id": "before_isolation"})
     private_cluster.isolate_target(private_cluster.regions[0])

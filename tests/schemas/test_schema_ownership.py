@@ -7,8 +7,15 @@ from bson import Binary
 
 from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Database, Document, generate_name, run_cluster, wait_until
-from schemas.test_schema_ttl import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, get_adopted_version
-from schemas.test_schemas import describe_after_use
+from scenarios.schema_versions import (
+    HOUR_S,
+    YEAR_S,
+    apply_indexes,
+    build_entry,
+    build_ttl_index,
+    describe_after_use,
+    get_adopted_version,
+)
 
 ID_INDEX: Document = {"key": {"_id": 1}, "name": "_id_"}
 
@@ -120,7 +127,7 @@ def test_create_does_not_override_later_versions(database: Database, schema: str
     assert database.entries.options() == {}
 
 
-def test_full_definitions_refuse_no_write_without_a_new_validator(database: Database, schema: str) -> None:
+def test_full_definitions_reject_no_write_without_a_new_validator(database: Database, schema: str) -> None:
     database.create_collection("padding", validator={"text": {"$ne": "x" * ((1 << 20) - 250)}})
     database.client.admin.command("applySchema", schema, collections={"x" * 250: {}})
     wait_until(lambda: describe_after_use(database).get("schemaError"), "the adoption has failed")

@@ -8,11 +8,13 @@ from bson import Int64
 
 from control import expect_error, send_command
 from harness import Cluster, Database
-from sessions.test_registry_loss import disconnect_client
-from sessions.test_session_identity import connect_named_driver
-from sessions.test_write_numbers import send_increments
-
-ASYNC_PYMONGO = "PyMongo|c|async"
+from scenarios.session_commands import (
+    ASYNC_PYMONGO,
+    connect_named_driver,
+    connect_single_front,
+    disconnect_client,
+    send_increments,
+)
 
 
 @pytest.mark.parametrize("numbers", [[1], [1, 2]])
@@ -45,13 +47,6 @@ def test_python_retry_succeeds_after_the_crash_of_a_front(private_cluster: Clust
     private_cluster.kill_nodes(*(node.name for node in private_cluster.list_nodes("front", "eu-west")))
     send_command(second, write)
     assert database.entries.distinct("count") == [1]
-
-
-def connect_single_front(cluster: Cluster, database: Database, region: str) -> Database:
-    """Returns `database` through a front of `region` that has cached its route."""
-    target = connect_named_driver(cluster, ASYNC_PYMONGO, region, front_index=0)[database.name]
-    target.entries.find_one()
-    return target
 
 
 @pytest.mark.parametrize("regions", [("us-east", "eu-west"), ("eu-west", "us-east"), ("ap-south", "eu-west")])
@@ -97,7 +92,7 @@ def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database:
 
 
 @pytest.mark.parametrize(
-    ("driver_name", "sibling_numbers", "number", "is_disconnected", "is_refused"),
+    ("driver_name", "sibling_numbers", "number", "is_disconnected", "is_rejected"),
     [
         ("nodejs", [2], 2, False, True),
         ("nodejs", [3], 3, True, True),
@@ -111,14 +106,14 @@ def test_retry_overtakes_the_disconnect_of_a_timeout(cluster: Cluster, database:
         ("nodejs", [2], 3, True, False),
     ],
 )
-def test_retry_with_the_number_of_a_write_to_another_database_is_refused(
+def test_retry_with_the_number_of_a_write_to_another_database_is_rejected(
     cluster: Cluster,
     database: Database,
     driver_name: str,
     sibling_numbers: list[int],
     number: int,
     is_disconnected: bool,
-    is_refused: bool,
+    is_rejected: bool,
 ) -> None:
     other_name = cluster.create_database().name
     first, sibling, second = (connect_named_driver(cluster, driver_name, front_index=index) for index in (0, 1, 0))
@@ -128,6 +123,6 @@ def test_retry_with_the_number_of_a_write_to_another_database_is_refused(
         time.sleep(0.3)
     for sibling_number in sibling_numbers:
         send_command(sibling[other_name], write | {"txnNumber": Int64(sibling_number)})
-    with expect_error(6, "another write") if is_refused else nullcontext():
+    with expect_error(6, "another write") if is_rejected else nullcontext():
         send_command(second[database.name], write | {"txnNumber": Int64(number)})
-    assert database.entries.distinct("count") == [1 if is_refused else 2]
+    assert database.entries.distinct("count") == [1 if is_rejected else 2]

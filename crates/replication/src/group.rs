@@ -7,6 +7,7 @@
 //! - `state` becomes `Recovered` only through a committed entry that registers this incarnation.
 //! - A term has one leader, and the terms of the entries never decrease.
 
+mod catch_up_rounds;
 mod election;
 mod entry_log;
 mod follower;
@@ -142,6 +143,12 @@ impl Group {
             "the indexes of shard {shard} are out of order: base={base_index} checkpoint={checkpoint_index} \
              applied={applied_index} commit={commit_index} durable={durable_index} last={last_index} first_cached={}",
             self.entries.get_first_cached_index()
+        );
+        debug_assert!(
+            self.entries.get_last_position().term <= self.term,
+            "shard {shard} has an entry of a later term than its own: term={} last={:?}",
+            self.term,
+            self.entries.get_last_position()
         );
     }
 

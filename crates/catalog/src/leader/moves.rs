@@ -168,7 +168,8 @@ impl Catalog {
     ) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
         let home_region = database.route.home.shard.region;
-        // Such a move can end without a request to any shard.
+        // A move to `home_region` can succeed without a request to any shard, so nothing else would detect a stale
+        // home.
         if to_region == home_region {
             self.confirm_home(context, &database)?;
         }
@@ -378,7 +379,7 @@ impl Catalog {
                     self.directory_waits.entry(regions).or_insert(DirectoryWait { route, deadline });
                     break;
                 }
-                let Some(target) = self.regions.choose_shard(regions.1) else { break };
+                let Some(target) = self.regions.choose_move_target(regions.1, &self.tasks) else { break };
                 // From this change in the directories, a catalog on old disks can tell that it has lost the move.
                 self.state.publish_entry(EntryKey::Route(name.clone()), Some(Entry::Route(route.clone())));
                 self.tasks.start_task(

@@ -41,10 +41,15 @@ impl Group {
         match change {
             MembershipChange::AddLearner(_) => membership.learners.push(node),
             MembershipChange::PromoteLearner(_) => {
-                let progress = self.get_follower(node).ok_or(LeaderError::InvalidTarget)?;
+                let Role::Leader(leadership) = &mut self.role else { return Err(LeaderError::NotLeader) };
+                let progress = leadership.find_follower(node).ok_or(LeaderError::InvalidTarget)?;
                 let is_registered =
                     progress.find_registration_index(current).is_some_and(|index| index <= self.commit_index);
-                if !is_registered || !progress.is_caught_up(shared) || progress.match_index < current.position.index {
+                if !is_registered
+                    || !progress.is_caught_up(shared)
+                    || progress.match_index < current.position.index
+                    || !progress.catch_up_rounds.advance_round(progress.match_index, self.commit_index, shared.now)
+                {
                     return Err(LeaderError::TargetNotReady);
                 }
                 membership.learners.retain(|learner| *learner != node);
@@ -92,6 +97,17 @@ impl Group {
     pub(super) fn append_membership(&mut self, shared: &mut SharedGroupState, mut membership: Membership) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let last_index = self.entries.get_last_index();
+        // A quorum override changes the membership with the first entry of its term.
+        debug_assert!(
+            leadership.first_index > last_index
+                || leadership.first_index.max(self.entries.get_membership().position.index) <= self.commit_index,
+            "shard {} changes its membership before the previous change and the term's first entry are committed: \
+             previous={:?} first_index={} commit_index={}",
+            self.shard,
+            self.entries.get_membership().position,
+            leadership.first_index,
+            self.commit_index
+        );
         membership.position = LogPosition { term: self.term, index: last_index + 1 };
         let Membership { voters, inactive_voters, learners, .. } = &membership;
         tracing::info!(shard = %self.shard, ?voters, ?inactive_voters, ?learners, "changing membership");
@@ -109,6 +125,14 @@ impl Group {
         assert!(
             membership.voters.contains(&shared.node) && has_active_majority(&membership),
             "the leader of shard {} is no voter, or half of the voters are inactive: {membership:?}",
+            self.shard
+        );
+        let current = self.entries.get_membership();
+        debug_assert!(
+            membership.position != current.position
+                || (&membership.voters, &membership.inactive_voters, &membership.learners)
+                    == (&current.voters, &current.inactive_voters, &current.learners),
+            "a registration in shard {} changes the members: current={current:?} new={membership:?}",
             self.shard
         );
         let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };
