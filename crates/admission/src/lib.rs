@@ -184,13 +184,6 @@ impl<T> AdmissionControl<T> {
         self.is_congested
     }
 
-    /// Returns whether the delay is watched and below its target, and sequential databases have no rate limit.
-    pub fn is_below_overload(&self) -> bool {
-        !self.settings.overload_target.is_zero()
-            && !self.is_congested
-            && self.limiters.as_ref().is_none_or(|limiters| limiters.sequential.limiter.get_rate().is_none())
-    }
-
     pub fn is_limiting_sequential_databases(&self) -> bool {
         self.limiters.as_ref().is_some_and(|limiters| limiters.sequential.has_waiters())
     }

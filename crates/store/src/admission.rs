@@ -1,7 +1,7 @@
 //! Protects a store worker's event loop with `AdmissionControl`, for all fronts and shards together.
 //!
 //! Background work gives way first, through `is_congested`. New work then waits here, and is rejected last.
-//! A short peak, and the work that has waited for a new leader, wait in `Backlog` instead, which needs no rate limit.
+//! The work that has waited for a new leader waits in `Backlog` instead, which needs no rate limit.
 //!
 //! # Invariants
 //! - No service has seen a waiting request, so waiting is like a delay in the network.
@@ -12,7 +12,7 @@
 mod backlog;
 
 use crate::settings::StoreSettings;
-use backlog::{Backlog, MIN_BATCH_SIZE};
+use backlog::{BATCH_SIZE, Backlog};
 use hearthdb_admission::{
     AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RejectionCause, RequestCounts,
 };
@@ -31,6 +31,8 @@ const MAX_QUEUED_COMMAND_BYTES: usize = 64 << 10;
 const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(500);
 /// How long the resend after `DataResponse::Admitted` is awaited.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The backlog advances by this many requests per iteration even if no front resends its granted requests.
+const MIN_BATCH_SIZE: usize = 4;
 const QUEUE_BUDGET_DIVISOR: usize = 16;
 const MIN_QUEUE_LIMIT_BYTES: usize = 8 << 20;
 
@@ -78,9 +80,6 @@ pub(crate) struct StoreAdmission {
     max_waiting_bytes: usize,
     /// The requests that have run in this iteration of the event loop.
     current_requests: RequestCounts,
-    /// How many of those have started new work.
-    current_start_count: usize,
-    previous_start_count: usize,
     /// The request and database counts of the two latest iterations that have run a request.
     previous_counts: [(usize, usize); 2],
     /// The previous iteration, which the queue delay describes, has run a request.
@@ -107,8 +106,6 @@ impl StoreAdmission {
             waiting_bytes: 0,
             max_waiting_bytes: MIN_QUEUE_LIMIT_BYTES.max(budget_bytes / QUEUE_BUDGET_DIVISOR),
             current_requests: RequestCounts::default(),
-            current_start_count: 0,
-            previous_start_count: 0,
             previous_counts: Default::default(),
             has_previous_requests: false,
             next_control_time: Instant::default(),
@@ -120,7 +117,7 @@ impl StoreAdmission {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.control.is_congested() || self.backlog.follows_failover()
+        self.control.is_congested() || self.backlog.get_request_count() > 0
     }
 
     /// Returns when `poll_decisions` must be called.
@@ -156,7 +153,7 @@ impl StoreAdmission {
         };
         let is_granted = !self.grants.is_empty() && self.grants.remove(&client.get_statement_key()).is_some();
         if is_granted || self.backlog.take_interruption(&client) {
-            return self.start_new_work(client);
+            return self.start_request(client);
         }
         // Half of the memory is kept for databases that have nothing waiting.
         if self.waiting_bytes >= self.max_waiting_bytes / 2 && self.control.count_waiting_requests(database) > 0 {
@@ -166,26 +163,15 @@ impl StoreAdmission {
             return self.reject_request(caller, RejectionCause::Worker);
         }
         // A read that finishes at once is in progress until its iteration ends.
-        let in_progress_count = in_progress_count.max(self.current_requests.get_count(database))
-            + usize::from(self.backlog.contains_database(database));
+        let in_progress_count = in_progress_count.max(self.current_requests.get_count(database));
         let decision = if self.belongs_to_backlog(now, &client, in_progress_count) {
             self.backlog.push_request(now, client);
             Decision::Queued
         } else {
-            match self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client) {
-                Decision::Admitted(client)
-                    if in_progress_count == 0
-                        && self.is_batch_full()
-                        && !self.control.is_database_concurrent(now, database) =>
-                {
-                    self.backlog.push_request(now, client);
-                    Decision::Queued
-                }
-                decision => decision,
-            }
+            self.control.submit_request(now, Arrival { database, in_progress_count, is_retry: false }, client)
         };
         match decision {
-            Decision::Admitted(client) => self.start_new_work(client),
+            Decision::Admitted(client) => self.start_request(client),
             Decision::Rejected(_, cause) => self.reject_request(caller, cause),
             Decision::Queued => {
                 self.waiting_callers.insert(caller, now);
@@ -198,39 +184,28 @@ impl StoreAdmission {
     /// An overload that `control` already handles stays with it, and so does the fairness to concurrent databases.
     fn belongs_to_backlog(&self, now: Instant, client: &ClientRequest, in_progress_count: usize) -> bool {
         let is_delayed = Backlog::is_delayed(client);
-        (is_delayed || self.backlog.is_recovering(now))
+        (is_delayed || self.backlog.is_ordering(now))
             && !self.control.is_limiting_sequential_databases()
             && !self.control.is_database_concurrent(now, client.request.database)
             && (is_delayed || in_progress_count == 0)
-    }
-
-    /// Returns whether admitted work must wait for a later iteration.
-    fn is_batch_full(&self) -> bool {
-        let is_below_overload = self.control.is_below_overload();
-        match self.backlog.get_request_count() {
-            0 => self.current_start_count >= self.backlog.compute_batch_size(is_below_overload),
-            _ => is_below_overload && !self.backlog.follows_failover(),
-        }
     }
 
     /// Called once at the end of each iteration. Returns the decisions of the requests whose wait has ended.
     pub fn poll_decisions(&mut self, now: Instant, queue_delay: Duration) -> Vec<AdmissionDecision> {
         let [newer, older] = self.previous_counts;
         let queue_delay = self.has_previous_requests.then_some(queue_delay);
-        queue_delay.inspect(|delay| self.backlog.record_iteration(self.previous_start_count, *delay));
         // While the backlog paces the sequential databases, a rate limit would only leave the thread idle afterwards.
-        let database_count = if self.backlog.is_recovering(now) { 0 } else { newer.1.max(older.1) };
+        let database_count = if self.backlog.is_ordering(now) { 0 } else { newer.1.max(older.1) };
         let load = Load { queue_delay, request_count: newer.0.max(older.0), database_count };
         let mut clients = self.control.poll_admitted(now, load);
-        // A granted request runs when it returns. The backlog advances even if none does.
-        let batch_size = self.backlog.compute_batch_size(self.control.is_below_overload());
-        let batch_size = batch_size.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
+        // A granted request runs when it returns.
+        let batch_size = BATCH_SIZE.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
         clients.extend(std::iter::from_fn(|| self.backlog.pop_request()).take(batch_size));
         let mut decisions = Vec::new();
         for client in clients {
             match self.end_wait(&client) {
                 Some(arrival_time) if now - arrival_time < MAX_UNCONFIRMED_WAIT => {
-                    decisions.push(self.start_new_work(client))
+                    decisions.push(self.start_request(client))
                 }
                 Some(_) => {
                     self.grant_counter.increment(1);
@@ -255,7 +230,6 @@ impl StoreAdmission {
         }
         let Load { request_count, database_count, .. } = self.current_requests.build_load(None);
         self.has_previous_requests = request_count > 0;
-        self.previous_start_count = std::mem::take(&mut self.current_start_count);
         if self.has_previous_requests {
             self.previous_counts = [(request_count, database_count), newer];
             self.current_requests.remove_all();
@@ -274,11 +248,6 @@ impl StoreAdmission {
     fn end_wait(&mut self, client: &ClientRequest) -> Option<Instant> {
         self.waiting_bytes -= client.get_memory_bytes();
         self.waiting_callers.remove(&client.caller)
-    }
-
-    fn start_new_work(&mut self, client: ClientRequest) -> AdmissionDecision {
-        self.current_start_count += 1;
-        self.start_request(client)
     }
 
     fn start_request(&mut self, client: ClientRequest) -> AdmissionDecision {

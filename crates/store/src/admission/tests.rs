@@ -1,6 +1,5 @@
 //! Runs a store worker's admission against a model of its event loop, in virtual time.
 
-use super::backlog::DELAYED_BATCH_SIZE;
 use super::*;
 use bytes::Bytes;
 use hearthdb_base::{Address, DatabaseId, NodeId, RegionId};
@@ -43,10 +42,7 @@ struct Report {
     run_serials: Vec<u64>,
     granted_serials: Vec<u64>,
     rejection_count: usize,
-    /// The requests that waited in the backlog while no rate limit held any back.
-    ordered_count: usize,
     max_waiting_count: usize,
-    max_iteration_us: u64,
     /// When each first occurred.
     congested_at_us: Option<u64>,
     queued_at_us: Option<u64>,
@@ -90,9 +86,6 @@ impl Model {
                         duration_us += REQUEST_COST_US;
                         report.run_serials.push(client.caller.call.0);
                     }
-                    AdmissionDecision::Wait if self.admission.control.get_waiting_count() == 0 => {
-                        report.ordered_count += 1
-                    }
                     AdmissionDecision::Wait => _ = report.queued_at_us.get_or_insert(self.now_us),
                     AdmissionDecision::Respond(caller, DataResponse::Admitted) => {
                         duration_us += REJECTION_COST_US;
@@ -107,9 +100,8 @@ impl Model {
                 }
             }
             report.congested_at_us = report.congested_at_us.or(self.admission.is_congested().then_some(self.now_us));
-            report.max_waiting_count = report.max_waiting_count.max(self.admission.waiting_callers.len());
+            report.max_waiting_count = report.max_waiting_count.max(self.admission.control.get_waiting_count());
             self.iteration_durations_us = [duration_us, self.iteration_durations_us[0]];
-            report.max_iteration_us = report.max_iteration_us.max(duration_us);
             self.now_us += duration_us;
         }
         report
@@ -118,7 +110,7 @@ impl Model {
     /// Returns a model in which new requests wait.
     fn start_backlog() -> Self {
         let mut model = Self::new();
-        assert!(model.run_load(200, 400).queued_at_us.is_some());
+        assert!(model.run_load(200, 300).queued_at_us.is_some());
         model
     }
 }
@@ -141,32 +133,6 @@ fn keep_goodput_and_bound_the_queue_with_many_fronts_and_shards() {
     assert_eq!((recovered.max_waiting_count, recovered.rejection_count), (0, 0));
     model.run_load(0, 3000);
     assert_eq!((model.admission.get_deadline(), model.admission.waiting_bytes), (None, 0));
-}
-
-#[test]
-fn start_a_short_peak_in_order_and_in_short_iterations() {
-    let mut model = Model::new();
-    assert_eq!(model.run_load(70, 100).ordered_count, 0);
-    let (peak, rest) = (model.run_load(200, 20), model.run_load(70, 200));
-    assert!(peak.ordered_count > 500 && peak.max_iteration_us.max(rest.max_iteration_us) < 2000, "{peak:?}");
-    assert!([peak.run_serials, rest.run_serials].concat().array_windows().all(|[first, second]| first + 1 == *second));
-    assert_eq!((peak.congested_at_us, rest.congested_at_us, rest.queued_at_us), (None, None, None));
-    assert_eq!((model.run_load(70, 100).ordered_count, model.admission.waiting_bytes), (0, 0));
-}
-
-#[test]
-fn limit_a_database_that_floods_the_worker_during_a_peak() {
-    let mut model = Model::new();
-    model.run_load(70, 100);
-    model.run_load(200, 20);
-    let (initial_count, database) = (model.admission.backlog.get_request_count(), DatabaseId(1 << 40));
-    for serial in 0..10 {
-        let mut client = build_read(database.0 + serial, 100);
-        client.request.database = database;
-        model.submit_request(client, Some(0));
-    }
-    assert_eq!(model.admission.backlog.get_request_count(), initial_count + 1);
-    assert!(model.admission.control.is_database_concurrent(Instant::from_micros(model.now_us), database));
 }
 
 #[test]
@@ -261,10 +227,10 @@ fn start_the_backlog_of_a_failover_in_batches_and_oldest_first() {
     assert!(
         model.admission.is_congested() && model.admission.get_deadline() <= Some(Instant::from_micros(model.now_us))
     );
-    assert_eq!(model.run_load(0, 1).run_serials.len(), DELAYED_BATCH_SIZE);
+    assert_eq!(model.run_load(0, 1).run_serials.len(), BATCH_SIZE);
     let Report { run_serials, rejection_count, .. } = model.run_load(70, 1000);
-    let (delayed_serials, later_serials) = run_serials.split_at(2000 - DELAYED_BATCH_SIZE);
-    assert!(delayed_serials.iter().copied().eq((1..=2000 - DELAYED_BATCH_SIZE as u64).rev()));
+    let (delayed_serials, later_serials) = run_serials.split_at(2000 - BATCH_SIZE);
+    assert!(delayed_serials.iter().copied().eq((1..=2000 - BATCH_SIZE as u64).rev()));
     assert!(later_serials.is_sorted() && rejection_count == 0);
     assert_eq!(model.run_load(70, 100).queued_at_us, None);
     model.run_load(0, 3000);
