@@ -359,11 +359,13 @@ impl Engine for LsmEngine {
     }
 
     fn poll_job(&mut self, now: Instant) -> Option<Job> {
-        let interval_count = now.as_micros().saturating_sub(self.clock.now.as_micros()) / EVICTION_STEP_INTERVAL_US;
+        let elapsed = now - self.clock.now;
+        let interval_count = elapsed.as_micros() as u64 / EVICTION_STEP_INTERVAL_US;
         self.clock.advance_time(now);
         if now >= self.next_tick {
             self.handle_tick(now);
         }
+        self.working_sets.add_eviction_credit(elapsed);
         self.follow_memory_usage(interval_count.clamp(1, MAX_EVICTION_STEP_COUNT) as usize);
         let job = if self.should_schedule { self.start_next_job() } else { None };
         self.should_schedule = job.is_some();

@@ -24,6 +24,7 @@ use snapshot::ResidentSnapshot;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// The set itself, its slot and its element of the queue.
 const SET_OVERHEAD_BYTES: usize = 256;
@@ -41,6 +42,13 @@ const MAX_EVICTIONS_PER_STEP: usize = 4;
 const EVICTION_COST: usize = 16;
 /// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
 const TICKS_PER_ROUND: usize = 120;
+/// In the last such part of the capacity, eviction has a rate that grows with the memory. The capacity changes in steps, and
+/// evicting a step at once would take half of the worker's time for a while. The block cache uses the unused rest.
+const PACED_CAPACITY_DIVISOR: usize = 16;
+/// The time per eviction at the upper end of that range. It leaves about nine tenths of the worker's time to requests.
+const MIN_PACED_EVICTION_INTERVAL: Duration = Duration::from_micros(80);
+/// What a worker that is rarely polled can accumulate.
+const MAX_EVICTION_CREDIT: f64 = (256 * EVICTION_COST) as f64;
 
 /// What the working sets of one engine share.
 struct Totals {
@@ -183,6 +191,8 @@ pub(crate) struct WorkingSets {
     queue: VecDeque<(ShardId, KeyspaceId, u16)>,
     /// Each tick adds the length of `queue`, and each step of it takes `TICKS_PER_ROUND`.
     aging_credit: usize,
+    /// The cost of the steps that may run below the capacity.
+    eviction_credit: f64,
     next_serial: u16,
     totals: Arc<Totals>,
     capacity_bytes: usize,
@@ -198,6 +208,7 @@ impl WorkingSets {
             shards: FxHashMap::default(),
             queue: VecDeque::new(),
             aging_credit: 0,
+            eviction_credit: 0.0,
             next_serial: 0,
             totals: Arc::new(totals),
             capacity_bytes: 0,
@@ -285,16 +296,41 @@ impl WorkingSets {
         self.aging_credit = (self.aging_credit + self.queue.len()).min(2 * self.queue.len().max(TICKS_PER_ROUND));
     }
 
+    /// Returns the size at which eviction begins.
+    fn get_target_bytes(&self) -> usize {
+        self.capacity_bytes - self.capacity_bytes / PACED_CAPACITY_DIVISOR
+    }
+
+    fn should_evict(&self) -> bool {
+        let has_credit = self.eviction_credit >= EVICTION_COST as f64;
+        self.get_memory_bytes() > if has_credit { self.get_target_bytes() } else { self.capacity_bytes }
+    }
+
+    /// Allows the evictions of an interval of `duration`, if the sets are close to their capacity.
+    pub fn add_eviction_credit(&mut self, duration: Duration) {
+        let paced_bytes = self.capacity_bytes / PACED_CAPACITY_DIVISOR;
+        let excess_bytes = self.get_memory_bytes().saturating_sub(self.get_target_bytes()).min(paced_bytes);
+        if excess_bytes == 0 {
+            self.eviction_credit = 0.0;
+            return;
+        }
+        let max_cost = duration.div_duration_f64(MIN_PACED_EVICTION_INTERVAL) * EVICTION_COST as f64;
+        let cost = max_cost * excess_bytes as f64 / paced_bytes as f64;
+        self.eviction_credit = MAX_EVICTION_CREDIT.min(self.eviction_credit + cost);
+    }
+
     /// Does up to `step_count` steps, of a few microseconds each, of the eviction and the aging that are due.
     #[inline]
     pub fn evict_excess_sets(&mut self, step_count: usize) {
         let mut remaining_cost = step_count * MAX_EVICTIONS_PER_STEP * EVICTION_COST;
         while remaining_cost > 0
-            && (self.aging_credit >= TICKS_PER_ROUND || self.get_memory_bytes() > self.capacity_bytes)
+            && (self.aging_credit >= TICKS_PER_ROUND || self.should_evict())
             && !self.queue.is_empty()
         {
             self.aging_credit = self.aging_credit.saturating_sub(TICKS_PER_ROUND);
-            remaining_cost = remaining_cost.saturating_sub(if self.age_oldest_set() { EVICTION_COST } else { 1 });
+            let cost = if self.age_oldest_set() { EVICTION_COST } else { 1 };
+            remaining_cost = remaining_cost.saturating_sub(cost);
+            self.eviction_credit = (self.eviction_credit - cost as f64).max(0.0);
         }
     }
 

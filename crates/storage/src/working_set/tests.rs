@@ -1,8 +1,9 @@
-//! Compares `ResidentRows` with a model that keeps every version.
+//! Compares `ResidentRows` with a model that keeps every version, and tests the pace of eviction.
 
-use super::rows::{ResidentRows, Version};
+use super::*;
 use crate::{ExcerptRequest, ScanRange};
 use bytes::Bytes;
+use hearthdb_base::RegionId;
 use imbl::OrdMap;
 use rand::prelude::*;
 
@@ -165,4 +166,52 @@ fn an_old_snapshot_finds_a_replaced_row_and_a_gap_after_a_newer_row() {
         assert_eq!(resident.get(&[1, 0], version.into()), Some(Some(vec![version].into())));
         assert_eq!(resident.get(&[1, 30], version.into()), Some(None));
     }
+}
+
+const SET_COUNT: usize = 16_000;
+
+/// Returns empty sets of `SET_OVERHEAD_BYTES` each, which their next step of the queue evicts.
+fn create_idle_sets(capacity_set_count: usize) -> WorkingSets {
+    let mut sets = WorkingSets::new(capacity_set_count * SET_OVERHEAD_BYTES, 0);
+    let shard = ShardId { region: RegionId(1), index: 0, worker: 0 };
+    for keyspace in (0..SET_COUNT as u64).map(KeyspaceId) {
+        let working_set = Arc::new(WorkingSet::new(&sets.totals, 0));
+        let slot = Slot { working_set, version: 0, use_count: 0, idle_round_count: MAX_IDLE_ROUND_COUNT, serial: 0 };
+        sets.shards.entry(shard).or_default().insert(keyspace, slot);
+        sets.queue.push_back((shard, keyspace, 0));
+    }
+    sets
+}
+
+/// Polls ten times per `MIN_PACED_EVICTION_INTERVAL`, and returns how many sets were evicted.
+fn count_evictions(sets: &mut WorkingSets, interval_count: usize) -> usize {
+    let initial_count = sets.count_sets();
+    for _ in 0..10 * interval_count {
+        sets.add_eviction_credit(MIN_PACED_EVICTION_INTERVAL / 10);
+        sets.evict_excess_sets(1);
+    }
+    initial_count - sets.count_sets()
+}
+
+#[test]
+fn evict_at_a_rate_that_grows_toward_the_capacity() {
+    for (capacity_set_count, expected_counts) in [(17_100, 0..=0), (16_516, 9..=10), (16_000, 19..=20)] {
+        let eviction_count = count_evictions(&mut create_idle_sets(capacity_set_count), 20);
+        assert!(expected_counts.contains(&eviction_count), "capacity={capacity_set_count} count={eviction_count}");
+    }
+}
+
+#[test]
+fn evict_the_excess_over_the_capacity_without_credit() {
+    let mut sets = create_idle_sets(SET_COUNT / 2);
+    sets.evict_excess_sets(SET_COUNT);
+    assert_eq!(sets.count_sets(), SET_COUNT / 2);
+}
+
+#[test]
+fn stop_at_the_target_despite_remaining_credit() {
+    let mut sets = create_idle_sets(16_960);
+    sets.add_eviction_credit(Duration::from_secs(60));
+    sets.evict_excess_sets(SET_COUNT);
+    assert_eq!(sets.count_sets(), 15_900);
 }
