@@ -85,4 +85,5 @@ front, the network, replication and the application of the log.
 - A new feed first started each shard at that shard's own answer. In about 1 of 1,500 simulator seeds a database moved away and back while a
   shard was slow to answer, and the feed skipped the commits in between. The model test had made no commit before its first token. All shards
   now start at the highest watermark, and those whose clocks stay behind it at a later, lower one. Our first version let that second time be
-  higher than the first, which the extended model refuted at its third seed.
+  higher than the first, which the extended model refuted at its third seed. The second left the later starts out of the token, so a resumed
+  feed returned older events after newer ones, in one of 14,000 seeds.

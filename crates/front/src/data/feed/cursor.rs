@@ -120,7 +120,7 @@ pub struct FeedCursor {
     checkpoint: Checkpoint,
     /// `Checkpoint::role_hash` of the current request.
     role_hash: u32,
-    /// By shard, the last delivered event that the checkpoint does not cover.
+    /// By shard, the last delivered event that the checkpoint does not cover, or else its start if that is later.
     later_events: BTreeMap<ShardId, FeedPosition>,
     round: u64,
     poll_interval: Duration,
@@ -332,6 +332,11 @@ impl FeedCursor {
         if counted_shards.filter_map(|(_, shard)| shard.override_term).sum::<u64>() != self.checkpoint.override_term_sum
         {
             return Err(build_override_error());
+        }
+        if let Some(earliest_start) = self.aligned_start {
+            // A resumed feed would otherwise return what precedes these starts, and skip the later events of other shards.
+            let starts = self.shards.iter().map(|(id, shard)| (*id, shard.get_position()));
+            self.later_events.extend(starts.filter(|(_, start)| *start > earliest_start));
         }
         self.origin = None;
         self.shards.values_mut().for_each(|shard| shard.next_read_at = Instant::default());

@@ -162,6 +162,11 @@ fn check_opening(seed: u64, shard_count: usize) {
         }
         if cursor.is_open() {
             databases_at_open.get_or_insert_with(|| model.databases.clone());
+            // A token has exact positions for this few shards, so a resumed feed repeats nothing.
+            if step < 60 && model.random.random_bool(0.3) {
+                let token = FeedToken::decode_digits(&cursor.encode_token(None)).unwrap();
+                cursor = FeedCursor::new(token.scope, FeedOrigin::Token(token));
+            }
         }
     }
     for (database, (_, count_at_open)) in databases_at_open.unwrap().into_iter().enumerate() {
