@@ -71,6 +71,15 @@ pub enum StoreMessage {
     StoreAnnouncement(Box<NodeDescriptor>),
     /// A catalog node answers an announcement with the region's other stores that have announced a new address.
     AddressNotice(Vec<NodeDescriptor>),
+    /// The leader plans to transfer `shard` to the receiver. `hints` is from `Engine::describe_working_sets`.
+    WorkingSetHints {
+        shard: ShardId,
+        hints: Bytes,
+    },
+    /// The response to `WorkingSetHints`.
+    WorkingSetsLoaded {
+        shard: ShardId,
+    },
 }
 
 /// Replicates a file of an incoming move, which the log only names.

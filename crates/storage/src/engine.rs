@@ -8,7 +8,7 @@
 //!   than the last one reported. The caller replays its log from there.
 //! - A shard without any checkpoint does not exist after a crash.
 
-use crate::{ExportChunk, KeyspaceId, ReadError, SegmentStore, Snapshot};
+use crate::{ExcerptBuilder, ExportChunk, KeyspaceId, ReadError, SegmentStore, Snapshot};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobOutput, ShardId};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,9 @@ pub struct FormatError(pub String);
 
 pub type KeyspaceSnapshots = Vec<(KeyspaceId, Arc<dyn Snapshot>)>;
 
+/// Blocks. Fails if the hints are malformed.
+pub type WorkingSetLoad = Box<dyn FnOnce() -> Result<(), FormatError> + Send>;
+
 /// An immutable view of a whole shard. It retains replaced values and files, so drop it when the transfer ends.
 pub trait ShardExport: Send + Sync {
     fn get_checkpoint(&self) -> Checkpoint;
@@ -101,6 +104,16 @@ pub trait Engine: SegmentStore + Send {
     /// Starts to load into the CPU cache what reads and writes of `keyspace` will need. Each `depth`, 0 and then 1, follows
     /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
     fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8);
+
+    /// Returns up to `max_count` keyspaces that have a working set, the most used one first.
+    fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId>;
+
+    /// Returns hints that name the keys in the working sets of `keyspaces`. The shard need not exist.
+    fn describe_working_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Bytes;
+
+    /// Returns the body of a job that loads the rows that another replica's `hints` name into working sets.
+    /// `build_excerpt` must be the one that reads of the shard use.
+    fn prepare_working_sets(&mut self, shard: ShardId, hints: &Bytes, build_excerpt: ExcerptBuilder) -> WorkingSetLoad;
 
     /// Requests a checkpoint that covers everything applied so far, unless one already does. The engine also takes
     /// checkpoints to free memory, but never merely because the log is long.

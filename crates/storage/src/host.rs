@@ -18,12 +18,13 @@ mod scheduler;
 use crate::batch::split_segment_entry;
 use crate::codec::verify_checksum;
 use crate::image::erasure::Clock;
+use crate::layered_snapshot::LayeredSnapshot;
 use crate::resources::Resources;
 use crate::shard_directory::ShardDirectory;
-use crate::working_set::WorkingSets;
+use crate::working_set::{WorkingSets, split_hints};
 use crate::{
-    Checkpoint, Engine, EngineEvent, FormatError, KeyspaceId, Pressure, SegmentWrite, ShardExport, Snapshot,
-    SpaceMeasurement, WriteBatch,
+    Checkpoint, Engine, EngineEvent, ExcerptBuilder, FormatError, KeyspaceId, Pressure, SegmentWrite, ShardExport,
+    Snapshot, SpaceMeasurement, WorkingSetLoad, WriteBatch,
 };
 use bytes::Bytes;
 use cleanup::Cleanup;
@@ -157,6 +158,20 @@ impl Host {
         self.update_totals();
     }
 
+    /// Also returns the role of the shard's replica.
+    #[inline(always)]
+    fn build_layered_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> (LayeredSnapshot, Role) {
+        self.follow_memory_usage(1);
+        if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
+            self.evict_resident_keyspaces();
+        }
+        let replica = find_replica(&mut self.replicas, shard);
+        let initial_count = replica.resident_keyspaces.len();
+        let snapshot = replica.get_snapshot(keyspace);
+        self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
+        (snapshot, replica.role)
+    }
+
     fn count_applied_bytes(&mut self, added_bytes: usize) {
         self.follow_memory_usage(1);
         self.active_bytes += added_bytes;
@@ -235,22 +250,32 @@ impl Engine for Host {
     }
 
     fn get_snapshot(&mut self, shard: ShardId, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
-        self.follow_memory_usage(1);
-        if self.resident_keyspace_count > self.resources.sizes.max_resident_keyspaces {
-            self.evict_resident_keyspaces();
-        }
-        let replica = find_replica(&mut self.replicas, shard);
-        let initial_count = replica.resident_keyspaces.len();
-        let snapshot = replica.get_snapshot(keyspace);
-        self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
-        match replica.role {
-            Role::Damaged => Arc::new(snapshot),
-            _ => Arc::new(self.working_sets.build_snapshot(shard, keyspace, snapshot)),
+        match self.build_layered_snapshot(shard, keyspace) {
+            (snapshot, Role::Damaged) => Arc::new(snapshot),
+            (snapshot, _) => Arc::new(self.working_sets.build_snapshot(shard, keyspace, snapshot)),
         }
     }
 
     fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
         self.working_sets.prefetch_set(shard, keyspace, depth);
+    }
+
+    fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId> {
+        self.working_sets.list_used_keyspaces(shard, max_count)
+    }
+
+    fn describe_working_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Bytes {
+        self.working_sets.describe_sets(shard, keyspaces).into()
+    }
+
+    fn prepare_working_sets(&mut self, shard: ShardId, hints: &Bytes, build_excerpt: ExcerptBuilder) -> WorkingSetLoad {
+        let loads = split_hints(hints).map(|parts| {
+            Vec::from_iter(parts.into_iter().filter_map(|(keyspace, contents)| {
+                let (snapshot, role) = self.build_layered_snapshot(shard, keyspace);
+                (role != Role::Damaged).then(|| (self.working_sets.build_snapshot(shard, keyspace, snapshot), contents))
+            }))
+        });
+        Box::new(move || loads?.into_iter().try_for_each(|(snapshot, hint)| snapshot.load_hint(&hint, build_excerpt)))
     }
 
     fn request_checkpoint(&mut self, shard: ShardId) {

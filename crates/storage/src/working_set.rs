@@ -7,10 +7,13 @@
 //! # Invariants
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
 
+mod hints;
 mod rows;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+
+pub(crate) use hints::split_hints;
 
 use crate::KeyspaceId;
 use crate::batch::{Mutation, visit_mutations};
@@ -21,6 +24,7 @@ use metrics::Counter;
 use rows::{ResidentRows, Version};
 use rustc_hash::FxHashMap;
 use snapshot::ResidentSnapshot;
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -163,6 +167,7 @@ impl Drop for WorkingSet {
 struct Slot {
     working_set: Arc<WorkingSet>,
     version: Version,
+    /// Also ranks the sets for `list_used_keyspaces`, so only a round of the queue limits it to `MAX_USE_COUNT`.
     use_count: u8,
     /// The rounds of the queue since `use_count` was last above 0. The first trims the set.
     idle_round_count: u8,
@@ -230,7 +235,7 @@ impl WorkingSets {
     ) -> ResidentSnapshot {
         let slot = self.shards.entry(shard).or_default().entry(keyspace);
         let slot = slot
-            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (MAX_USE_COUNT.min(slot.use_count + 1), 0))
+            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (slot.use_count.saturating_add(1), 0))
             .or_insert_with(|| {
                 self.load_count.increment(1);
                 self.next_serial = self.next_serial.wrapping_add(1);
@@ -240,6 +245,30 @@ impl WorkingSets {
             });
         slot.working_set.prefetch_entries();
         ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
+    }
+
+    pub fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId> {
+        let slots = self.shards.get(&shard).into_iter().flatten();
+        let mut ranks = Vec::from_iter(slots.map(|(id, slot)| ((Reverse(slot.use_count), slot.idle_round_count), *id)));
+        if ranks.len() > max_count {
+            ranks.select_nth_unstable_by_key(max_count, |(rank, _)| *rank);
+            ranks.truncate(max_count);
+        }
+        ranks.sort_unstable_by_key(|(rank, _)| *rank);
+        ranks.into_iter().map(|(_, keyspace)| keyspace).collect()
+    }
+
+    /// Omits the sets that are locked or have been evicted.
+    pub fn describe_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Vec<u8> {
+        let mut output = Vec::new();
+        for keyspace in keyspaces {
+            if let Some(slot) = self.shards.get(&shard).and_then(|slots| slots.get(keyspace))
+                && let Ok(contents) = slot.working_set.contents.try_lock()
+            {
+                hints::append_hint(&mut output, *keyspace, &contents.rows);
+            }
+        }
+        output
     }
 
     pub fn prefetch_set(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
@@ -305,7 +334,7 @@ impl WorkingSets {
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
         let is_trimmed = slot.use_count == 0 && slot.idle_round_count == 0;
         if slot.use_count > 0 {
-            slot.use_count -= 1;
+            slot.use_count = MAX_USE_COUNT.min(slot.use_count) - 1;
         } else if slot.idle_round_count >= MAX_IDLE_ROUND_COUNT {
             return slots.remove(&keyspace).is_some();
         } else {

@@ -1,4 +1,5 @@
-//! Planned leader transfers. The service is drained first, so that the transfer aborts no transaction.
+//! Planned leader transfers. The successor is warmed first, so that it serves at full speed, and the service is then
+//! drained, so that the transfer aborts no transaction.
 //!
 //! New transactions wait during a drain. A transfer that only restores balance therefore drains briefly, one shard at a
 //! time, and tries again later if a slow transaction stays open. A transfer that cannot wait, because this replica is
@@ -8,6 +9,7 @@ use crate::host::Host;
 use crate::leaders::Leaders;
 use crate::membership::is_target_voting;
 use crate::recovery::rebuild::RebuildArbiter;
+use crate::warm_up::WarmUps;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::store::StoreMessage;
@@ -35,6 +37,10 @@ const BALANCING_ATTEMPTS: [Attempt; 5] = [
     Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
     Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
 ];
+/// How long a stopping worker warms its successors, all shards together.
+pub(crate) const STOP_WARM_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a healthy worker warms the successor of one shard. An unusable one does not wait for that.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
 
@@ -57,6 +63,7 @@ struct Plan {
     successors: NodeList,
     /// False for a transfer that only restores balance.
     is_required: bool,
+    warm_up_timeout: Duration,
 }
 
 struct Drain {
@@ -78,7 +85,10 @@ struct Refusal {
 
 #[derive(Default)]
 pub(crate) struct Handover {
+    pub warm_ups: WarmUps,
     condition: Condition,
+    /// When `condition` last changed.
+    condition_time: Instant,
     drains: Vec<Drain>,
     /// The led shards that should be led elsewhere.
     backoffs: BTreeMap<ShardId, Backoff>,
@@ -107,7 +117,18 @@ impl Handover {
         if (condition == Condition::DiskFull) != (self.condition == Condition::DiskFull) {
             tracing::warn!(is_disk_full = host.is_disk_full(), "disk space changed");
         }
-        self.condition = condition;
+        if std::mem::replace(&mut self.condition, condition) != condition {
+            self.condition_time = now;
+        }
+    }
+
+    /// Returns whether a peer that keeps running should not be handed leadership yet.
+    pub fn has_unfit_peer(&self, now: Instant) -> bool {
+        self.refusals.values().any(|refusal| !refusal.is_stopping && now - refusal.time < REFUSAL_LIFETIME)
+    }
+
+    pub fn has_pending_transfer(&self) -> bool {
+        !self.drains.is_empty() || self.warm_ups.has_running_pass()
     }
 
     /// Starts to drain a led shard if another replica should lead it. `target` is from the region's map.
@@ -123,6 +144,7 @@ impl Handover {
         let now = context.get_time();
         let status = host.replication.get_status(shard);
         let Some(plan) = status.and_then(|status| self.create_plan(host, arbiter, shard, &status, target)) else {
+            self.warm_ups.cancel_pass(shard);
             self.backoffs.remove(&shard);
             if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
                 leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
@@ -135,6 +157,13 @@ impl Handover {
             return;
         }
         let backoff = self.backoffs.entry(shard).or_insert(Backoff { start_time: now, attempt_count: 0 });
+        if let Some(duration) = self.warm_ups.warm_successor(context, host, shard, plan.successors[0]) {
+            // A change of the successor must not prolong a stop.
+            let duration = if self.condition == Condition::Stopping { now - self.condition_time } else { duration };
+            if duration < plan.warm_up_timeout {
+                return;
+            }
+        }
         let attempt = if plan.is_required {
             REQUIRED_ATTEMPT
         } else {
@@ -177,6 +206,7 @@ impl Handover {
     pub fn handle_leadership_ended(&mut self, shard: ShardId) {
         self.drains.retain(|drain| drain.shard != shard);
         self.backoffs.remove(&shard);
+        self.warm_ups.cancel_pass(shard);
     }
 
     fn create_plan(
@@ -204,9 +234,18 @@ impl Handover {
             successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });
         } else if target.is_empty() && !successors.is_empty() {
             // Without placement's order, this spreads the worker's shards over their followers.
-            let offset = self.drains.len() % successors.len();
+            let offset = host.replicas.range(..shard).count() % successors.len();
             successors.rotate_left(offset);
         }
-        (!successors.is_empty()).then_some(Plan { successors, is_required: is_unusable || is_replaced })
+        let warm_up_timeout = match (is_stopping, is_unusable) {
+            (true, _) => STOP_WARM_UP_TIMEOUT,
+            (false, true) => Duration::ZERO,
+            (false, false) => WARM_UP_TIMEOUT,
+        };
+        (!successors.is_empty()).then_some(Plan {
+            successors,
+            is_required: is_unusable || is_replaced,
+            warm_up_timeout,
+        })
     }
 }

@@ -24,6 +24,7 @@ use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
 use crate::snapshot::sender::SnapshotSender;
 use crate::status::{WorkerGauges, describe_catalog_group, describe_waiting_shards};
+use crate::warm_up::load_hints;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
@@ -249,6 +250,12 @@ impl StoreWorker {
             StoreMessage::LeadershipRefusal { is_stopping } => {
                 self.handover.record_refusal(from.node, is_stopping, now)
             }
+            StoreMessage::WorkingSetHints { shard, hints } => load_hints(context, host, from.node, shard, &hints),
+            StoreMessage::WorkingSetsLoaded { shard } => {
+                if self.handover.warm_ups.handle_loaded_batch(context, host, from.node, shard) {
+                    self.next_tick_time = now;
+                }
+            }
             StoreMessage::BootstrapRequest(request) => {
                 let status = self.bootstrap_member.handle_request(host, &self.leaders, &self.store_registry, request);
                 context.send_message(from, &Message::Store(StoreMessage::BootstrapStatus(Box::new(status))));
@@ -292,6 +299,9 @@ impl StoreWorker {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
             Some(JobOwner::Bulk(owner)) => self.segments.handle_job(context, host, owner, job, output),
+            Some(JobOwner::WarmUp { shard, leader }) => {
+                host.send_to_peer(context, leader, StoreMessage::WorkingSetsLoaded { shard })
+            }
             Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::RouteServer) => self.route_server.handle_job(context, output),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),

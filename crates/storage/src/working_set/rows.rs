@@ -12,6 +12,9 @@
 
 mod history;
 mod large_values;
+mod spans;
+
+pub(super) use spans::Span;
 
 use crate::{ExcerptBuilder, ExcerptRequest, ScanRange};
 use bytes::{Bytes, BytesMut};
@@ -28,7 +31,7 @@ const MAX_VALUE_BYTES: usize = 32 << 10;
 /// A larger value is in `LargeValues`.
 const MAX_SMALL_VALUE_BYTES: usize = 768;
 /// An insertion moves half of the entries on average, and `compact_rows` visits all.
-const MAX_ENTRY_COUNT: usize = 2048;
+pub(super) const MAX_ENTRY_COUNT: usize = 2048;
 /// Loading this much takes about as long as two CPU cache misses, one after the other.
 const MAX_PREFETCH_BYTES: usize = 16 << 10;
 const SEARCH_FANOUT: usize = 16;
@@ -595,8 +598,8 @@ impl ResidentRows {
     }
 
     /// Replaces each large value that has an excerpt by that. The entry keeps its version and its age.
-    fn excerpt_large_values(&mut self, build: ExcerptBuilder) {
-        for index in 0..self.entries.len() {
+    fn excerpt_large_values(&mut self, indexes: Range<usize>, build: ExcerptBuilder) {
+        for index in indexes {
             let entry = self.entries[index];
             let Some(id) = entry.large_value else { continue };
             let key = &self.data[entry.get_key_range()];
@@ -611,7 +614,7 @@ impl ResidentRows {
     /// Frees the large values, except for excerpts, and the room to grow. Small rows save the most misses per byte.
     pub fn trim_rows(&mut self) {
         if let Some(build) = self.build_excerpt {
-            self.excerpt_large_values(build);
+            self.excerpt_large_values(0..self.entries.len(), build);
         }
         (self.history, self.large_values) = Default::default();
         for entry in self.entries.iter_mut().filter(|entry| entry.large_value.is_some()) {

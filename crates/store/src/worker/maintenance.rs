@@ -1,7 +1,7 @@
 //! A worker's periodic work, its readiness and its graceful shutdown.
 
 use super::StoreWorker;
-use crate::handover::Condition;
+use crate::handover::{Condition, STOP_WARM_UP_TIMEOUT};
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::placement::DiskProblem;
@@ -15,8 +15,9 @@ use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LOG_INTERVAL: Duration = Duration::from_secs(5);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// Stopping while another voter recovers would stop their shards, so a shutdown first waits this long for it.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(STOP_WARM_UP_TIMEOUT);
+/// Stopping while another voter recovers would stop their shards, and stopping while it refuses leadership would put
+/// all leaders on the third. So a shutdown first waits this long for it.
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After its last transfer a stopping worker still votes for its successors, and redirects requests to them.
 const SHUTDOWN_LINGER: Duration = Duration::from_millis(200);
@@ -49,7 +50,9 @@ impl StoreWorker {
         self.next_tick_time = now + TICK_INTERVAL;
         if let Some(shutdown) = &mut self.shutdown
             && (now - shutdown.start_time >= PEER_RECOVERY_TIMEOUT
-                || !(has_recovering_follower(&self.host) || self.session_registry.has_running_export()))
+                || !(has_recovering_follower(&self.host)
+                    || self.handover.has_unfit_peer(now)
+                    || self.session_registry.has_running_export()))
         {
             shutdown.last_drain_time.get_or_insert(now);
         }
@@ -115,7 +118,7 @@ impl StoreWorker {
 
     fn update_status(&mut self, condition: Condition, now: Instant) {
         if let Some(Shutdown { start_time, last_drain_time: Some(last_drain_time) }) = &mut self.shutdown {
-            if self.handover.get_deadline().is_some() && self.status != WorkerStatus::Stopped {
+            if self.handover.has_pending_transfer() && self.status != WorkerStatus::Stopped {
                 *last_drain_time = now;
             }
             if now - *last_drain_time >= SHUTDOWN_LINGER || now - *start_time >= SHUTDOWN_TIMEOUT {
