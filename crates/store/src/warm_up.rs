@@ -3,7 +3,7 @@
 //! The leader sends the keys of its most used sets first, and the successor reads their rows in a job. One batch is in
 //! flight per successor, so the successor sets the pace. See `journal/replication/failover-latency.md`.
 
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, NodeId, ShardId};
 use hearthdb_protocol::store::StoreMessage;
@@ -43,7 +43,7 @@ impl WarmUps {
     pub fn warm_successor(
         &mut self,
         context: &mut dyn Context,
-        host: &Host,
+        host: &ReplicaHost,
         shard: ShardId,
         successor: NodeId,
     ) -> Option<Duration> {
@@ -77,7 +77,7 @@ impl WarmUps {
     pub fn handle_loaded_batch(
         &mut self,
         context: &mut dyn Context,
-        host: &Host,
+        host: &ReplicaHost,
         from: NodeId,
         shard: ShardId,
     ) -> bool {
@@ -97,7 +97,7 @@ impl WarmUps {
     }
 
     /// The shards take turns, so that a timeout leaves only the least used sets of each unloaded.
-    fn send_batch(&mut self, context: &mut dyn Context, host: &Host, successor: NodeId) {
+    fn send_batch(&mut self, context: &mut dyn Context, host: &ReplicaHost, successor: NodeId) {
         let passes = self.passes.iter_mut();
         let passes = passes.filter(|(_, pass)| pass.successor == successor && !pass.remaining_keyspaces.is_empty());
         let Some((&shard, pass)) = passes.min_by_key(|(_, pass)| pass.batch_count) else { return };
@@ -110,7 +110,13 @@ impl WarmUps {
 }
 
 /// The successor's part. The job's completion is reported to `leader`.
-pub(crate) fn load_hints(context: &mut dyn Context, host: &mut Host, leader: NodeId, shard: ShardId, hints: &Bytes) {
+pub(crate) fn load_hints(
+    context: &mut dyn Context,
+    host: &mut ReplicaHost,
+    leader: NodeId,
+    shard: ShardId,
+    hints: &Bytes,
+) {
     if host.replicas.contains_key(&shard) {
         let load = host.engine.prepare_working_sets(shard, hints, hearthdb_transaction::build_excerpt);
         let job = Job::new(JobClass::Query, move || {
