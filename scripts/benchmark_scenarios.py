@@ -9,6 +9,7 @@ import contextlib
 import json
 import math
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -30,7 +31,13 @@ BURST_DURATION_S = 20
 RECOVERY_DURATION_S = 10
 READY_TIMEOUT_S = 120
 MOVES_PER_MINUTE = 5000
+MOVE_OPTIONS = f"--moves-per-minute {MOVES_PER_MINUTE} --move-to eu-west"
 FRONT_ISOLATION_DURATION_S = 15
+ROLLING_RESTART_DURATION_S = 30
+DEAD_STORE_DURATION_S = 20
+# A shard suspends the replica of a store that has exited after 1.5 s.
+SUSPENSION_DELAY_S = 3
+CHECKPOINT_DELAY_S = 7
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "tests/support/programs"
 
 Report = dict[str, Any]
@@ -90,10 +97,10 @@ class Benchmark:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, regions: str = "us-east") -> Iterator[str]:
+def run_cluster(arguments: argparse.Namespace, regions: str = "us-east", options: str = "") -> Iterator[str]:
     with tempfile.TemporaryDirectory(prefix="hearthdb-scenarios-") as directory:
         command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", regions]
-        command += ["--cpus", arguments.server_cpus, *arguments.cluster_arguments.split()]
+        command += ["--cpus", arguments.server_cpus, *options.split(), *arguments.cluster_arguments.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
             try:
                 while not Path(directory, "cluster.json").exists():
@@ -180,33 +187,79 @@ def is_node_ready(node: dict[str, Any]) -> bool:
         return False
 
 
-def restart_node(benchmark: Benchmark, node: dict[str, Any]) -> None:
-    os.kill(node["pid"], signal.SIGTERM)
-    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists(), f"{node['name']} has exited")
+def list_stores(benchmark: Benchmark) -> list[dict[str, Any]]:
+    return [node for node in list_nodes(benchmark.directory) if node["role"] == "store"]
+
+
+def can_stop_node(benchmark: Benchmark, node: dict[str, Any]) -> bool:
+    command = [benchmark.arguments.binary, "check-stop", node["name"], "--dir", benchmark.directory]
+    return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+
+def stop_node(benchmark: Benchmark, name: str, signal_number: int) -> None:
+    pid = next(node["pid"] for node in list_nodes(benchmark.directory) if node["name"] == name)
+    os.kill(pid, signal_number)
+    wait_until(lambda: not Path(f"/proc/{pid}").exists(), f"{name} has exited")
+
+
+def start_node(benchmark: Benchmark, node: dict[str, Any]) -> None:
     command = [benchmark.arguments.binary, "cluster", "restart", node["name"], "--dir", benchmark.directory]
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
     wait_until(partial(is_node_ready, node), f"{node['name']} is ready")
 
 
-def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
-    start_time, duration_s, restart_durations_s = math.ceil(time.time()) + 3, 2 * benchmark.arguments.seconds, []
+def run_restarts(benchmark: Benchmark, duration_s: int, restart_stores: Callable[[], None]) -> tuple[Report, Figure]:
+    """Also returns the duration of `restart_stores`, which is measured only if it ends before the load."""
+    start_time, durations_s = math.ceil(time.time()) + 3, []
 
-    def restart_stores() -> None:
+    def inject_fault() -> None:
         time.sleep(start_time + WARMUP_S + EVENT_START_S - time.time())
-        for node in list_nodes(benchmark.directory):
-            if node["role"] == "store":
-                node_start_time = time.monotonic()
-                restart_node(benchmark, node)
-                restart_durations_s.append(time.monotonic() - node_start_time)
+        restart_stores()
+        durations_s.append(time.time() - start_time - WARMUP_S - EVENT_START_S)
 
     options = f"--rate {benchmark.get_rate()} --seconds {duration_s} --start-at {start_time}"
-    report = benchmark.run_load(options, restart_stores)
-    return [
-        count_failures(report),
-        Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")), maximum=50),
-        # A restart that ends after the load is not measured.
-        Figure("restarts_s", sum(restart_durations_s), maximum=duration_s - EVENT_START_S),
-    ]
+    report = benchmark.run_load(options, inject_fault)
+    return report, Figure("restarts_s", durations_s[0], maximum=duration_s - 2 * EVENT_START_S)
+
+
+def measure_rolling_restart(benchmark: Benchmark) -> list[Figure]:
+    def restart_stores() -> None:
+        for store in list_stores(benchmark):
+            wait_until(partial(can_stop_node, benchmark, store), f"{store['name']} can stop")
+            stop_node(benchmark, store["name"], signal.SIGTERM)
+            start_node(benchmark, store)
+
+    report, restart_duration = run_restarts(benchmark, ROLLING_RESTART_DURATION_S, restart_stores)
+    worst_p99 = Figure("worst_second_p99_ms", max(list_latencies_by_second(report, "p99_ms")), maximum=50)
+    return [count_failures(report), worst_p99, restart_duration]
+
+
+def measure_restart_beside_dead_store(benchmark: Benchmark) -> list[Figure]:
+    """A second store restarts on its own disk, and then on a copy from before the run. All data is verified."""
+    dead_store, store, _ = list_stores(benchmark)
+    data_directory, old_copy = Path(store["data_dir"]), Path(benchmark.directory, "old-copy")
+    stop_node(benchmark, store["name"], signal.SIGKILL)
+    shutil.copytree(data_directory, old_copy)
+    start_node(benchmark, store)
+    replaced_directory, outages = Path(benchmark.directory, "replaced"), []
+
+    def restart_stores() -> None:
+        stop_node(benchmark, dead_store["name"], signal.SIGKILL)
+        for disk_name in ("own_disk", "old_disk"):
+            time.sleep(SUSPENSION_DELAY_S)
+            start_time = time.monotonic()
+            stop_node(benchmark, store["name"], signal.SIGKILL)
+            if disk_name == "old_disk":
+                data_directory.rename(replaced_directory)
+                old_copy.rename(data_directory)
+            start_node(benchmark, store)
+            outages.append(Figure(f"outage_on_{disk_name}_s", time.monotonic() - start_time))
+
+    report, restart_duration = run_restarts(benchmark, DEAD_STORE_DURATION_S, restart_stores)
+    shutil.rmtree(replaced_directory)
+    start_node(benchmark, dead_store)
+    last_p99 = Figure("last_second_p99_ms", list_latencies_by_second(report, "p99_ms")[-1], maximum=1000)
+    return [*outages, restart_duration, last_p99, count_failures(report, maximum=math.inf)]
 
 
 def measure_front_isolation(program: list[str], benchmark: Benchmark) -> list[Figure]:
@@ -228,12 +281,15 @@ def measure_front_isolation(program: list[str], benchmark: Benchmark) -> list[Fi
     return [Figure("failed_percent", 100 * failed_fraction, maximum=1)]
 
 
-def count_admission_waiters(node: dict[str, Any]) -> float:
+def sum_metrics(node: dict[str, Any], *prefixes: str) -> float:
     with open_url(node["metrics_url"]) as response:
         lines = response.read().decode().splitlines()
-    return sum(
-        float(line.split()[-1]) for line in lines if line.startswith(f"hearthdb_{node['role']}_admission_waiters")
-    )
+    names = tuple(f"hearthdb_{prefix}" for prefix in prefixes)
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(names))
+
+
+def count_admission_waiters(node: dict[str, Any]) -> float:
+    return sum_metrics(node, f"{node['role']}_admission_waiters")
 
 
 def measure_overload(benchmark: Benchmark) -> list[Figure]:
@@ -286,36 +342,104 @@ def measure_slow_clients(benchmark: Benchmark) -> list[Figure]:
     return [count_failures(report), get_steady_p99(report)]
 
 
+def get_longest_write_pause(report: Report) -> Figure:
+    return Figure("longest_write_pause_ms", get_latency_ms(report["durations"]["write_pause"], "max_ms"), maximum=3000)
+
+
 def measure_moves(benchmark: Benchmark) -> list[Figure]:
-    report = benchmark.run_steady_load(f"--moves-per-minute {MOVES_PER_MINUTE} --move-to eu-west")
+    report = benchmark.run_steady_load(MOVE_OPTIONS)
     move_rate = 60 * report["series"]["moves"]["commits_per_second"]
     return [
         count_failures(report),
         get_steady_p99(report),
         Figure("moves_per_minute", move_rate, minimum=0.95 * MOVES_PER_MINUTE),
-        Figure("longest_write_pause_ms", get_latency_ms(report["durations"]["write_pause"], "max_ms"), maximum=3000),
+        get_longest_write_pause(report),
     ]
 
 
-SCENARIOS: dict[str, Callable[[Benchmark], list[Figure]]] = {
-    "steady": measure_steady_load,
-    **{fault: partial(measure_store_fault, fault) for fault in ("kill", "pause", "isolate")},
-    "rolling_restart": measure_rolling_restart,
-    "isolate_front_node": partial(measure_front_isolation, ["node", f"{PROGRAM_DIRECTORY}/paced_requests.js"]),
-    "isolate_front_pymongo": partial(
-        measure_front_isolation, [sys.executable, f"{PROGRAM_DIRECTORY}/paced_requests.py"]
+def measure_moves_with_kill(benchmark: Benchmark) -> list[Figure]:
+    report = benchmark.run_event(FAULT_DURATION_S, f"--failover kill {MOVE_OPTIONS}")
+    return [count_failures(report), get_longest_write_pause(report)]
+
+
+def sum_cpu_seconds(directory: str) -> float:
+    """Returns the user and system time of all nodes, which are fields 14 and 15 in proc(5)."""
+    stats = [Path(f"/proc/{node['pid']}/stat").read_text().rsplit(") ")[-1].split() for node in list_nodes(directory)]
+    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_move_cost(benchmark: Benchmark) -> list[Figure]:
+    """Counts all work of both regions until their checkpoints have ended, including the writes to moving databases."""
+
+    def sample_totals() -> list[float]:
+        time.sleep(CHECKPOINT_DELAY_S)
+        nodes = list_nodes(benchmark.directory)
+        move_count = sum(sum_metrics(node, "catalog_moves_total") for node in nodes)
+        written_bytes = sum(sum_metrics(node, "log_written_bytes", "storage_written_bytes") for node in nodes)
+        return [move_count, sum_cpu_seconds(benchmark.directory), written_bytes]
+
+    initial_totals = sample_totals()
+    benchmark.run_load(f"--rate 0 --seconds {benchmark.arguments.seconds} --no-reconcile {MOVE_OPTIONS}")
+    move_count, cpu_s, written_bytes = (new - old for new, old in zip(sample_totals(), initial_totals, strict=True))
+    return [
+        Figure("cpu_ms_per_move", 1000 * cpu_s / move_count, maximum=15),
+        Figure("written_mb_per_move", written_bytes / move_count / 1e6, maximum=9),
+    ]
+
+
+Scenario = Callable[[Benchmark], list[Figure]]
+
+
+@dataclass(frozen=True)
+class Layout:
+    """One cluster, and the scenarios that run on it in turn."""
+
+    scenarios: dict[str, Scenario]
+    regions: str = "us-east"
+    cluster_arguments: str = ""
+    # The command-line argument that has the options of `hearthdb bench load`.
+    load_argument_name: str = "load_arguments"
+
+
+LAYOUTS = [
+    Layout(
+        {
+            "steady": measure_steady_load,
+            **{fault: partial(measure_store_fault, fault) for fault in ("kill", "pause", "isolate")},
+            "rolling_restart": measure_rolling_restart,
+            "isolate_front_node": partial(measure_front_isolation, ["node", f"{PROGRAM_DIRECTORY}/paced_requests.js"]),
+            "isolate_front_pymongo": partial(
+                measure_front_isolation, [sys.executable, f"{PROGRAM_DIRECTORY}/paced_requests.py"]
+            ),
+            "overload": measure_overload,
+            **{variant: partial(measure_journal, variant) for variant in ("append", "read_append", "rmw")},
+            "append_alone": measure_journal_alone,
+            "slow": measure_slow_clients,
+        }
     ),
-    "overload": measure_overload,
-    **{variant: partial(measure_journal, variant) for variant in ("append", "read_append", "rmw")},
-    "append_alone": measure_journal_alone,
-    "slow": measure_slow_clients,
-    "moves": measure_moves,
-}
+    Layout({"dead_and_restart": measure_restart_beside_dead_store}, load_argument_name="small_load_arguments"),
+    Layout(
+        {"overload_192_shards": measure_overload},
+        cluster_arguments="--set placement.shards_per_store_thread=64",
+        load_argument_name="small_load_arguments",
+    ),
+    Layout(
+        {"overload_32_fronts": measure_overload},
+        cluster_arguments="--fronts 32",
+        load_argument_name="small_load_arguments",
+    ),
+    Layout(
+        {"move_cost": measure_move_cost, "moves": measure_moves, "moves_and_kill": measure_moves_with_kill},
+        regions="us-east,eu-west",
+        load_argument_name="move_load_arguments",
+    ),
+]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenarios", nargs="+", choices=list(SCENARIOS), default=list(SCENARIOS))
+    all_names = [name for layout in LAYOUTS for name in layout.scenarios]
+    parser.add_argument("--scenarios", nargs="+", choices=all_names, default=all_names)
     parser.add_argument("--peak-rate", type=int, required=True, help="the result of `hearthdb bench search`")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--binary", default="target/release/hearthdb")
@@ -323,23 +447,23 @@ def main() -> None:
     parser.add_argument("--generator-cpus", default="10-29")
     parser.add_argument("--seconds", type=int, default=15, help="duration of the runs that need no particular one")
     parser.add_argument("--load-arguments", default="--databases 100000 --database-kb 64")
+    parser.add_argument(
+        "--small-load-arguments", default="--databases 15000 --database-kb 64", help="for the other layouts of a region"
+    )
     parser.add_argument("--move-load-arguments", default="--databases 1000", help="half of these databases move")
     parser.add_argument("--cluster-arguments", default="", help="for example '--set limits.enable_repair=false'")
     parser.add_argument("--timeline", action="store_true", help="also print the p99 of every second")
     arguments = parser.parse_args()
-    layouts = [
-        ("us-east", arguments.load_arguments, [name for name in arguments.scenarios if name != "moves"]),
-        ("us-east,eu-west", arguments.move_load_arguments, [name for name in arguments.scenarios if name == "moves"]),
-    ]
     missed_count = 0
-    for regions, load_arguments, names in layouts:
+    for layout in LAYOUTS:
+        names = [name for name in arguments.scenarios if name in layout.scenarios]
         if not names:
             continue
-        with run_cluster(arguments, regions) as directory:
+        with run_cluster(arguments, layout.regions, layout.cluster_arguments) as directory:
             benchmark = Benchmark(arguments, directory)
-            benchmark.load_databases(load_arguments)
+            benchmark.load_databases(getattr(arguments, layout.load_argument_name))
             for name in names * arguments.repeats:
-                figures = SCENARIOS[name](benchmark)
+                figures = layout.scenarios[name](benchmark)
                 missed_count += sum(not figure.is_goal_met() for figure in figures)
                 print(f"{name}:", *figures, flush=True)
     if missed_count:

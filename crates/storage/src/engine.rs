@@ -105,8 +105,8 @@ pub trait Engine: SegmentStore + Send {
     /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
     fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8);
 
-    /// Returns up to `max_count` keyspaces that have a working set, the most used one first.
-    fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId>;
+    /// Returns the keyspaces whose working sets have had most of the recent uses, the most used one first.
+    fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId>;
 
     /// Returns hints that name the keys in the working sets of `keyspaces`. The shard need not exist.
     fn describe_working_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Bytes;

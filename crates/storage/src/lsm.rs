@@ -261,8 +261,8 @@ impl Engine for LsmEngine {
         self.working_sets.prefetch_set(shard, keyspace, depth);
     }
 
-    fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId> {
-        self.working_sets.list_used_keyspaces(shard, max_count)
+    fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId> {
+        self.working_sets.list_used_keyspaces(shard)
     }
 
     fn describe_working_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Bytes {

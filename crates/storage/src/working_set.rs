@@ -24,7 +24,6 @@ use metrics::Counter;
 use rows::{ResidentRows, Version};
 use rustc_hash::FxHashMap;
 use snapshot::ResidentSnapshot;
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -35,9 +34,11 @@ const SET_OVERHEAD_BYTES: usize = 256;
 const MAX_CREDIT: usize = 768;
 /// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
 const MISSES_PER_CREDIT: usize = 8;
-/// A set survives this many rounds of the eviction queue without being used.
-const MAX_USE_COUNT: u8 = 3;
-/// It is then trimmed, and survives this many more, because its small rows save far more time per byte than the others.
+/// Another replica loads the sets that have this share of the uses. The rest would take several times as long to load,
+/// and displace sets that are used more.
+const LISTED_USE_PERCENT: usize = 70;
+/// A set without uses is trimmed, and survives this many more rounds of the eviction queue, because its small rows save far
+/// more time per byte than the others.
 const MAX_IDLE_ROUND_COUNT: u8 = 8;
 /// A snapshot adds one set at most, so evicting this many at each keeps up, and takes a few microseconds each.
 const MAX_EVICTIONS_PER_STEP: usize = 4;
@@ -167,7 +168,7 @@ impl Drop for WorkingSet {
 struct Slot {
     working_set: Arc<WorkingSet>,
     version: Version,
-    /// Also ranks the sets for `list_used_keyspaces`, so only a round of the queue limits it to `MAX_USE_COUNT`.
+    /// The recent snapshots. Each round of the queue about halves it.
     use_count: u8,
     /// The rounds of the queue since `use_count` was last above 0. The first trims the set.
     idle_round_count: u8,
@@ -247,15 +248,20 @@ impl WorkingSets {
         ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
     }
 
-    pub fn list_used_keyspaces(&self, shard: ShardId, max_count: usize) -> Vec<KeyspaceId> {
-        let slots = self.shards.get(&shard).into_iter().flatten();
-        let mut ranks = Vec::from_iter(slots.map(|(id, slot)| ((Reverse(slot.use_count), slot.idle_round_count), *id)));
-        if ranks.len() > max_count {
-            ranks.select_nth_unstable_by_key(max_count, |(rank, _)| *rank);
-            ranks.truncate(max_count);
+    /// Sorts by counting, because the worker's thread may have a hundred thousand sets.
+    pub fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId> {
+        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + 1];
+        for (keyspace, slot) in self.shards.get(&shard).into_iter().flatten() {
+            groups[usize::from(slot.use_count)].push(*keyspace);
         }
-        ranks.sort_unstable_by_key(|(rank, _)| *rank);
-        ranks.into_iter().map(|(_, keyspace)| keyspace).collect()
+        let total_use_count: usize = groups.iter().enumerate().map(|(count, group)| count * group.len()).sum();
+        let (mut remaining_use_count, mut keyspaces) =
+            ((total_use_count * LISTED_USE_PERCENT).div_ceil(100), Vec::new());
+        for (use_count, group) in groups.iter().enumerate().skip(1).rev() {
+            keyspaces.extend(group.iter().take(remaining_use_count.div_ceil(use_count)));
+            remaining_use_count = remaining_use_count.saturating_sub(use_count * group.len());
+        }
+        keyspaces
     }
 
     /// Omits the sets that are locked or have been evicted.
@@ -334,7 +340,7 @@ impl WorkingSets {
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
         let is_trimmed = slot.use_count == 0 && slot.idle_round_count == 0;
         if slot.use_count > 0 {
-            slot.use_count = MAX_USE_COUNT.min(slot.use_count) - 1;
+            slot.use_count = (slot.use_count - 1).min(slot.use_count / 2 + 1);
         } else if slot.idle_round_count >= MAX_IDLE_ROUND_COUNT {
             return slots.remove(&keyspace).is_some();
         } else {

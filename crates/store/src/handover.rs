@@ -38,7 +38,7 @@ const BALANCING_ATTEMPTS: [Attempt; 5] = [
     Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
 ];
 /// How long a stopping worker warms its successors, all shards together.
-pub(crate) const STOP_WARM_UP_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const STOP_WARM_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a healthy worker warms the successor of one shard. An unusable one does not wait for that.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
@@ -101,7 +101,7 @@ impl Handover {
         self.rejections.insert(node, Rejection { time: now, is_stopping });
     }
 
-    /// Queries the other members of this worker's groups not to hand it leadership, unless it is healthy.
+    /// Tells the other members of this worker's groups not to hand it leadership, unless it is healthy.
     pub fn announce_condition(&mut self, context: &mut dyn Context, host: &ReplicaHost, condition: Condition) {
         let now = context.get_time();
         self.rejections.retain(|_, rejection| now - rejection.time < REJECTION_LIFETIME);
@@ -163,6 +163,7 @@ impl Handover {
             if duration < plan.warm_up_timeout {
                 return;
             }
+            self.warm_ups.end_pass(shard);
         }
         let attempt = if plan.is_required {
             REQUIRED_ATTEMPT

@@ -52,7 +52,7 @@ pub(crate) enum JobOwner {
     Service(ServiceId),
     SnapshotExport { transfer_id: u64 },
     Bulk(BulkJob),
-    WarmUp { shard: ShardId, leader: NodeId },
+    HintLoader,
     RouteServer,
     ViewCache,
     BootstrapGuard,

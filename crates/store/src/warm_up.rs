@@ -3,19 +3,20 @@
 //! The leader sends the keys of its most used sets first, and the successor reads their rows in a job. One batch is in
 //! flight per successor, so the successor sets the pace. See `journal/replication/failover-latency.md`.
 
-use crate::host::{JobOwner, ReplicaHost};
-use bytes::Bytes;
-use hearthdb_base::{Instant, Job, JobClass, NodeId, ShardId};
+mod loader;
+
+pub(crate) use loader::HintLoader;
+
+use crate::host::ReplicaHost;
+use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::KeyspaceId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Describing this many sets takes the leader's thread about 0.2 ms.
-const BATCH_KEYSPACE_COUNT: usize = 32;
-/// More than a successor loads before any timeout of a transfer.
-const MAX_KEYSPACE_COUNT: usize = 1 << 16;
+/// The successor's job takes a few milliseconds for this many sets.
+const BATCH_KEYSPACE_COUNT: usize = 16;
 /// A successor that is slower than this, or has lost a batch, gets no further one.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -49,7 +50,7 @@ impl WarmUps {
     ) -> Option<Duration> {
         let now = context.get_time();
         if self.passes.get(&shard).is_none_or(|pass| pass.successor != successor) {
-            let mut remaining_keyspaces = host.engine.list_used_keyspaces(shard, MAX_KEYSPACE_COUNT);
+            let mut remaining_keyspaces = host.engine.list_used_keyspaces(shard);
             remaining_keyspaces.reverse();
             self.passes.insert(shard, Pass { successor, start_time: now, remaining_keyspaces, batch_count: 0 });
         }
@@ -63,6 +64,11 @@ impl WarmUps {
             Some(_) => {}
         }
         self.is_running(shard).then(|| now - self.passes[&shard].start_time)
+    }
+
+    /// Sends no further batch, until the shard has another successor.
+    pub fn end_pass(&mut self, shard: ShardId) {
+        self.passes.entry(shard).and_modify(|pass| pass.remaining_keyspaces = Vec::new());
     }
 
     pub fn cancel_pass(&mut self, shard: ShardId) {
@@ -106,24 +112,5 @@ impl WarmUps {
         pass.batch_count += 1;
         self.sent_batches.insert(successor, SentBatch { shard, time: context.get_time() });
         host.send_to_peer(context, successor, StoreMessage::WorkingSetHints { shard, hints });
-    }
-}
-
-/// The successor's part. The job's completion is reported to `leader`.
-pub(crate) fn load_hints(
-    context: &mut dyn Context,
-    host: &mut ReplicaHost,
-    leader: NodeId,
-    shard: ShardId,
-    hints: &Bytes,
-) {
-    if host.replicas.contains_key(&shard) {
-        let load = host.engine.prepare_working_sets(shard, hints, hearthdb_transaction::build_excerpt);
-        let job = Job::new(JobClass::Query, move || {
-            if let Err(error) = load() {
-                tracing::warn!(%shard, %error, "cannot decode the leader's hints for working sets");
-            }
-        });
-        host.spawn_job(context, job, JobOwner::WarmUp { shard, leader });
     }
 }

@@ -24,7 +24,7 @@ use crate::settings::StoreSettings;
 use crate::snapshot::receiver::SnapshotReceiver;
 use crate::snapshot::sender::SnapshotSender;
 use crate::status::{WorkerGauges, describe_catalog_group, describe_waiting_shards};
-use crate::warm_up::load_hints;
+use crate::warm_up::HintLoader;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, JobId, JobOutput, RegionId, ShardId};
 use hearthdb_protocol::message::{Message, Request, Response};
@@ -54,6 +54,7 @@ pub struct StoreWorker {
     sole_voter_guard: SoleVoterGuard,
     placement_client: PlacementClient,
     handover: Handover,
+    hint_loader: HintLoader,
     catalog_reachability: CatalogReachability,
     rebuild_coordinator: RebuildCoordinator,
     quorum_override: QuorumOverride,
@@ -100,6 +101,7 @@ impl StoreWorker {
             sole_voter_guard: SoleVoterGuard::new(&mut host),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
+            hint_loader: HintLoader::default(),
             catalog_reachability: CatalogReachability::default(),
             rebuild_coordinator: RebuildCoordinator::default(),
             quorum_override: QuorumOverride::new(&host),
@@ -250,7 +252,7 @@ impl StoreWorker {
             StoreMessage::LeadershipRejection { is_stopping } => {
                 self.handover.record_rejection(from.node, is_stopping, now)
             }
-            StoreMessage::WorkingSetHints { shard, hints } => load_hints(context, host, from.node, shard, &hints),
+            StoreMessage::WorkingSetHints { shard, hints } => self.hint_loader.add_batch(from.node, shard, hints),
             StoreMessage::WorkingSetsLoaded { shard } => {
                 if self.handover.warm_ups.handle_loaded_batch(context, host, from.node, shard) {
                     self.next_tick_time = now;
@@ -299,9 +301,7 @@ impl StoreWorker {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
             Some(JobOwner::Bulk(owner)) => self.segments.handle_job(context, host, owner, job, output),
-            Some(JobOwner::WarmUp { shard, leader }) => {
-                host.send_to_peer(context, leader, StoreMessage::WorkingSetsLoaded { shard })
-            }
+            Some(JobOwner::HintLoader) => self.hint_loader.handle_job(context, host),
             Some(JobOwner::BootstrapGuard) => self.bootstrap_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::RouteServer) => self.route_server.handle_job(context, output),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
@@ -468,6 +468,7 @@ impl Worker for StoreWorker {
             Some(host.router.flush(context)),
             self.snapshot_sender.flush(context, host, now),
             self.handover.get_deadline(),
+            self.hint_loader.flush(context, host, now),
             self.leaders.get_earliest_timer(),
         ];
         host.measure_space_if_due(now);

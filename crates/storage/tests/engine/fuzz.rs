@@ -119,3 +119,20 @@ fn fuzz_segments() {
     let (contents, try_contents) = prepare_file_target(".segment");
     run_target([contents], try_contents);
 }
+
+#[test]
+fn fuzz_working_set_hints() {
+    let read_all_rows = |driver: &mut Driver| {
+        let snapshot = driver.engine.get_snapshot(SHARD, KEYSPACE);
+        let values = Vec::from_iter((0..64).map(|row| snapshot.get(&[1, row], ReadMode::Blocking)));
+        (values, read_rows(&*snapshot, ALL_ROWS, ReadMode::Blocking))
+    };
+    let mut leader = populate_disk(&MemoryFileSystem::new(0));
+    let expected = read_all_rows(&mut leader);
+    run_target([leader.engine.describe_working_sets(SHARD, &[KEYSPACE]).to_vec()], |hints| {
+        let mut follower = populate_disk(&MemoryFileSystem::new(0));
+        let result = follower.engine.prepare_working_sets(SHARD, &Bytes::copy_from_slice(hints), |_, _| None)();
+        assert_eq!(read_all_rows(&mut follower), expected);
+        result.is_ok()
+    });
+}

@@ -110,3 +110,76 @@ fn old_snapshots_on_other_threads_read_their_own_version() {
         });
     }
 }
+
+#[test]
+fn list_the_keyspaces_that_have_most_of_the_uses() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
+    for (keyspace, snapshot_count) in [(1, 11), (2, 31), (3, 1), (4, 51), (5, 11)] {
+        (0..snapshot_count).for_each(|_| drop(driver.engine.get_snapshot(SHARD, KeyspaceId(keyspace))));
+    }
+    assert_eq!(driver.engine.list_used_keyspaces(SHARD), [KeyspaceId(4), KeyspaceId(2)]);
+}
+
+#[test]
+fn follower_serves_the_leaders_reads_from_memory_after_loading_its_hints() {
+    let keyspace = KeyspaceId(1);
+    let [(mut leader, _), (mut follower, follower_disk)] = [0, 1].map(|seed| {
+        let disk = MemoryFileSystem::new(seed);
+        let mut driver = Driver::open(get_options(&disk, 1 << 30));
+        driver.apply_batch(|batch| (0..100).for_each(|row| batch.put(keyspace, &[1, 2 * row], &[row; 1000])));
+        driver.write_checkpoint();
+        (driver, disk)
+    });
+    let read_rows_in_use = |driver: &mut Driver, mode| {
+        let snapshot = driver.engine.get_snapshot(SHARD, keyspace);
+        let request = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| true };
+        let range = ScanRange { start: &[1], end: &[2], is_reverse: true, limit: 3 };
+        let excerpt = snapshot.get_excerpt(&[1, 40], request, mode);
+        (snapshot.get(&[1, 10], mode), snapshot.get(&[1, 101], mode), excerpt, read_rows(&*snapshot, range, mode))
+    };
+    drop(read_rows_in_use(&mut leader, ReadMode::Blocking));
+    let hints = leader.engine.describe_working_sets(SHARD, &[keyspace]);
+    follower.engine.prepare_working_sets(SHARD, &hints, build_excerpt)().unwrap();
+
+    // These rows cause a merge, after which the block cache has none of the keyspace's blocks.
+    for driver in [&mut leader, &mut follower] {
+        driver.apply_batch(|batch| (0..255).for_each(|row| batch.put(keyspace, &[0, row], &[row; 1000])));
+        driver.write_checkpoint();
+    }
+    follower_disk.set_cache_miss_probability(1.0);
+    let expected = read_rows_in_use(&mut leader, ReadMode::Blocking);
+    assert_eq!(read_rows_in_use(&mut follower, ReadMode::NonBlocking), expected);
+    let unused_row = follower.engine.get_snapshot(SHARD, keyspace).get(&[1, 12], ReadMode::NonBlocking);
+    assert_eq!(unused_row, Err(ReadError::Pending));
+}
+
+#[test]
+fn hints_that_load_after_later_writes_change_no_read() {
+    for (seed, budget_bytes) in [(0, 256 << 10), (1, 1 << 30)] {
+        let (random, keyspace, mut rows) = (&mut SmallRng::seed_from_u64(seed), KeyspaceId(1), Rows::new());
+        let options = [0, 1].map(|_| get_options(&MemoryFileSystem::new(seed), budget_bytes));
+        let [mut leader, mut follower] = options.clone().map(Driver::open);
+        for _ in 0..200 {
+            check_random_reads(&*leader.engine.get_snapshot(SHARD, keyspace), &rows, random);
+            if random.random_bool(0.7) {
+                follower.write_checkpoint();
+                follower.restart_engine(options[1].clone());
+            }
+            let hints = leader.engine.describe_working_sets(SHARD, &[keyspace]);
+            let load = follower.engine.prepare_working_sets(SHARD, &hints, build_excerpt);
+            for _ in 0..random.random_range(0..6) {
+                let (key, length) = (generate_key(random), *[0, 1, 20, 300].choose(random).unwrap());
+                let value = Bytes::from(random.random::<[u8; 4]>().repeat(length));
+                for driver in [&mut leader, &mut follower] {
+                    driver.apply_batch(|batch| match length {
+                        0 => batch.delete(keyspace, &key),
+                        _ => batch.put(keyspace, &key, &value),
+                    });
+                }
+                rows = if length == 0 { rows.without(&key) } else { rows.update(key, value) };
+            }
+            load().unwrap();
+            (0..10).for_each(|_| check_random_reads(&*follower.engine.get_snapshot(SHARD, keyspace), &rows, random));
+        }
+    }
+}

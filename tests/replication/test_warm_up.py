@@ -1,0 +1,41 @@
+"""A planned leader transfer first makes the successor load the working sets of the databases in use."""
+
+from harness import Cluster, Database, wait_until
+from region_helpers import REGION, list_stores, run_region
+
+DATABASE_COUNT = 60
+READ_COUNT = 5
+
+
+def sum_store_metric(cluster: Cluster, store: str, name: str) -> float:
+    lines = cluster.get_node(store).fetch_endpoint("/metrics").splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"hearthdb_{name}"))
+
+
+def read_documents(databases: list[Database]) -> None:
+    for database in databases:
+        assert database.items.find_one({"_id": 1}) == {"_id": 1, "name": database.name}
+
+
+def test_restarted_store_has_working_sets_before_it_serves_a_request() -> None:
+    with run_region() as cluster:
+        cluster.wait_for_replicas(REGION)
+        store, admin = list_stores(cluster)[0], cluster.client.admin
+
+        def list_led_shards() -> list[object]:
+            shards = admin.command("describeRegion", REGION)["shards"]
+            return [shard["id"] for shard in shards if shard.get("leader") == store]
+
+        led_shards = list_led_shards()
+        databases = [cluster.create_database(REGION) for _ in range(DATABASE_COUNT)]
+        databases = [db for db in databases if admin.command("describeDatabase", db.name)["shard"] in led_shards]
+        assert len(databases) >= 10
+        for database in databases:
+            database.items.insert_one({"_id": 1, "name": database.name})
+        cluster.kill_nodes(store)
+        read_documents(databases * READ_COUNT)
+
+        cluster.restart_node(store)
+        wait_until(lambda: list_led_shards() == led_shards, f"{store} leads its shards again")
+        assert sum_store_metric(cluster, store, "storage_working_set_loads_total") >= len(databases) / 2 + 4 * len(led_shards)
+        read_documents(databases)
