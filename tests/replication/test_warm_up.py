@@ -4,12 +4,12 @@ from harness import Cluster, Database, wait_until
 from region_helpers import REGION, list_stores, run_region
 
 DATABASE_COUNT = 60
-READ_COUNT = 5
+READ_COUNT = 20
 
 
-def sum_store_metric(cluster: Cluster, store: str, name: str) -> float:
+def count_working_set_loads(cluster: Cluster, store: str) -> float:
     lines = cluster.get_node(store).fetch_endpoint("/metrics").splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"hearthdb_{name}"))
+    return sum(float(line.split()[-1]) for line in lines if line.startswith("hearthdb_storage_working_set_loads_total"))
 
 
 def read_documents(databases: list[Database]) -> None:
@@ -37,5 +37,7 @@ def test_restarted_store_has_working_sets_before_it_serves_a_request() -> None:
 
         cluster.restart_node(store)
         wait_until(lambda: list_led_shards() == led_shards, f"{store} leads its shards again")
-        assert sum_store_metric(cluster, store, "storage_working_set_loads_total") >= len(databases) / 2 + 4 * len(led_shards)
+        initial_load_count = count_working_set_loads(cluster, store)
         read_documents(databases)
+        # Without a warm-up, each database loads one.
+        assert count_working_set_loads(cluster, store) - initial_load_count < 0.75 * len(databases)
