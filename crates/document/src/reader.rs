@@ -109,8 +109,10 @@ impl<'a> Document<'a> {
 
     /// Returns whether the document, which is one level itself, is nested more than `max_depth` levels deep.
     pub fn exceeds_depth(self, max_depth: usize) -> bool {
-        // Each further level takes at least 7 bytes, so small documents need no traversal.
+        // Each further level takes at least 7 bytes and a type byte, so most documents need no traversal. The count is
+        // vectorized, but visits values too, which a traversal skips.
         self.0.len() >= 5 + 7 * max_depth
+            && (self.0.len() > MAX_COUNTED_BYTES || count_container_types(self.0) >= max_depth)
             && (max_depth == 0
                 || self
                     .iter_elements()
@@ -118,6 +120,15 @@ impl<'a> Document<'a> {
                     .filter_map(|element| element.get_value().as_container())
                     .any(|child| child.exceeds_depth(max_depth - 1)))
     }
+}
+
+/// Bounds the cost of counting in a document that has few, large values.
+const MAX_COUNTED_BYTES: usize = 4 << 10;
+
+/// Returns an upper bound on the nested documents and arrays in `bytes`.
+fn count_container_types(bytes: &[u8]) -> usize {
+    let count_in_chunk = |chunk: &[u8]| chunk.iter().map(|byte| u8::from(matches!(byte, 0x03 | 0x04))).sum::<u8>();
+    bytes.chunks(128).map(|chunk| usize::from(count_in_chunk(chunk))).sum()
 }
 
 impl fmt::Debug for Document<'_> {

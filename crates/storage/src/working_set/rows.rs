@@ -341,6 +341,10 @@ impl ResidentRows {
 
     /// Call it before each `write_row` while older snapshots exist, so that they still find the row.
     pub fn keep_replaced_row(&mut self, key: &[u8], version: Version) {
+        // Each commit replaces another row of the group, which would displace the rows that old snapshots read.
+        if self.pinned_prefixes.contains(&build_prefix(key)) {
+            return;
+        }
         let entry = self.find_entry(key).ok().map(|index| self.entries[index]);
         if let Some(entry) = entry.filter(|entry| entry.has_row_at(version - 1)) {
             let value = (entry.state == RowState::Present).then(|| self.share_value(&entry));
