@@ -34,9 +34,9 @@ const SET_OVERHEAD_BYTES: usize = 256;
 const MAX_CREDIT: usize = 768;
 /// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
 const MISSES_PER_CREDIT: usize = 8;
-/// Another replica loads the sets that have this share of the uses. The rest would take several times as long to load,
-/// and displace sets that are used more.
-const LISTED_USE_PERCENT: usize = 70;
+/// Another replica loads the sets that have this share of the uses. Each further one would save less, and displace
+/// a set that is used as much.
+const LISTED_USE_PERCENT: usize = 90;
 /// A set without uses is trimmed, and survives this many more rounds of the eviction queue, because its small rows save far
 /// more time per byte than the others.
 const MAX_IDLE_ROUND_COUNT: u8 = 8;

@@ -37,10 +37,8 @@ const BALANCING_ATTEMPTS: [Attempt; 5] = [
     Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
     Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
 ];
-/// How long a stopping worker warms its successors, all shards together.
-pub(crate) const STOP_WARM_UP_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a healthy worker warms the successor of one shard. An unusable one does not wait for that.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest wait for the warm-up of a successor. In a stop it counts from the start of the stop.
+pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
 const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
 
@@ -63,7 +61,8 @@ struct Plan {
     successors: NodeList,
     /// False for a transfer that only restores balance.
     is_required: bool,
-    warm_up_timeout: Duration,
+    /// False if this replica cannot serve in the meantime.
+    awaits_warm_up: bool,
 }
 
 struct Drain {
@@ -160,10 +159,11 @@ impl Handover {
         if let Some(duration) = self.warm_ups.warm_successor(context, host, shard, plan.successors[0]) {
             // A change of the successor must not prolong a stop.
             let duration = if self.condition == Condition::Stopping { now - self.condition_time } else { duration };
-            if duration < plan.warm_up_timeout {
+            if duration >= WARM_UP_TIMEOUT {
+                self.warm_ups.end_pass(shard);
+            } else if plan.awaits_warm_up {
                 return;
             }
-            self.warm_ups.end_pass(shard);
         }
         let attempt = if plan.is_required {
             REQUIRED_ATTEMPT
@@ -244,15 +244,7 @@ impl Handover {
             let offset = host.replicas.range(..shard).count() % successors.len();
             successors.rotate_left(offset);
         }
-        let warm_up_timeout = match (is_stopping, is_unusable) {
-            (true, _) => STOP_WARM_UP_TIMEOUT,
-            (false, true) => Duration::ZERO,
-            (false, false) => WARM_UP_TIMEOUT,
-        };
-        (!successors.is_empty()).then_some(Plan {
-            successors,
-            is_required: is_unusable || is_replaced,
-            warm_up_timeout,
-        })
+        let awaits_warm_up = is_stopping || !is_unusable;
+        (!successors.is_empty()).then_some(Plan { successors, is_required: is_unusable || is_replaced, awaits_warm_up })
     }
 }

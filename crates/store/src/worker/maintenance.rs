@@ -1,7 +1,7 @@
 //! A worker's periodic work, its readiness and its graceful shutdown.
 
 use super::StoreWorker;
-use crate::handover::{Condition, STOP_WARM_UP_TIMEOUT};
+use crate::handover::{Condition, WARM_UP_TIMEOUT};
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::placement::DiskProblem;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LOG_INTERVAL: Duration = Duration::from_secs(5);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(STOP_WARM_UP_TIMEOUT);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(WARM_UP_TIMEOUT);
 /// Stopping while another voter recovers would stop their shards, and stopping while it rejects leadership would put
 /// all leaders on the third. So a shutdown first waits this long for it.
 const PEER_RECOVERY_TIMEOUT: Duration = Duration::from_millis(1500);
