@@ -118,7 +118,7 @@ pub struct TextIndex {
 }
 
 /// Receives a string with its language and its weight.
-pub(super) type StringVisitor<'v> = dyn FnMut(&str, Language, f64) -> Result<()> + 'v;
+pub(super) type StringVisitor<'v> = dyn FnMut(&[u8], Language, f64) -> Result<()> + 'v;
 
 impl TextIndex {
     /// Parses a stored specification, which has the fields of `normalize_text_index` and `tokenizerVersion`.
@@ -155,6 +155,7 @@ impl TextIndex {
     ) -> Result<BTreeMap<Box<str>, f64>> {
         let (mut scores, mut tokenizer) = (BTreeMap::new(), Tokenizer::default());
         self.visit_strings(document, environment, &mut |text, language, weight| {
+            let text = to_text(text);
             // The number of occurrences, and a frequency to which each adds half as much as the previous one.
             let (mut occurrences, mut total_count) = (BTreeMap::<Box<str>, (i32, f64)>::new(), 0);
             tokenizer.visit_terms(text, language, environment, &mut |term| {
@@ -231,9 +232,7 @@ impl TextIndex {
         match value {
             Value::String(text) => {
                 let weight = find_next(path).filter(|other| *other.0 == **path).map(|other| other.1);
-                weight
-                    .or(self.has_wildcard.then_some(1.0))
-                    .map_or(Ok(()), |weight| visit(to_text(text), language, weight))
+                weight.or(self.has_wildcard.then_some(1.0)).map_or(Ok(()), |weight| visit(text, language, weight))
             }
             Value::Document(child) => {
                 path.push(b'.');

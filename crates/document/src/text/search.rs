@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::TextIndex;
 use super::language::Language;
 use super::tokenizer::{Sensitivity, Tokenizer};
-use crate::{Document, Environment, Result, Value};
+use crate::{Document, Environment, Result, Value, to_text};
 
 /// Bounds the memory of a search, and the passes over a document for its phrases.
 const MAX_SEARCH_BYTES: usize = 64 << 10;
@@ -122,8 +122,8 @@ impl TextSearch {
                 })?;
             }
         }
-        let fold_phrase = |(phrase, is_negated)| {
-            Ok((Finder::new(tokenizer.fold_text(phrase, language, environment)?).into_owned(), is_negated))
+        let fold_phrase = |(phrase, is_negated): (&str, _)| {
+            Ok((Finder::new(tokenizer.fold_text(phrase.as_bytes(), language, environment)?).into_owned(), is_negated))
         };
         let phrases = phrases.into_iter().map(fold_phrase).collect::<Result<_>>()?;
         environment.charge_work(500 * excluded_terms.len())?;
@@ -168,7 +168,7 @@ impl TextSearch {
             if self.exact_terms.is_empty() && !self.unindexed_languages.contains(&language) {
                 return Ok(());
             }
-            tokenizer.visit_terms(text, language, environment, &mut |term| {
+            tokenizer.visit_terms(to_text(text), language, environment, &mut |term| {
                 has_term |= self.exact_terms.contains(&(term.into(), false));
                 has_excluded_term |=
                     self.exact_terms.contains(&(term.into(), true)) || self.excluded_terms.contains(term);

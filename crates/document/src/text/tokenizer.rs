@@ -1,17 +1,21 @@
 //! Splits text into words at the delimiters that MongoDB uses, and reduces each word to its term.
 
+use std::sync::LazyLock;
+
 use icu_casemap::CaseMapper;
-use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::CodePointSetData;
 use icu_properties::props::{Dash, Diacritic, PatternSyntax, QuotationMark, TerminalPunctuation, WhiteSpace};
 
 use super::language::Language;
-use crate::{Environment, Result};
+use crate::{Environment, Result, to_text};
 
 /// A longer word is not stemmed, because some stemmers take quadratic time.
 const MAX_STEMMED_BYTES: usize = 256;
 /// The characters of the obsolete Unicode property `Hyphen` that have none of the other delimiting properties.
 const OTHER_HYPHENS: [char; 3] = ['\u{AD}', '\u{30FB}', '\u{FF65}'];
+/// Ends the block of general punctuation, which follows the alphabets of all supported languages.
+const LAST_CACHED_CHARACTER: char = '\u{206F}';
 
 /// The distinctions that a comparison keeps. An index keeps none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,39 +41,64 @@ fn is_delimiter(character: char, language: Language) -> bool {
     }
 }
 
-fn append_lowercase(output: &mut String, text: &str, language: Language) {
-    if text.is_ascii() && !language.is_turkish() {
-        let start = output.len();
-        output.push_str(text);
-        return output[start..].make_ascii_lowercase();
+fn count_leading_ascii_bytes(bytes: &[u8]) -> usize {
+    let is_ascii = |chunk: &&[u8; 16]| u128::from_ne_bytes(**chunk) & u128::from_ne_bytes([0x80; 16]) == 0;
+    let chunk_bytes = 16 * bytes.as_chunks().0.iter().take_while(is_ascii).count();
+    chunk_bytes + bytes[chunk_bytes..].iter().take_while(|byte| byte.is_ascii()).count()
+}
+
+/// Copies the ASCII characters of `text` to `output`, and passes each of the others to `append_character`.
+#[inline]
+fn replace_non_ascii(output: &mut String, mut text: &str, append_character: impl Fn(&mut String, char)) {
+    output.reserve(text.len());
+    while !text.is_empty() {
+        let (ascii, remainder) = text.split_at(count_leading_ascii_bytes(text.as_bytes()));
+        output.push_str(ascii);
+        text = remainder;
+        while let Some(character) = text.chars().next().filter(|character| !character.is_ascii()) {
+            append_character(output, character);
+            text = &text[character.len_utf8()..];
+        }
     }
-    output.extend(text.chars().map(|character| match character {
-        'I' if language.is_turkish() => 'ı',
-        'İ' if language.is_turkish() => 'i',
-        '\0'..='\x7F' => character.to_ascii_lowercase(),
-        _ => CaseMapper::new().simple_fold(character),
-    }));
+}
+
+fn append_lowercase(output: &mut String, text: &str, language: Language) {
+    let start = output.len();
+    if language.is_turkish() {
+        output.extend(text.chars().map(|character| match character {
+            'I' => 'ı',
+            'İ' => 'i',
+            _ => CaseMapper::new().simple_fold(character),
+        }));
+    } else {
+        replace_non_ascii(output, text, |output, character| output.push(CaseMapper::new().simple_fold(character)));
+        output[start..].make_ascii_lowercase();
+    }
+}
+
+fn remove_diacritics(character: char) -> impl Iterator<Item = char> {
+    static DECOMPOSER: DecomposingNormalizerBorrowed = DecomposingNormalizerBorrowed::new_nfd();
+    static COMPOSER: ComposingNormalizerBorrowed = ComposingNormalizerBorrowed::new_nfc();
+    let parts = DECOMPOSER.normalize_iter(std::iter::once(character));
+    COMPOSER.normalize_iter(parts.filter(|&part| !CodePointSetData::new::<Diacritic>().contains(part)))
 }
 
 /// It normalizes one character at a time, so its time is linear also in a long run of combining marks.
 fn append_without_diacritics(output: &mut String, text: &str) {
-    if text.is_ascii() {
-        return output.push_str(text);
-    }
-    for character in text.chars() {
-        if character.is_ascii() {
-            output.push(character);
-            continue;
-        }
-        let parts = DecomposingNormalizer::new_nfd().normalize_iter(std::iter::once(character));
-        let letters = parts.filter(|&part| !CodePointSetData::new::<Diacritic>().contains(part));
-        output.extend(ComposingNormalizer::new_nfc().normalize_iter(letters));
-    }
+    // By code point, the result of `remove_diacritics` if that is one character.
+    static BASE_CHARACTERS: LazyLock<Vec<Option<char>>> = LazyLock::new(|| {
+        let results = ('\0'..=LAST_CACHED_CHARACTER).map(remove_diacritics);
+        results.map(|mut result| result.next().filter(|_| result.next().is_none())).collect()
+    });
+    replace_non_ascii(output, text, |output, character| match BASE_CHARACTERS.get(character as usize) {
+        Some(&Some(base)) => output.push(base),
+        _ => output.extend(remove_diacritics(character)),
+    });
 }
 
 fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
-    // A folded character can be longer, and there are two buffers.
-    environment.check_memory(4 * text.len())?;
+    // A folded character can be longer, and there are three buffers.
+    environment.check_memory(5 * text.len())?;
     environment.charge_work(20 + if text.is_ascii() { text.len() / 4 } else { 40 * text.len() })
 }
 
@@ -96,18 +125,25 @@ impl Tokenizer {
     /// Returns `text` without the distinctions that the comparison ignores.
     pub fn fold_text<'t>(
         &'t mut self,
-        text: &'t str,
+        text: &'t [u8],
         language: Language,
         environment: &Environment<'_>,
     ) -> Result<&'t [u8]> {
-        if text.is_ascii() && !language.is_turkish() && !self.sensitivity.to_case {
-            environment.prepare_copy(text.len())?;
+        environment.prepare_copy(text.len())?;
+        if !language.is_turkish() && !self.sensitivity.to_case {
+            // One vectorized pass folds ASCII text, and detects any other.
+            let mut combined_bits = 0;
             self.ascii_lowercase.clear();
-            self.ascii_lowercase.extend(text.as_bytes().iter().map(u8::to_ascii_lowercase));
-            return Ok(&self.ascii_lowercase);
+            self.ascii_lowercase.extend(text.iter().map(|byte| {
+                combined_bits |= byte;
+                byte.to_ascii_lowercase()
+            }));
+            if u8::is_ascii(&combined_bits) {
+                return Ok(&self.ascii_lowercase);
+            }
         }
+        let mut text = to_text(text);
         charge_folding(text, environment)?;
-        let mut text = text;
         if !self.sensitivity.to_case {
             self.lowercase.clear();
             append_lowercase(&mut self.lowercase, text, language);

@@ -71,15 +71,16 @@ impl Planner<'_, '_> {
         plan.order = if is_ranked || selection.sort.fields.is_empty() { Order::Sorted } else { Order::Unsorted };
         let result_count = selection.skip.saturating_add(selection.limit);
         let needed_count = if plan.reads_only_results() { result_count } else { usize::MAX };
-        let mut candidates = Candidates::read(keyspace, &prefix, &search, needed_count, scope)?;
+        let sort_plan = if plan.has_duplicates { None } else { self.find_sort_plan()? };
+        let may_fetch_all = !search.is_exact() || (plan.order == Order::Unsorted && sort_plan.is_none());
+        let mut candidates = Candidates::read(keyspace, &prefix, &search, needed_count, may_fetch_all, scope)?;
         let has_surplus = result_count < candidates.get_count();
         if has_surplus && is_ranked && has_only_search && !plan.is_exact {
             let is_match =
                 |document: &[u8]| search.matches_document(Document::new(document), definition, scope.environment);
             candidates.select_best_matches(result_count, is_match)?;
         } else if has_surplus
-            && !plan.has_duplicates
-            && let Some(sort_plan) = self.find_sort_plan()?
+            && let Some(sort_plan) = sort_plan
             && candidates.sort_by_index(sort_plan, if plan.is_exact { result_count } else { usize::MAX })?
         {
             plan.order = Order::Sorted;

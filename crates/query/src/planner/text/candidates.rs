@@ -15,7 +15,7 @@ use crate::text_index::{decode_score, encode_term};
 /// A fetch in random order takes about as long as this many in the order of the keys, or as reading this many index entries.
 const RANDOM_FETCH_COST: usize = 6;
 /// More fetches take longer than a worker's thread allows.
-const MAX_INLINE_FETCH_COUNT: usize = 1000;
+const MAX_INLINE_FETCH_COUNT: usize = 500;
 /// Only its control bytes are initialized, in less time than one lookup in the index takes.
 const INITIAL_TABLE_CAPACITY: usize = 3000;
 /// Marks a document with an excluded term. A score is positive.
@@ -78,6 +78,8 @@ pub(super) struct Candidates<'a, 'k> {
     scope: &'a Scope<'a>,
     keys: Vec<u8>,
     items: Vec<Candidate>,
+    /// The statement may have to fetch every candidate.
+    may_fetch_all: bool,
     pub examined_key_count: usize,
     pub examined_document_count: usize,
 }
@@ -123,6 +125,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
         prefix: &[u8],
         search: &TextSearch,
         needed_count: usize,
+        may_fetch_all: bool,
         scope: &'a Scope<'a>,
     ) -> Result<Self> {
         let mut candidates = Self {
@@ -130,6 +133,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
             scope,
             keys: Vec::new(),
             items: Vec::new(),
+            may_fetch_all,
             examined_key_count: 0,
             examined_document_count: 0,
         };
@@ -197,6 +201,9 @@ impl<'a, 'k> Candidates<'a, 'k> {
             let item_bytes = 3 * size_of::<Candidate>() * (self.items.len() - initial_item_count);
             environment.retain_memory(item_bytes + self.keys.len() - initial_key_bytes)?;
             environment.charge_work(work_ns)?;
+            if self.may_fetch_all {
+                self.prepare_fetches()?;
+            }
             if !has_more_rows {
                 term.max_score = 0.0;
             }
@@ -347,7 +354,6 @@ impl<'a, 'k> Candidates<'a, 'k> {
         self.examined_document_count = if matches.len() < count { self.items.len() } else { fetch_count };
         if matches.len() < count {
             self.items.drain(..fetch_count);
-            self.prepare_fetches()?;
             self.sort_and_truncate(false, usize::MAX)?;
             for candidate in &self.items {
                 matches.extend(test_candidate(candidate.get_key(&self.keys))?.then_some(*candidate));
