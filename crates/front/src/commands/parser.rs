@@ -93,7 +93,7 @@ impl<'a> Command<'a> {
     pub fn parse(message: &'a [u8]) -> Result<Self, CommandError> {
         let sections = decode_sections(message)?;
         let source = sections.body.as_bytes();
-        let sequence_bytes: usize = sections.sequences.iter().map(|sequence| sequence.documents.len()).sum();
+        let sequence_bytes: usize = sections.sequences.iter().map(estimate_array_bytes).sum();
         let mut body = Vec::with_capacity(source.len() + sequence_bytes);
         body.extend_from_slice(&[0; 4]);
         let mut generic = GenericFields { database: sections.is_op_query.then_some("admin"), ..Default::default() };
@@ -254,6 +254,20 @@ pub fn parse_session_id(lsid: &RawDocument) -> Result<SessionId, CommandError> {
         _ => None,
     };
     uuid.map(SessionId::from_le_bytes).ok_or_else(|| build_type_error("lsid.id", "a UUID"))
+}
+
+/// Returns at least the size that `append_sequence` adds, so that a large body is not reallocated.
+fn estimate_array_bytes(sequence: &DocumentSequence<'_>) -> usize {
+    /// The type, an index below `MAX_WRITE_BATCH_SIZE`, and its terminator. The array itself needs as many besides its name.
+    const ELEMENT_HEADER_BYTES: usize = 3 + (MAX_WRITE_BATCH_SIZE - 1).ilog10() as usize;
+    let (mut rest, mut element_count) = (sequence.documents, 1);
+    while !rest.is_empty()
+        && element_count <= MAX_WRITE_BATCH_SIZE
+        && let Ok((_, remainder)) = split_length_prefixed(rest)
+    {
+        (rest, element_count) = (remainder, element_count + 1);
+    }
+    sequence.field_name.len() + sequence.documents.len() + ELEMENT_HEADER_BYTES * element_count
 }
 
 fn append_sequence(body: &mut Vec<u8>, sequence: &DocumentSequence<'_>) -> Result<(), CommandError> {
