@@ -14,7 +14,7 @@ use crate::segment::{IndexEntry, find_groups};
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::RestorePlan;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// The groups that are read together.
@@ -27,8 +27,8 @@ const BATCH_BYTES: usize = 8 << 20;
 /// The memory of an entry of `Changes`, apart from its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
-/// The newest write to each key.
-type Changes = BTreeMap<Bytes, Option<Bytes>>;
+/// The newest write to each key, in ascending order.
+type Changes = VecDeque<Row>;
 
 /// Reads the commits of one stream in log order.
 #[derive(Default)]
@@ -78,7 +78,7 @@ impl CommitReader {
 
     /// Returns `None` if a commit lacks its first parts. Only those of the first commit can precede the base image.
     fn read_batch(&mut self, bucket: &Bucket, cipher: &Cipher, path: &StreamPath) -> Result<Option<Changes>> {
-        let (mut changes, mut size_bytes) = (Changes::new(), 0);
+        let (mut changes, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < BATCH_BYTES
             && let Some(record) = self.take_record(bucket, cipher, path)?
         {
@@ -101,12 +101,21 @@ impl CommitReader {
                     for row in part_rows.into_iter().filter(|(key, _)| is_archived_key(key)).chain(rows) {
                         // An overwritten row counts too, because the rows are slices that keep their group in memory.
                         size_bytes += compute_row_bytes(&row) + ENTRY_OVERHEAD_BYTES;
-                        changes.insert(row.0, row.1);
+                        changes.push(row);
                     }
                 }
             }
         }
-        Ok(Some(changes))
+        // The sort is stable, and merges the ascending rows of each commit.
+        changes.sort_by(|left, right| left.0.cmp(&right.0));
+        changes.dedup_by(|newer, older| {
+            let is_overwritten = newer.0 == older.0;
+            if is_overwritten {
+                std::mem::swap(newer, older);
+            }
+            is_overwritten
+        });
+        Ok(Some(changes.into()))
     }
 }
 
@@ -188,13 +197,13 @@ impl RestoreReader {
                 self.base_rows = BasePart::read_part(&self.bucket, &self.cipher, &path)?.rows.into();
                 continue;
             }
-            let changed_key = self.changes.first_key_value().map(|(key, _)| key);
+            let changed_key = self.changes.front().map(|(key, _)| key);
             let row = match self
                 .base_rows
                 .pop_front_if(|(key, _)| changed_key.is_none_or(|changed| key[..] <= changed[..]))
             {
                 Some(row) if Some(&row.0) != changed_key => Some(row),
-                _ => self.changes.pop_first(),
+                _ => self.changes.pop_front(),
             };
             match row {
                 Some((_, None)) if self.is_first_batch => {}
