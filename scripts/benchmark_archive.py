@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures continuous backup, alone and with the region feed, in new one-region clusters. Run it with `.venv/bin/python`.
+"""Measures continuous backup and the region feed in new one-region clusters. Run it with `.venv/bin/python`.
 
 `main-job` saturates two clusters in turns. One has an archive and a consumer of the feed, and its lag is sampled.
 `restore` restores one database, and then the whole region into a new cluster.
@@ -120,33 +120,39 @@ def measure_main_job(arguments: argparse.Namespace) -> None:
         print(f"median loss: {1 - statistics.median(ratios):.1%}")
 
 
+def measure_region_restore(source: Cluster, url: str) -> str:
+    names = source.client.list_database_names()
+    size_mb = len(names) * source.client[names[0]].command("dbStats")["dataSize"] / 1e6
+    command = f"restore --archive {url} --key-file {source.directory}/archive.key --region {REGION}"
+    with open_cluster(source.arguments, 1, False) as target:
+        start_time, start_cpu_s = time.monotonic(), read_cpu_seconds(target.manifest, "store")
+        summary = json.loads(read_output(target.start_hearthdb(command)))
+        duration_s = time.monotonic() - start_time
+        time.sleep(SETTLING_TIME_S)
+        cpu_s = read_cpu_seconds(target.manifest, "store") - start_cpu_s
+        assert summary["databases"] == len(names), f"summary={summary} database_count={len(names)}"
+        for name in names[:: max(len(names) // 10, 1)]:
+            expected, actual = (cluster.client[name].entries.find().to_list() for cluster in (source, target))
+            assert actual == expected, f"the restored entries differ: database={name}"
+    return f"{size_mb:.0f} MB at {size_mb / duration_s:.0f} MB/s, {size_mb / cpu_s:.0f} MB per CPU second of the stores"
+
+
 def measure_restores(arguments: argparse.Namespace) -> None:
     with open_cluster(arguments, 0, True) as source:
         read_output(source.start_load())
         source.wait_for_archive()
-        names, durations_s = source.client.list_database_names(), []
-        for name in names[: arguments.runs]:
+        admin = source.client.admin
+        for name in source.client.list_database_names()[: arguments.runs]:
             start_time = time.monotonic()
-            options = {"atTime": datetime.now(UTC), "as": "copy"}
-            source.client.admin.command("restoreDatabase", name, **options)
-            durations_s.append(time.monotonic() - start_time)
-            source.client.admin.command("eraseDatabase", "copy")
-        print("one database:", "; ".join(f"{duration_s:.3f}" for duration_s in durations_s), "s", flush=True)
-        size_mb = len(names) * source.client[names[0]].command("dbStats")["dataSize"] / 1e6
-        archive = f"--archive file://{source.directory}/archive --key-file {source.directory}/archive.key"
-        for _ in range(arguments.runs):
-            with open_cluster(arguments, 1, False) as target:
-                start_time, start_cpu_s = time.monotonic(), read_cpu_seconds(target.manifest, "store")
-                summary = json.loads(read_output(target.start_hearthdb(f"restore {archive} --region {REGION}")))
-                duration_s = time.monotonic() - start_time
-                time.sleep(SETTLING_TIME_S)
-                cpu_s = read_cpu_seconds(target.manifest, "store") - start_cpu_s
-                assert summary["databases"] == len(names), f"summary={summary} database_count={len(names)}"
-                for name in names[:: max(len(names) // 10, 1)]:
-                    copies = (cluster.client[name].entries.find().to_list() for cluster in (source, target))
-                    assert next(copies) == next(copies), f"the restored entries differ: database={name}"
-                rates = f"{size_mb / duration_s:.0f} MB/s, {size_mb / cpu_s:.0f} MB per CPU second of the stores"
-                print(f"region of {size_mb:.0f} MB: {rates}", flush=True)
+            admin.command({"restoreDatabase": name, "atTime": datetime.now(UTC), "as": "copy"})
+            print(f"one database: {time.monotonic() - start_time:.3f} s", flush=True)
+            admin.command("eraseDatabase", "copy")
+        # The first archive has the commits of the load. A new one starts with a base image of each database.
+        urls = {"commits": f"file://{source.directory}/archive", "base images": f"file://{source.directory}/images"}
+        admin.command("configureRegion", REGION, archive={"url": urls["base images"]})
+        source.wait_for_archive()
+        for contents, url in list(urls.items()) * arguments.runs:
+            print(f"region from {contents}: {measure_region_restore(source, url)}", flush=True)
 
 
 def main() -> None:

@@ -83,22 +83,23 @@ fn remove_diacritics(character: char) -> impl Iterator<Item = char> {
     COMPOSER.normalize_iter(parts.filter(|&part| !CodePointSetData::new::<Diacritic>().contains(part)))
 }
 
-/// It normalizes one character at a time, so its time is linear also in a long run of combining marks.
-fn append_without_diacritics(output: &mut String, text: &str) {
+/// Normalizing one character at a time takes linear time also in a long run of combining marks.
+#[inline]
+fn append_without_diacritics(output: &mut String, character: char) {
     // By code point, the result of `remove_diacritics` if that is one character.
     static BASE_CHARACTERS: LazyLock<Vec<Option<char>>> = LazyLock::new(|| {
         let results = ('\0'..=LAST_CACHED_CHARACTER).map(remove_diacritics);
         results.map(|mut result| result.next().filter(|_| result.next().is_none())).collect()
     });
-    replace_non_ascii(output, text, |output, character| match BASE_CHARACTERS.get(character as usize) {
+    match BASE_CHARACTERS.get(character as usize) {
         Some(&Some(base)) => output.push(base),
         _ => output.extend(remove_diacritics(character)),
-    });
+    }
 }
 
 fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
-    // A folded character can be longer, and there are three buffers.
-    environment.check_memory(5 * text.len())?;
+    // A folded character can be longer, and there are up to two buffers besides `ascii_lowercase`.
+    environment.check_memory(4 * text.len())?;
     environment.charge_work(20 + if text.is_ascii() { text.len() / 4 } else { 40 * text.len() })
 }
 
@@ -130,7 +131,8 @@ impl Tokenizer {
         environment: &Environment<'_>,
     ) -> Result<&'t [u8]> {
         environment.prepare_copy(text.len())?;
-        if !language.is_turkish() && !self.sensitivity.to_case {
+        let (Sensitivity { to_case, to_diacritics }, mut text) = (self.sensitivity, text);
+        if !to_case && !language.is_turkish() {
             // One vectorized pass folds ASCII text, and detects any other.
             let mut combined_bits = 0;
             self.ascii_lowercase.clear();
@@ -138,23 +140,24 @@ impl Tokenizer {
                 combined_bits |= byte;
                 byte.to_ascii_lowercase()
             }));
+            text = &self.ascii_lowercase;
             if u8::is_ascii(&combined_bits) {
-                return Ok(&self.ascii_lowercase);
+                return Ok(text);
             }
         }
         let mut text = to_text(text);
         charge_folding(text, environment)?;
-        if !self.sensitivity.to_case {
+        if !to_case && language.is_turkish() {
             self.lowercase.clear();
             append_lowercase(&mut self.lowercase, text, language);
             text = &self.lowercase;
         }
-        if !self.sensitivity.to_diacritics && !text.is_ascii() {
-            self.folded.clear();
-            append_without_diacritics(&mut self.folded, text);
-            text = &self.folded;
-        }
-        Ok(text.as_bytes())
+        self.folded.clear();
+        replace_non_ascii(&mut self.folded, text, |output, character| {
+            let character = if to_case { character } else { CaseMapper::new().simple_fold(character) };
+            if to_diacritics { output.push(character) } else { append_without_diacritics(output, character) }
+        });
+        Ok(self.folded.as_bytes())
     }
 
     /// Visits the term of each word that is no stop word, or with `keeps_stop_words` of each word.
@@ -183,7 +186,7 @@ impl Tokenizer {
                 visit(&stem)?;
             } else {
                 self.folded.clear();
-                append_without_diacritics(&mut self.folded, &stem);
+                replace_non_ascii(&mut self.folded, &stem, append_without_diacritics);
                 visit(&self.folded)?;
             }
         }
@@ -194,6 +197,29 @@ impl Tokenizer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn fold_characters_at_every_offset_of_ascii_text() {
+        let cache = Default::default();
+        let environment = Environment::new(0, 0, usize::MAX, &cache, &|_| Ok(()));
+        let cases = [
+            ("english", "", ""),
+            ("english", "É", "e"),
+            ("english", "E\u{301}’Ё Ẫ", "e’е a"),
+            ("english", "\u{212A}한😀", "k한😀"),
+            ("turkish", "Iİ", "ıi"),
+        ];
+        let mut tokenizer = Tokenizer::default();
+        for (language_name, text, expected) in cases {
+            let language = Language::find_by_name(language_name).unwrap();
+            for offset in 0..70 {
+                let (start, end) = ("A".repeat(offset), "Z".repeat(70 - offset));
+                let text = format!("{start}{text}{end}");
+                let folded = tokenizer.fold_text(text.as_bytes(), language, &environment).unwrap();
+                assert_eq!(to_text(folded), format!("{}{expected}{}", start.to_lowercase(), end.to_lowercase()));
+            }
+        }
+    }
 
     /// If it fails after an upgrade of a crate, stored text indexes no longer match their documents.
     #[test]

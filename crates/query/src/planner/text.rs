@@ -86,7 +86,7 @@ impl Planner<'_, '_> {
             plan.order = Order::Sorted;
         } else if !plan.reads_only_results() || has_surplus || is_ranked || !selection.required_fields.is_empty() {
             if plan.order == Order::Unsorted {
-                candidates.prepare_fetches()?;
+                candidates.prepare_expensive_work()?;
             }
             // A count needs no order. The order of the keys makes reads sequential, but with a limit only the best candidates
             // are known, and pages must not overlap.

@@ -14,8 +14,8 @@ use crate::text_index::{decode_score, encode_term};
 
 /// A fetch in random order takes about as long as this many in the order of the keys, or as reading this many index entries.
 const RANDOM_FETCH_COST: usize = 6;
-/// More fetches take longer than a worker's thread allows.
-const MAX_INLINE_FETCH_COUNT: usize = 500;
+/// Fetching more candidates, or merging their entries of several terms, takes longer than a worker's thread allows.
+const MAX_INLINE_CANDIDATE_COUNT: usize = 500;
 /// Only its control bytes are initialized, in less time than one lookup in the index takes.
 const INITIAL_TABLE_CAPACITY: usize = 3000;
 /// Marks a document with an excluded term. A score is positive.
@@ -23,7 +23,8 @@ const EXCLUDED_SCORE: f64 = f64::NEG_INFINITY;
 
 /// With more terms, the best candidates are rarely known before nearly all entries are read.
 const MAX_MERGED_TERM_COUNT: usize = 4;
-const ROUND_ENTRY_COUNT: usize = 160;
+/// Per term. Each round seeks in every layer of the storage, so later rounds are longer.
+const MIN_ROUND_ENTRY_COUNT: usize = 160;
 
 /// The unread entries of one term.
 struct TermEntries {
@@ -78,8 +79,8 @@ pub(super) struct Candidates<'a, 'k> {
     scope: &'a Scope<'a>,
     keys: Vec<u8>,
     items: Vec<Candidate>,
-    /// The statement may have to fetch every candidate.
-    may_fetch_all: bool,
+    /// Each candidate may need a fetch, or has the entries of more than two terms.
+    has_expensive_items: bool,
     pub examined_key_count: usize,
     pub examined_document_count: usize,
 }
@@ -133,7 +134,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
             scope,
             keys: Vec::new(),
             items: Vec::new(),
-            may_fetch_all,
+            has_expensive_items: may_fetch_all || search.terms.len() > 2,
             examined_key_count: 0,
             examined_document_count: 0,
         };
@@ -201,8 +202,8 @@ impl<'a, 'k> Candidates<'a, 'k> {
             let item_bytes = 3 * size_of::<Candidate>() * (self.items.len() - initial_item_count);
             environment.retain_memory(item_bytes + self.keys.len() - initial_key_bytes)?;
             environment.charge_work(work_ns)?;
-            if self.may_fetch_all {
-                self.prepare_fetches()?;
+            if self.has_expensive_items {
+                self.prepare_expensive_work()?;
             }
             if !has_more_rows {
                 term.max_score = 0.0;
@@ -221,9 +222,12 @@ impl<'a, 'k> Candidates<'a, 'k> {
     ) -> Result<()> {
         let (mut term_scores, mut next_check_count) = (Vec::<[f64; MAX_MERGED_TERM_COUNT]>::new(), 0);
         loop {
+            let round_entry_count = MIN_ROUND_ENTRY_COUNT.max(self.examined_key_count / (2 * terms.len()));
             for (term_index, term) in terms.iter_mut().enumerate().filter(|(_, term)| term.max_score > 0.0) {
-                self.read_entries(term, ROUND_ENTRY_COUNT, table, |_, index, score| {
-                    term_scores.resize(term_scores.len().max(index + 1), Default::default());
+                self.read_entries(term, round_entry_count, table, |_, index, score| {
+                    if index >= term_scores.len() {
+                        term_scores.resize(index + 1, Default::default());
+                    }
                     term_scores[index][term_index] = score;
                     true
                 })?;
@@ -284,9 +288,13 @@ impl<'a, 'k> Candidates<'a, 'k> {
         environment.sort_items(&mut self.items[..count], measure_comparison, compare)
     }
 
-    /// Moves the statement to a query thread at once if fetching all candidates needs one, because it starts again there.
-    pub fn prepare_fetches(&self) -> Result<()> {
-        if self.items.len() > MAX_INLINE_FETCH_COUNT { self.scope.environment.begin_blocking_call() } else { Ok(()) }
+    /// Moves the statement to a query thread at once if there are many candidates, because it starts again there.
+    pub fn prepare_expensive_work(&self) -> Result<()> {
+        if self.items.len() > MAX_INLINE_CANDIDATE_COUNT {
+            self.scope.environment.begin_blocking_call()
+        } else {
+            Ok(())
+        }
     }
 
     pub fn reverse_order(&mut self) {
