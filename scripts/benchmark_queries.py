@@ -2,6 +2,7 @@
 """Times queries, pipelines and text searches in databases of 4 and 40 MB, on the systems of `benchmark_shapes.py`.
 
 The systems take turns, and their answers must be equal. Prints a Markdown table of median wall times.
+Without `--mongod`, HearthDB runs alone, so that no other server's work evicts its data from the CPU caches.
 """
 
 import argparse
@@ -118,10 +119,16 @@ def list_reads(items: Collection, count: int) -> Operations:
     yield "50 updates by status and time", lambda: items.bulk_write(updates).modified_count
 
 
+def compute_write_run_count(count: int) -> int:
+    """Every size writes the same total. Otherwise only the larger one would pay for new memory and for checkpoints."""
+    return MIN_RUN_COUNT * max(DOCUMENT_COUNTS.values()) // count
+
+
 def list_writes(items: Collection, count: int) -> Operations:
     orders, database = generate_orders(count), items.database
     # Each run inserts into, and later empties, a collection of its own.
-    inserted, deleted = ((database[f"orders{index}"] for index in range(MIN_RUN_COUNT)) for _ in range(2))
+    collections = [database[f"orders{index}"] for index in range(compute_write_run_count(count))]
+    inserted, deleted = iter(collections), iter(collections)
     yield "`insertMany`", lambda: next(inserted).insert_many(orders).acknowledged
     yield "`updateMany`", lambda: database.orders0.update_many({}, {"$inc": {"quantity": 1}}).modified_count
     yield "`createIndex` and drop", lambda: database.orders0.drop_index(database.orders0.create_index("reference"))
@@ -194,35 +201,39 @@ def list_searches(items: Collection, count: int) -> Operations:
 GROUPS = {"reads": list_reads, "writes": list_writes, "arrays": list_array_operations, "search": list_searches}
 
 
-def measure_operations(name: str, operations: list[Callable[[], object]], max_run_count: int) -> list[float]:
+def measure_operations(name: str, operations: list[Callable[[], object]], run_count: int | None) -> list[float]:
     """Returns the median milliseconds of each operation."""
     samples_ms: list[list[float]] = [[] for _ in operations]
     deadline = time.monotonic() + ROW_DURATION_S
-    while len(samples_ms[0]) < (max_run_count if time.monotonic() < deadline else MIN_RUN_COUNT):
+    while len(samples_ms[0]) < (run_count or (MAX_RUN_COUNT if time.monotonic() < deadline else MIN_RUN_COUNT)):
         answers = []
         for run_operation, samples in zip(operations, samples_ms, strict=True):
             start_time = time.perf_counter()
             answers.append(run_operation())
             samples.append((time.perf_counter() - start_time) * 1000)
-        assert answers[0] == answers[1], f"different answers: row={name!r} answers={answers!r:.600}"
+        assert answers[0] == answers[-1], f"different answers: row={name!r} answers={answers!r:.600}"
     return [statistics.median(samples) for samples in samples_ms]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", nargs="+", choices=list(GROUPS), default=list(GROUPS))
-    add_system_arguments(parser)
+    add_system_arguments(parser, requires_mongodb=False)
     arguments = parser.parse_args()
     with run_systems(arguments) as systems:
-        print("| HearthDB / MongoDB, ms |", " | ".join(DOCUMENT_COUNTS), "|\n| --- | --- | --- |")
+        print(
+            f"| {' / '.join(system.name for system in systems)}, ms |",
+            " | ".join(DOCUMENT_COUNTS),
+            "|\n| --- | --- | --- |",
+        )
         for group in arguments.groups:
             cells: dict[str, list[str]] = {}
             for count in DOCUMENT_COUNTS.values():
                 with contextlib.ExitStack() as cleanup:
                     collections = [cleanup.enter_context(system.create_collection()) for system in systems]
                     for pairs in zip(*(GROUPS[group](items, count) for items in collections), strict=True):
-                        name, max_run_count = pairs[0][0], MIN_RUN_COUNT if group == "writes" else MAX_RUN_COUNT
-                        times_ms = measure_operations(name, [operation for _, operation in pairs], max_run_count)
+                        name, run_count = pairs[0][0], compute_write_run_count(count) if group == "writes" else None
+                        times_ms = measure_operations(name, [operation for _, operation in pairs], run_count)
                         cells.setdefault(name, []).append(" / ".join(f"{ms:,.{int(ms < 10)}f}" for ms in times_ms))
             for name, row in cells.items():
                 print(f"| {name} | {' | '.join(row)} |", flush=True)

@@ -310,8 +310,8 @@ def format_samples(samples_ms: list[float]) -> str:
     return f"{median_ms:,.{digits}f} ({min(samples_ms):,.{digits}f}-{max(samples_ms):,.{digits}f})"
 
 
-def add_system_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--mongod", type=Path, required=True, help="the path of MongoDB's server")
+def add_system_arguments(parser: argparse.ArgumentParser, requires_mongodb: bool = True) -> None:
+    parser.add_argument("--mongod", type=Path, required=requires_mongodb, help="the path of MongoDB's server")
     parser.add_argument("--binary", default="target/release/hearthdb")
     parser.add_argument("--server-cpus", default="0-8", help="run this script on other CPUs, with taskset")
     parser.add_argument("--mongodb-port", type=int, default=28200, help="the first of three ports")
@@ -323,7 +323,10 @@ def run_systems(arguments: argparse.Namespace) -> Iterator[list[System]]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with contextlib.ExitStack() as cleanup:
         systems = []
-        for name, run_servers in (("HearthDB", run_hearthdb), ("MongoDB", run_mongodb)):
+        for name, run_servers in [
+            ("HearthDB", run_hearthdb),
+            *([("MongoDB", run_mongodb)] if arguments.mongod else []),
+        ]:
             uri = cleanup.enter_context(run_servers(arguments))
             systems.append(System(name, uri, cleanup.enter_context(MongoClient(uri, **CLIENT_OPTIONS))))
         yield systems
