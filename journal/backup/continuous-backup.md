@@ -88,3 +88,38 @@ object requests per database lead that profile.
 - An index merge read the last 16 segments, so one damaged segment failed every later upload. The shard now starts a new log.
 - A restore merged all commits in memory, up to the size of the database. Several passes over key ranges would have bounded that too, but
   read the log once per pass. Later batches now overwrite earlier ones.
+
+## On an idle machine
+
+`scripts/benchmark_archive.py` with a release build, all servers on 9 cores of a 32-core AMD EPYC, and the archive in a directory on the stores' disk.
+
+| The main job on 30,000 databases of 64 KB, alternating runs of 10 s | Transactions/s | Server CPU time each, us |
+| --- | --- | --- |
+| Nothing | 31,530; 30,084; 30,588 | 251; 259; 255 |
+| The archive and one consumer of all events | 24,273; 24,771; 23,752 | 343; 334; 347 |
+
+The loss is 18% to 23%, and the goal was 10%. The busy machine had suggested about 6% for each of the two. Two clusters at
+2,000 transactions/s on the same three busy cores show where the time goes:
+
+| Thread, us per transaction | Nothing | Both | Cause |
+| --- | --- | --- | --- |
+| Checkpoints | 23 | 51 | Each replica stores the feed's rows, and the spools that a checkpoint overtakes. They also make checkpoints more frequent. |
+| Store workers | 295 | 313 | Copies of three times the logged bytes, and the events' encoding |
+| Query threads | 0 | 15 | The feed's reads, which index the new rows first |
+| Archive | 0 | 11 | Compression and encryption |
+| Log, allocator | 40 | 50 | The stores write 24.3 KB instead of 8.3 KB |
+| Fronts | 232 | 234 | |
+
+No function has more than 11 us of the 83, and that one is LZ4. So nothing was changed. A document is logged three times: as a row, in the spool and in its event.
+References within a log entry would save only the log's and the network's share, about 10 us. Omitting the feed's compression would probably add more in the kernel's
+copy to the page cache than it saves. Reaching 10% needs one record per commit for both the archive and the feed, and that in files which a checkpoint does not rewrite.
+
+With everything unused, the functions of the archive, the feed, the change history and the commit clock have 0.37% of the servers' samples in a `quick` build. That omits
+inlined code. Alternating runs vary by more than the goal of 2%.
+
+A restore merged its commits in a B-tree, which had about 7% of the stores' samples. It now sorts them. The largest remaining part is the compression of the new tables, with 18%.
+A database of 64 KB took 9 ms of CPU time on the busy machine, a third of it in thread switches for its object requests.
+
+**Stalled consumers.** 2,000 updates of 400 KB each, with a budget of 256 MiB and a feed of 32 MiB per shard. Ten streams and ten feeds were open. Half of them never
+sent a `getMore`, and half sent them and never read their sockets. From 160 to 800 MB of writes the front stayed at 38 to 39 MiB, and the stores went from 115 to 127 MiB
+to a plateau of 134 to 150. Without consumers they had 29, and 91 to 102 MiB. Afterwards a stream continued, and a feed got 286.

@@ -49,3 +49,41 @@ the kernel clearing pages (`init_pages_in_batches`, `post_alloc_hook`), for memo
 4 MB is reused, and so the time grows faster than the file. A MongoDB replica set shows the same: 36 to 81 ms and 348 to 848 ms in three runs, against
 32 to 36 ms and 528 to 1,322 ms here. The ratios at 40 MB were 1.4, 1.6 and 3.0. Nothing was changed; fewer copies of a large write on its
 way through the front, the log and the replicas would be the next step.
+
+## On an idle machine
+
+The first release build on an idle host (32 cores, servers on 9) refuted the guess that only the busy machine missed the goal. Beside MongoDB, three
+common words took 3.3 ms and an absent phrase 3.4. Alone they took 2.3 and 2.7, because the other server no longer evicted the CPU caches
+between runs. That build had the first two changes below. Their own figures are the stores' CPU time on the busy machine, two runs each.
+
+| Change | Query | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| Folding by runs of ASCII, with a table of base characters | An absent phrase, where each entry has one `’` | 19 and 24 | 7.7 and 11 |
+| | The same in Cyrillic | 358 and 419 | 58 and 92 |
+| An early move to a query thread, and one pass over ASCII | An absent phrase | 4.3 and 6.0 | 3.5 and 5.3, within the noise |
+| Case and diacritics in one pass | Cyrillic | 58 and 92 | 46 and 55 |
+
+**Why three words varied between 1.2 and 2.3 ms.** A database earns inline time for a quarter of the elapsed time. A search in a loop spent that
+on the worker, exceeded it, and started again on a query thread. So a search that may fetch all its candidates, or that has three terms, now
+moves there at its 500th candidate.
+
+| Attempt | Result |
+| --- | --- |
+| Moving every search at its 700th entry | Simpler, but a word without another and the newest 20 then took 2.2 ms of CPU time instead of 1.0. They fit on the worker. |
+| Narrowing a phrase by its inner words | Not built. Stemming precedes the removal of diacritics, so `walkéd` matches the phrase `walked` and has another term. |
+| Scanning the collection instead of the entries | Not built. It saves about 0.6 ms, but only if no document matches, since any match needs its score. |
+| `oversize_threshold:0` in jemalloc, for large replies and uploads | No change, [as before](../performance/driver-paths.md). |
+
+An absent phrase spends about a third of its time on the text, where the loop waits for memory, and a quarter each on the entries and the fetches.
+
+**The large writes do not grow faster than their data.** The table ran each three times: 12 MB fit in memory that was resident already and
+caused no checkpoint, and 120 MB did neither. These are medians in ms per MB on the idle host, each size in a new cluster:
+
+| | 40 of 4 MB | 4 of 40 MB | 2 of 160 MB |
+| --- | --- | --- | --- |
+| GridFS upload | 13.0 | 11.9 | 11.6 |
+| `insertMany` | 14.1 | 16.2 | 16.3 |
+
+With three runs each, the same build had 42 and 921 ms for the upload (MongoDB 58 and 752), and 57 and 1,025 ms for `insertMany` (121 and 1,462).
+The table now writes the same total at both sizes. A write of 40 MB also raised a front's peak memory by 159 MB, because the command's buffer lacked
+space for the array's indexes and was reallocated. It is now 119 MB. The leader needs 150 MB.
