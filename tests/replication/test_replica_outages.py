@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks transactions beside cut-off, stalled and dead stores. Needs `cc` and `unshare` on PATH."""
 
 import asyncio
@@ -6,6 +5,7 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Sequence
+from typing import Any
 
 import pytest
 
@@ -48,7 +48,7 @@ def count_outcomes(cluster: Cluster, names: Sequence[str], timeout_s: float) -> 
 
 
 def list_readable_names(cluster: Cluster) -> list[str]:
-    async def read_databases() -> list[dict]:
+    async def read_databases() -> list[dict[Any, Any]]:
         port, password = list_front_ports(cluster)[0], read_root_password(cluster)
         reads = (DriverConnection(port, "root", password).run_command(name, {"find": "none"}, 4) for name in NAMES)
         return await asyncio.gather(*reads)
@@ -101,9 +101,8 @@ def test_successive_dead_stores(small_cluster: Cluster) -> None:
         time.sleep(4)
         outcomes["ok" if poll_until(is_repaired, 40, 0.5) else f"no repair after {index=}"] += 1
         outcomes += count_outcomes(small_cluster, NAMES[:6], 5)
-    description = str(dict(outcomes))
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(dict(outcomes))
+    assert set(outcomes) == {"ok"}
 
 
 @pytest.mark.manual
@@ -130,6 +129,5 @@ def test_single_store_faults(small_cluster: Cluster) -> None:
             outcomes["ok" if leaders[shard] in (leader, store) else f"{fault=} changed the leader of {shard=}"] += 1
         injector.cuts = []
         injector.replicas[store].clear_fault()
-    description = str(dict(outcomes))
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(dict(outcomes))
+    assert set(outcomes) == {"ok"}
