@@ -145,6 +145,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 ## Performance
 
 - [Where the time goes](performance/where-the-time-goes.md): the main job by phase and thread, beside the limit.
+- [The episodes of a slow store](performance/slow-episodes.md): bursts of eviction, the host, and remedies that failed.
 - [The baseline](performance/baseline.md): the first commit that ran the main workload.
 - [The event loop](performance/event-loop.md): epoll, and batching the cost of an iteration.
 - [Polling, the thread layout, and one hot store](performance/polling.md): the median at light load, and what set the p99.

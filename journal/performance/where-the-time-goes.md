@@ -66,6 +66,33 @@ mean of 12. So a request becomes more expensive for a while, and the queue follo
 The profile of a store's worker is flat: `memmove` has 10%, searching working sets 4%, prefetching 8% and the allocator 6%. In a checkpoint, 43% of the samples are the
 kernel's copy into new pages of the page cache, and 10% are LZ4.
 
+### After eviction got a steady rate
+
+The same trace with [that change](slow-episodes.md), for 25 s at 19,840/s, which was 75% of the saturation of that host (26,461/s). The load is lower than above, so the
+two tables do not show its gain. The latency at 50%, 90% and 99% was 6.5, 11.5 and 22.8 ms.
+
+| Phases, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| Think time, and waiting for a connection | 2.0 | 3.3 |
+| Queues and iterations of the front, and the reply's way to the generator | 1.1 | 6.1 |
+| Queue at the store, and the rest of its iteration | 0.9 | 12.5 |
+| Execution | 0.1 | 0.3 |
+| Waiting for the log write, its sync, and replication | 1.0, 0.4, 0.7 | 2.5, 1.1, 3.8 |
+| Confirmation | 0.2 | 0.8 |
+| Total | 6.5 | 30.4 |
+
+### What stands in the way of 35,000/s within 25 ms
+
+| Obstacle | Measurement |
+| --- | --- |
+| The stores' workers | 100 to 109 us per transaction at saturation, on three threads. That allows 27,500 to 30,000/s, and no function has over 3% except `memmove`. |
+| The fronts' workers | 121 to 131 us on four threads, or 30,500 to 33,000/s. 71% of that is socket calls, mostly the sends to clients. |
+| No spare core | Those seven threads and the checkpoints use 8.0 to 8.1 of the 9 cores, so neither role can get another thread. |
+| The p99 needs a quarter of the capacity in reserve | For some hundred milliseconds at a time, [the host slows a worker's CPU](slow-episodes.md#the-host) by 25 to 70%. |
+
+So the goal needs a saturation of about 47,000/s: 64 us in the stores' workers and 85 in the fronts'. On these hosts both must lose over a third, and the fronts' socket
+calls alone exceed their share. `cold` is limited by the stores' workers alone, which spend about a quarter of their time submitting disk reads.
+
 ## Eight regions
 
 See [Eight regions on separate machines](eight-regions.md).

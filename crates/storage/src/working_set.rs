@@ -48,7 +48,7 @@ const EVICTION_COST: usize = 16;
 /// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
 const TICKS_PER_ROUND: usize = 120;
 /// In the last such part of the capacity, eviction has a rate that grows with the memory. The capacity changes in steps, and
-/// evicting a step at once would take half of the worker's time for a while. The block cache uses the unused rest.
+/// evicting a step at once would delay requests. See `journal/performance/slow-episodes.md`.
 const PACED_CAPACITY_DIVISOR: usize = 16;
 /// The time per eviction at the upper end of that range. It leaves about nine tenths of the worker's time to requests.
 const MIN_PACED_EVICTION_INTERVAL: Duration = Duration::from_micros(80);
