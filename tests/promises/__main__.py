@@ -13,14 +13,16 @@ from harness import REGIONS, Cluster, generate_name, reserve_ports
 from promises.bench_load import LoadOptions, run_load
 from promises.check_load import describe_load
 from promises.checker import check_history
+from promises.extended_faults import REBALANCING_SETTINGS, ExtendedInjector
 from promises.faults import FaultInjector
 from promises.history import Fault, Plan, append_record, get_record_path, read_history
 from promises.loss_faults import LossInjector
 from promises.recorder import Recording
 from promises.removal_faults import REMOVED_REGION, RemovalInjector
 from promises.stalls import StallIndex, describe_slowdown
+from promises.undrop_clients import record_marker_files
 from promises.upgrade_faults import UpgradeInjector
-from promises.workload import record_clients
+from promises.workload import ClientOptions, record_clients
 
 SMALL_BUFFER_SETTINGS = (
     f"raft_log.checkpoint_log_bytes={2**20}",
@@ -51,6 +53,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument(
             "--max-slowdown", type=float, default=8, help="how much clients may slow down during stalls (default: 8)"
         )
+        command.add_argument(
+            "--extended", action="store_true", help="add Node.js, searches, replayed streams, undrops and more faults"
+        )
         load = command.add_mutually_exclusive_group()
         load.add_argument("--load-rate", type=int, help="run `hearthdb bench` at this rate in each region")
         load.add_argument("--load-percent", type=float, help="the same, at this share of the measured saturation rate")
@@ -62,7 +67,13 @@ def parse_arguments() -> argparse.Namespace:
     )
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="replicas per shard (default: 3)")
     run.add_argument("--store-threads", type=int, default=1, help="worker threads per store (default: 1)")
-    run.add_argument("--fault", action="append", default=[], help="inject only this fault; repeatable")
+    run.add_argument("--fault", action="append", default=[], help="inject only this fault, or `all`; repeatable")
+    run.add_argument("--tls", action="store_true", help="use TLS for clients and between nodes")
+    run.add_argument(
+        "--erasure-deadline-s",
+        type=int,
+        help="with --extended: set that deadline, wait for it at the end, and search the files",
+    )
     run.add_argument("--small-buffers", action="store_true", help="force frequent checkpoints, snapshots and evictions")
     run.add_argument("--no-archive", action="store_true", help="run without continuous backup")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="configure every node")
@@ -79,6 +90,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--max-slowdown must be at least 1, and --load-databases at least 4")
     elif any(value is not None and value <= 0 for value in (arguments.load_rate, arguments.load_percent)):
         parser.error("--load-rate and --load-percent must be positive")
+    elif arguments.command == "run" and arguments.extended and arguments.lossy:
+        parser.error("--extended and --lossy exclude each other")
+    elif arguments.command == "run" and arguments.erasure_deadline_s and not arguments.extended:
+        parser.error("--erasure-deadline-s needs --extended")
     return arguments
 
 
@@ -88,42 +103,64 @@ def get_load_options(arguments: argparse.Namespace) -> LoadOptions | None:
     return LoadOptions(arguments.load_rate, arguments.load_percent, arguments.load_databases, arguments.duration_s)
 
 
+def list_settings(arguments: argparse.Namespace) -> list[str]:
+    settings: list[str] = [*(SMALL_BUFFER_SETTINGS if arguments.small_buffers else ())]
+    settings += REBALANCING_SETTINGS if arguments.extended else ()
+    if arguments.erasure_deadline_s:
+        settings.append(f"storage.erasure_deadline_seconds={arguments.erasure_deadline_s}")
+    return [*settings, *arguments.set]
+
+
 def record_local_cluster(directory: Path, arguments: argparse.Namespace) -> None:
     with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
         options = ["--base-port", base_port, "--stores", arguments.replicas, "--front-threads", 2]
-        settings = [*(SMALL_BUFFER_SETTINGS if arguments.small_buffers else ()), *arguments.set]
-        options += ["--store-threads", arguments.store_threads, *(f"--set={setting}" for setting in settings)]
+        options += [
+            "--store-threads",
+            arguments.store_threads,
+            *(f"--set={setting}" for setting in list_settings(arguments)),
+        ]
         options += [] if arguments.no_archive else ["--archive"]
+        options += ["--tls"] if arguments.tls else []
         regions = (REMOVED_REGION, *REGIONS) if arguments.remove_region else REGIONS
         cluster = Cluster(directory / "cluster", regions, options, {})
         cleanup.callback(cluster.stop_nodes)
-        cleanup.callback(cluster.close_clients)
+        cleanup.push(cluster.cleanup)
         cluster.start_nodes()
         uris = {region: cluster.get_uri(region) for region in REGIONS}
         plan = Plan(arguments.seed, generate_name("check"), time.monotonic(), {}, [], is_lossy=True)
-        injector = FaultInjector(cluster, directory, arguments.seed)
+        injector = (ExtendedInjector if arguments.extended else FaultInjector)(cluster, directory, arguments.seed)
         if arguments.lossy:
             injector = LossInjector(cluster, Recording(directory, plan, uris))
-        if unknown_names := set(arguments.fault) - injector.scenarios.keys():
+        fault_names = list(injector.scenarios) if arguments.fault == ["all"] else arguments.fault
+        if unknown_names := set(fault_names) - injector.scenarios.keys():
             sys.exit(f"unknown faults {sorted(unknown_names)}: choose from {', '.join(injector.scenarios)}")
+        removed_region = REMOVED_REGION if arguments.remove_region and arguments.extended else None
+        client_options = ClientOptions(arguments.seed, arguments.max_slowdown, arguments.extended, removed_region)
         if arguments.lossy:
             append_record(directory, plan)
             uris = {REGIONS[-1]: uris[REGIONS[-1]]}
-        else:
-            cleanup.enter_context(record_clients(directory, uris, arguments.seed, arguments.max_slowdown))
-        with run_load(directory, uris, get_load_options(arguments)):
+        with (
+            contextlib.nullcontext() if arguments.lossy else record_clients(directory, uris, client_options),
+            run_load(directory, uris, get_load_options(arguments)),
+        ):
             if arguments.upgrade_to:
-                UpgradeInjector(cluster, directory, arguments.seed, arguments.upgrade_to).run_upgrade()
+                UpgradeInjector(cluster, directory, arguments.seed, arguments.upgrade_to).run_upgrade(
+                    arguments.extended
+                )
             elif arguments.remove_region:
-                RemovalInjector(cluster, directory, arguments.seed).run_removal()
+                injector = RemovalInjector(cluster, directory, arguments.seed)
+                injector.run_removal(arguments.extended)
             else:
-                injector.run_schedule(arguments.duration_s, arguments.fault)
+                injector.run_schedule(arguments.duration_s, fault_names)
+        if arguments.erasure_deadline_s:
+            time.sleep(arguments.erasure_deadline_s)
+            record_marker_files(directory, [*injector.list_data_directories(), cluster.directory / "archive"])
 
 
 def record_external_cluster(directory: Path, arguments: argparse.Namespace) -> None:
     uris = dict(arguments.uri)
     with (
-        record_clients(directory, uris, arguments.seed, arguments.max_slowdown),
+        record_clients(directory, uris, ClientOptions(arguments.seed, arguments.max_slowdown, arguments.extended)),
         run_load(directory, uris, get_load_options(arguments)),
     ):
         append_record(directory, Fault("external", "external", None, 0, 0, math.inf, math.inf))

@@ -9,6 +9,10 @@ NO_ARCHIVE = 20
 MILLISECOND_SHIFT = 22
 
 
+def convert_to_milliseconds(seconds: int, increment: int) -> int:
+    return seconds * 1000 + (increment >> MILLISECOND_SHIFT)
+
+
 def check_streams(history: History, verdicts: Verdicts) -> None:
     for steps in history.group_steps("streams").values():
         actions = group_by(steps, lambda step: step.action)
@@ -31,7 +35,7 @@ def check_streams(history: History, verdicts: Verdicts) -> None:
 def check_restore_times(watches: list[Step], restores: list[Step], verdicts: Verdicts) -> None:
     """A copy has the count of the last event at or before its time."""
     events = (event for watch in watches for event in watch.values["events"])
-    times_ms = {count: seconds * 1000 + (increment >> MILLISECOND_SHIFT) for count, seconds, increment in events}
+    times_ms = {count: convert_to_milliseconds(seconds, increment) for count, seconds, increment in events}
     for restore in restores:
         if "is damaged" in restore.request.message:
             verdicts.add_violation(Promise.RESTORE_TIME, restore.request.end_s, "the archive is damaged:", restore)

@@ -14,17 +14,19 @@ from typing import Any
 from harness import Client, Document
 from promises.history import NO_REPLY, OK, Request, Step, Workload, append_record
 from promises.recorder import Recording, capture_requests, connect_client
+from promises.search_indexes import SEARCH_INDEXES
 
 REVOCATION_LIMIT_S = 10
 REPLY_FIELDS = ("region", "epoch", "state", "version", "n")
 
 
-def build_schema(level: int) -> Document:
-    """Returns collections whose validator refuses lower levels. Each index is dropped and rebuilt now and then."""
+def build_schema(level: int, has_search_indexes: bool) -> Document:
+    """Returns collections whose validator refuses lower levels. Each ordinary index is rebuilt now and then."""
     list_indexes = [{"key": {"group": 1, "length": 1 if level % 4 < 2 else -1}, "name": f"by_length_{level % 4 // 2}"}]
+    row_indexes: list[Document] = [] if level % 8 == 7 else [{"key": {"group": 1}, "name": "by_group"}]
     return {
         "lists": {"indexes": list_indexes},
-        "rows": {"indexes": [] if level % 8 == 7 else [{"key": {"group": 1}, "name": "by_group"}]},
+        "rows": {"indexes": row_indexes + (SEARCH_INDEXES if has_search_indexes else [])},
         "validated": {"validator": {"$jsonSchema": {"properties": {"level": {"minimum": level}}}}},
     }
 
@@ -81,9 +83,10 @@ class ControlClient(StepClient):
         )
 
     def move_database(self, name: str, max_interval_s: float) -> None:
+        regions = [*self._regions, *filter(None, [self._plan.removed_region])]
         for _ in self._count_rounds(max_interval_s):
             home = self._run_admin_command("describe", {"describeDatabase": name}).values.get("region")
-            target = self._random.choice([region for region in self._regions if region != home] or self._regions)
+            target = self._random.choice([region for region in regions if region != home] or regions)
             self._run_admin_command("move", {"moveDatabase": name, "toRegion": target}, target=target)
 
     def cycle_names(self) -> None:
@@ -134,7 +137,8 @@ class ControlClient(StepClient):
     def change_schema(self) -> None:
         schema = self._plan.prefix
         for level in self._count_rounds(4):
-            self._run_admin_command("apply", {"applySchema": schema, "collections": build_schema(level)}, level=level)
+            collections = build_schema(level, self._plan.is_extended)
+            self._run_admin_command("apply", {"applySchema": schema, "collections": collections}, level=level)
             for probe_level in (level, level - 1, level - 4, level - 6):
                 region = self._random.choice(self._regions)
                 name = self._random.choice([*self._plan.homes, f"{schema}_idle"])

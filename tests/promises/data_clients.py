@@ -16,6 +16,7 @@ from pymongo.errors import OperationFailure
 from harness import Client, Document
 from promises.history import OK, Operation, Statement, append_record
 from promises.recorder import LISTENER, Recording, capture_requests
+from promises.search_indexes import build_search_fields, list_group_searches
 
 GROUP_DURATION_S = 2
 KEYS_PER_GROUP = 4
@@ -170,8 +171,10 @@ class DataClient:
         operation.statements.append(statement)
 
     def _read_rows(self, operation: Operation, group: int) -> None:
-        rows = [document["_id"] for document in self._find_documents(operation, "rows", {"group": group})]
-        self._seen_rows = Statement("read_rows", group, rows=rows)
+        is_search = self._recording.plan.is_extended and self._random.random() < 0.5
+        query = self._random.choice(list_group_searches(group)) if is_search else {"group": group}
+        rows = [document["_id"] for document in self._find_documents(operation, "rows", query)]
+        self._seen_rows = Statement("read_rows", group, rows=rows, is_search=is_search)
         operation.statements.append(self._seen_rows)
 
     def _find_documents(self, operation: Operation, collection: str, query: Document) -> list[Document]:
@@ -183,7 +186,7 @@ class DataClient:
     def _insert_row(self, operation: Operation, group: int) -> None:
         operation.statements.append(Statement("insert_row", group))
         row = {"_id": operation.id, "group": group, "padding": self._random.randbytes(self._random.randrange(1_000))}
-        self._database.rows.insert_one(row, session=self._session)
+        self._database.rows.insert_one({**row, **build_search_fields(group)}, session=self._session)
 
     def _delete_row(self, operation: Operation, group: int) -> None:
         """Deletes a row of this client's latest read, which may belong to an earlier transaction."""

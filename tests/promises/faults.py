@@ -53,6 +53,8 @@ class FaultInjector:
         self._fault_regions = cluster.regions
         self._required_faults: Sequence[str] = REQUIRED_FAULTS
         self._removed_stores: set[str] = set()
+        # The nodes that restart with another executable than the launcher's.
+        self._binaries: dict[str, Path] = {}
         self._fault = Fault("none", "minority", None, 0, 0, 0, 0)
         self._admins = {region: cluster.connect_client(region).admin for region in cluster.regions}
         self.scenarios: dict[str, Scenario] = {
@@ -159,6 +161,9 @@ class FaultInjector:
     def _list_nodes(self, role: str | None = None, region: str | None = None) -> list[str]:
         return [node.name for node in self._cluster.list_nodes(role, region) if node.name not in self._removed_stores]
 
+    def list_data_directories(self) -> list[Path]:
+        return [Path(self._cluster.get_node(name).data_dir) for name in self._list_nodes("store")]
+
     def _list_stores(self) -> list[str]:
         return self._list_nodes("store", self._region)
 
@@ -188,7 +193,7 @@ class FaultInjector:
             yield
         finally:
             with ThreadPoolExecutor(len(names)) as pool:
-                list(pool.map(self._cluster.restart_node, names))
+                list(pool.map(self._cluster.restart_node, names, map(self._binaries.get, names)))
 
     @contextlib.contextmanager
     def _pause_nodes(self, names: Sequence[str]) -> Iterator[None]:

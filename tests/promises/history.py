@@ -5,6 +5,7 @@ All times are seconds of the monotonic clock of the one machine on which the cli
 
 import json
 import os
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -22,9 +23,10 @@ WRITE_ACTIONS = ("append", "insert_row", "delete_row")
 LARGE_ROW_COUNT = 5_000
 RESTORED_COLLECTIONS = ("habits", "entries")
 RESTORED_ROW_COUNT = 1_500
-Workload = Literal[
-    "moves", "names", "credentials", "schemas", "expiry", "timestamps", "large", "restored", "late", "loss", "streams"
-]
+Workload = (
+    Literal["moves", "names", "credentials", "schemas", "expiry", "timestamps", "large", "restored", "late", "loss"]
+    | Literal["streams", "replay", "undrop"]
+)
 
 
 @dataclass
@@ -47,7 +49,8 @@ class Statement:
     """One access to the lists or rows of `group`. An appended value and an inserted row are the operation's id.
 
     `read_lists` asks for those of `keys` that have at least `min_length` values, and gets `lists` as (key, values).
-    `read_rows` gets `rows`. `delete_row` names one row in `rows`, and gets `deleted_count`.
+    `read_rows` gets `rows`, with `is_search` from a text or geospatial index.
+    `delete_row` names one row in `rows`, and gets `deleted_count`.
     """
 
     action: Literal["append", "read_lists", "insert_row", "delete_row", "read_rows"]
@@ -57,6 +60,7 @@ class Statement:
     lists: list[tuple[str, list[int]]] = field(default_factory=list)
     rows: list[int] = field(default_factory=list)
     deleted_count: int = 0
+    is_search: bool = False
 
 
 @dataclass
@@ -70,6 +74,9 @@ class Operation:
     statements: list[Statement] = field(default_factory=list)
     requests: list[Request] = field(default_factory=list)
     second_database_code: int | None = None
+    driver: Literal["pymongo", "node"] = "pymongo"
+    # Whether the driver's call has returned without an error. Only the Node.js clients record this.
+    has_reported_success: bool = False
 
     def has_writes(self) -> bool:
         return any(statement.action in WRITE_ACTIONS for statement in self.statements)
@@ -98,6 +105,8 @@ class FinalState:
     rows: list[int]
     receipts: list[int]
     entry_checksum: int = 0
+    # The ids of all rows in each text or geospatial index.
+    searched_rows: dict[str, list[int]] = field(default_factory=dict)
 
 
 @dataclass
@@ -180,6 +189,11 @@ class Plan:
     entry_checksums: dict[str, int] = field(default_factory=dict)
     max_slowdown: float = 1
     is_lossy: bool = False
+    is_extended: bool = False
+    # For each database whose stream is compared with its operations: the token that precedes all of them.
+    start_tokens: dict[str, dict[str, Any]] = field(default_factory=dict)
+    # A region without clients, to which databases move until it is removed.
+    removed_region: str | None = None
 
 
 @dataclass
@@ -204,6 +218,16 @@ def group_by(items: Iterable[T], get_key: Callable[[T], K]) -> defaultdict[K, li
     for item in items:
         groups[get_key(item)].append(item)
     return groups
+
+
+def compute_checksum(entries: Iterable[dict[str, Any]]) -> int:
+    return zlib.crc32(b"".join(entry["body"] for entry in entries))
+
+
+def summarize_contents(contents: dict[str, list[int]]) -> dict[str, int]:
+    """`contents` has each list by its key, and the sorted ids of `rows` and `receipts`."""
+    checksum = zlib.crc32(json.dumps(contents, sort_keys=True).encode())
+    return {"value_count": sum(map(len, contents.values())), "checksum": checksum}
 
 
 def get_record_path(directory: Path, record_type: type) -> Path:

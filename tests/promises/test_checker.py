@@ -20,7 +20,7 @@ from promises.history import (
     Step,
 )
 from promises.stalls import StallIndex
-from promises.verdicts import LOSS_PROMISES, Promise
+from promises.verdicts import EXTENDED_PROMISES, LOSS_PROMISES, Promise
 
 INSERT_ROW = Statement("insert_row")
 Record = Operation | FinalState | Step | Fault | Stall
@@ -363,6 +363,6 @@ def test_find_failed_recovery() -> None:
 
 def test_fail_if_a_promise_is_not_exercised() -> None:
     verdicts = check_history(History(Plan(0, "check", 0, {}, [])))
-    assert verdicts.skipped == {Promise.LOAD, *LOSS_PROMISES}
+    assert verdicts.skipped == {Promise.LOAD, Promise.ERASED_FILES, *EXTENDED_PROMISES, *LOSS_PROMISES}
     assert {verdicts.get_verdict(promise) for promise in set(Promise) - verdicts.skipped} == {"NOT EXERCISED"}
     assert not verdicts.has_passed()

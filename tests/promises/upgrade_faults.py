@@ -16,12 +16,15 @@ class UpgradeInjector(FaultInjector):
         self.scenarios["rollback"] = ("front", partial(self._replace_binaries, BINARY_PATH))
         self.scenarios["finalize"] = ("minority", self._finalize_upgrade)
 
-    def run_upgrade(self) -> None:
+    def run_upgrade(self, is_extended: bool) -> None:
+        """With `is_extended`, nodes also crash on mixed versions, and return on disks from before the finalization."""
         self._wait_for_recovery()
         regions = self._cluster.regions
         upgrade, rollback = ([(name, region) for region in regions] for name in ("upgrade", "rollback"))
-        # The two faults exercise the remaining promises. The first restarts its nodes with the old binary.
-        steps = [*upgrade, *rollback, ("kill_catalog", regions[0]), *upgrade, ("finalize", regions[0])]
+        crashes = [("old_disk", regions[0]), ("kill_cluster", regions[0])] if is_extended else []
+        # `kill_catalog` and `cut_off_region` exercise the remaining promises.
+        steps = [*upgrade, *rollback, ("kill_catalog", regions[0]), upgrade[0], *crashes, *upgrade[1:]]
+        steps += [("finalize", regions[0]), *crashes]
         for name, region in [*steps, ("cut_off_region", regions[1])]:
             self._region = region
             self._run_fault(name)
@@ -30,6 +33,7 @@ class UpgradeInjector(FaultInjector):
 
     def _replace_binaries(self, binary: Path) -> None:
         for name in self._list_nodes(region=self._region):
+            self._binaries[name] = binary
             self._cluster.restart_node(name, binary)
             self._wait_for_recovery()
 

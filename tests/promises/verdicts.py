@@ -41,6 +41,13 @@ class Promise(enum.Enum):
     STREAMS = "A change stream returns each commit once, in order"
     FEED = "The region feed returns each commit of a database at least once, in order"
     RESTORE_TIME = "A restore to a time has exactly the commits up to it"
+    NODE_DRIVER = "Node.js, through two fronts, reports only acknowledged commits"
+    SEARCH = "Text and geospatial searches match the data"
+    REPLAY = "A database's stream equals its committed history"
+    RESTORE_REPLAY = "A copy at a random time equals that history up to it"
+    UNDROP = "An undrop returns every write before the drop"
+    ERASE = "Nothing restores an erased database"
+    ERASED_FILES = "An erased database leaves every file"
     LOAD = "The load generator finds no wrong answer or lost commit"
     LOSS_BOUND = "A lost quorum loses only what is documented"
     LOSS_HOME = "After it, each database has one home"
@@ -52,6 +59,10 @@ class Promise(enum.Enum):
 SCHEDULE_PROMISES = frozenset(
     Promise[name]
     for name in ("WRITE_PAUSE", "TRANSPARENT", "CUT_OFF", "FAST_REFUSAL", "OTHER_REGIONS", "CATALOG_OUTAGE", "MINORITY")
+)
+ARCHIVE_PROMISES = frozenset(Promise[name] for name in ("RESTORE_TIME", "RESTORE_REPLAY", "UNDROP", "ERASE"))
+EXTENDED_PROMISES = frozenset(
+    Promise[name] for name in ("NODE_DRIVER", "SEARCH", "REPLAY", "RESTORE_REPLAY", "UNDROP", "ERASE")
 )
 LOSS_PROMISES = frozenset(promise for promise in Promise if promise.name.startswith("LOSS_"))
 

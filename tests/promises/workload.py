@@ -2,24 +2,30 @@
 
 import contextlib
 import itertools
+import json
 import multiprocessing
+import os
 import random
+import subprocess
 import time
-import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from harness import Client, Document, generate_name, wait_until
+from harness import Client, generate_name, wait_until
 from promises.control_clients import ControlClient, build_schema
 from promises.data_clients import ClientRole, DataClient
 from promises.feature_clients import FeatureClient, create_feature_databases
-from promises.history import OK, FinalState, Plan, Step, append_record, read_records
+from promises.history import OK, FinalState, Plan, Step, append_record, compute_checksum, read_records
 from promises.recorder import Recording, capture_requests, connect_client
+from promises.replay_clients import FINAL_WATCH_TIMEOUT_S, ReplayClient, fetch_start_tokens
+from promises.search_indexes import search_all_rows
 from promises.stalls import record_disk_stalls, record_scheduler_stalls
 from promises.stream_clients import StreamClient, create_stream_database
+from promises.undrop_clients import UndropClient
 
 # The number of mixed clients in the home region for each of its stationary databases. Other regions add one each.
 LOCAL_CLIENT_COUNTS = (4, 1)
@@ -28,42 +34,63 @@ MOVE_INTERVALS_S = (5, 2, 1, 1, 1, 1, 1, 1)
 BUSY_MOVING_DATABASE_COUNT = 2
 LARGE_DATABASE_KILOBYTES = 4_000
 FEATURE_MOVE_INTERVAL_S = 10
+# PyMongo's watchers of the counter. That of Node.js has the next index.
 WATCHER_COUNT = 2
 FINAL_READ_TIMEOUT_S = 120
 Task = Callable[[], object]
 
 
-def compute_checksum(entries: Iterable[Document]) -> int:
-    return zlib.crc32(b"".join(entry["body"] for entry in entries))
+@dataclass
+class ClientOptions:
+    """The fields of `Plan` that the command line sets."""
+
+    seed: int
+    max_slowdown: float
+    is_extended: bool
+    removed_region: str | None = None
 
 
-def create_databases(directory: Path, uris: dict[str, str], seed: int, max_slowdown: float) -> Plan:
+def create_databases(directory: Path, uris: dict[str, str], options: ClientOptions) -> Plan:
     prefix, regions = generate_name("check"), list(uris)
     moving_databases = [f"{prefix}_moving_{index}" for index in range(len(MOVE_INTERVALS_S))]
     homes = {f"{prefix}_{region}_{index}": region for region in regions for index in range(len(LOCAL_CLIENT_COUNTS))}
     homes.update(zip(moving_databases, itertools.cycle(regions)))
     with connect_client(uris[regions[0]]) as client:
-        client.admin.command("applySchema", prefix, collections=build_schema(0))
+        client.admin.command("applySchema", prefix, collections=build_schema(0, options.is_extended))
         for name, region in {**homes, f"{prefix}_idle": regions[-1]}.items():
             client.admin.command("createDatabase", name, region=region, schema=prefix)
-        generator = random.Random(seed)
+        generator = random.Random(options.seed)
         entries = [{"_id": index, "body": generator.randbytes(1_000)} for index in range(LARGE_DATABASE_KILOBYTES)]
         client[moving_databases[0]].entries.insert_many(entries)
+        replayed_names = [*moving_databases[:BUSY_MOVING_DATABASE_COUNT], *(f"{prefix}_{each}_1" for each in regions)]
+        start_tokens = fetch_start_tokens(client, replayed_names if options.is_extended else [])
     create_feature_databases(directory, prefix, uris)
     checksums = {moving_databases[0]: compute_checksum(entries)}
     create_stream_database(prefix, uris)
-    return Plan(seed, prefix, time.monotonic(), homes, moving_databases, checksums, max_slowdown)
+    return Plan(
+        prefix=prefix,
+        start_s=time.monotonic(),
+        homes=homes,
+        moving_databases=moving_databases,
+        entry_checksums=checksums,
+        start_tokens=start_tokens,
+        **vars(options),
+    )
 
 
 def run_client_process(
-    directory: Path, plan: Plan, uris: dict[str, str], region: str | None, stop_pipe: Connection
+    directory: Path,
+    plan: Plan,
+    uris: dict[str, str],
+    list_tasks: Callable[[Recording], list[Task]],
+    stop_pipe: Connection,
 ) -> None:
-    """Runs the clients of `region`, or else the control clients, until one fails or the parent closes `stop_pipe`.
+    """Runs the clients of `list_tasks` until one fails or the parent closes `stop_pipe`.
 
     A `multiprocessing.Event` would make all threads contend for one lock, which stalls them on a busy machine.
     """
     recording = Recording(directory, plan, uris)
-    tasks = list_data_tasks(recording, region) if region else list_control_tasks(recording)
+    tasks = list_tasks(recording)
     tasks.append(partial(record_scheduler_stalls, recording))
     tasks.append(partial(stop_pipe.poll, None))
     with ThreadPoolExecutor(len(tasks)) as pool:
@@ -130,6 +157,16 @@ def list_control_tasks(recording: Recording) -> list[Task]:
     return tasks
 
 
+def list_extended_tasks(recording: Recording) -> list[Task]:
+    clients = {region: connect_client(uri) for region, uri in recording.uris.items()}
+    create_client = partial(ReplayClient, recording, clients, "replay")
+    names = recording.plan.start_tokens
+    tasks: list[Task] = [partial(create_client(index).follow_stream, name) for index, name in enumerate(names)]
+    tasks.append(create_client(len(names)).restore_random_times)
+    tasks.append(UndropClient(recording, clients, "undrop").cycle_databases)
+    return tasks
+
+
 def record_final_state(recording: Recording) -> None:
     """Reads every database once more. The checker reports those that stay unreadable."""
     clients = {region: connect_client(uri) for region, uri in recording.uris.items()}
@@ -141,7 +178,8 @@ def record_final_state(recording: Recording) -> None:
             lists = {document["_id"]: document["values"] for document in database.lists.find()}
             rows, receipts = ([row["_id"] for row in database[each].find({}, ["_id"])] for each in ("rows", "receipts"))
             checksum = compute_checksum(database.entries.find().sort("_id"))
-            append_record(recording.directory, FinalState(name, lists, rows, receipts, checksum))
+            searched_rows = search_all_rows(database) if recording.plan.is_extended else {}
+            append_record(recording.directory, FinalState(name, lists, rows, receipts, checksum, searched_rows))
             return True
         return False
 
@@ -162,18 +200,27 @@ def record_final_state(recording: Recording) -> None:
         feed_tokens.append(step.values["token"])
         return step.request.code == OK
 
+    def finish_replay(name: str) -> bool:
+        step = replay_client.read_events(name, replay_tokens[name], FINAL_WATCH_TIMEOUT_S, is_final=True)
+        replay_tokens[name] = step.values["token"]
+        return bool(step.values["has_ended"])
+
+    replay_client = ReplayClient(recording, clients, "replay")
     stream_client = StreamClient(recording, clients, "streams")
     feed_reads = (step for step in read_records(recording.directory, Step) if step.action == "feed")
     feed_tokens = [None, *(step.values["token"] for step in feed_reads)]
-    watches = (step for step in read_records(recording.directory, Step) if step.action == "watch")
-    tokens = {step.values["watcher"]: step.values["token"] for step in watches}
+    watches = [step for step in read_records(recording.directory, Step) if step.action == "watch"]
+    tokens = {step.values["watcher"]: step.values["token"] for step in watches if step.workload == "streams"}
+    replay_tokens = dict(recording.plan.start_tokens)
+    replay_tokens.update((step.subject, step.values["token"]) for step in watches if step.workload == "replay")
     create_client = partial(FeatureClient, recording, clients)
     reads = [partial(read_database, name) for name in recording.plan.homes]
     reads.append(partial(is_answered, create_client("expiry").read_sessions))
     reads.append(partial(is_answered, create_client("timestamps").read_timestamps))
     reads.append(partial(is_answered, create_client("large").read_large_commit))
     reads.append(partial(is_answered, create_client("restored").read_restored_database))
-    reads.extend(partial(finish_stream, watcher) for watcher in range(WATCHER_COUNT))
+    reads.extend(partial(finish_stream, watcher) for watcher in range(WATCHER_COUNT + recording.plan.is_extended))
+    reads.extend(partial(finish_replay, name) for name in replay_tokens)
     reads.append(partial(finish_feed))
     inspector = ControlClient(recording, clients, "names")
     for step in read_records(recording.directory, Step):
@@ -189,20 +236,33 @@ def record_final_state(recording: Recording) -> None:
 
 
 @contextlib.contextmanager
-def record_clients(directory: Path, uris: dict[str, str], seed: int, max_slowdown: float) -> Iterator[None]:
+def run_node_clients(directory: Path, uris: dict[str, str]) -> Iterator[None]:
+    command = ["node", str(Path(__file__).with_name("node_clients.js")), str(directory), str(WATCHER_COUNT)]
+    environment = {**os.environ, "HEARTHDB_REGION_URIS": json.dumps(uris)}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment) as process:
+        yield
+    if process.returncode:
+        raise RuntimeError(f"the record is incomplete: the Node.js clients exited with {process.returncode}")
+
+
+@contextlib.contextmanager
+def record_clients(directory: Path, uris: dict[str, str], options: ClientOptions) -> Iterator[None]:
     """Runs all clients for the duration of the block, and then records the final state."""
     context = multiprocessing.get_context("spawn")
-    plan = create_databases(directory, uris, seed, max_slowdown)
+    plan = create_databases(directory, uris, options)
     append_record(directory, plan)
     receiver, sender = context.Pipe(duplex=False)
+    task_lists = [*(partial(list_data_tasks, region=region) for region in uris), list_control_tasks]
+    task_lists += [list_extended_tasks] if plan.is_extended else []
     processes = [
-        context.Process(target=run_client_process, args=(directory, plan, uris, region, receiver))
-        for region in (*uris, None)
+        context.Process(target=run_client_process, args=(directory, plan, uris, list_tasks, receiver))
+        for list_tasks in task_lists
     ]
     for process in processes:
         process.start()
     try:
-        yield
+        with run_node_clients(directory, uris) if plan.is_extended else contextlib.nullcontext():
+            yield
     finally:
         sender.close()
         for process in processes:
