@@ -1,4 +1,4 @@
-"""Compares a database's change stream with its committed operations, and its restored copies with that stream."""
+"""Compares a database's change stream with its committed operations, and its feed and copies with that stream."""
 
 import itertools
 from collections import defaultdict
@@ -18,15 +18,21 @@ def check_replay(
     plan: Plan, committed: list[Operation], state: FinalState, steps: list[Step], verdicts: Verdicts
 ) -> None:
     actions = group_by(steps, lambda step: step.action)
-    for watch in (watch for watch in actions["watch"] if watch.request.code == HISTORY_LOST):
-        verdicts.add_violation(Promise.REPLAY, watch.request.end_s, "the history has ended early:", watch)
-    last = actions["watch"][-1]
-    has_ended, end_s = last.values["has_ended"], last.request.end_s
-    verdicts.add_case(Promise.RECOVERY, has_ended, end_s, state.database, "has no complete stream:", last.request)
-    if has_ended:
+    if check_completion(actions["watch"], Promise.REPLAY, verdicts):
         events = [event for watch in actions["watch"] for event in watch.values["events"]]
-        check_events(committed, state, events, end_s, verdicts)
+        check_events(committed, state, events, actions["watch"][-1].request.end_s, verdicts)
+        if actions["feed"] and check_completion(actions["feed"], Promise.FEED_REPLAY, verdicts):
+            check_feed_events(events, actions["feed"], verdicts)
         check_copies(plan, events, actions["restore_time"], verdicts)
+
+
+def check_completion(reads: list[Step], promise: Promise, verdicts: Verdicts) -> bool:
+    """Returns whether the last of `reads` has reached the end of the history."""
+    for read in (read for read in reads if read.request.code == HISTORY_LOST):
+        verdicts.add_violation(promise, read.request.end_s, read.subject, "has lost its history:", read.request)
+    last, has_ended = reads[-1], bool(reads[-1].values["has_ended"])
+    verdicts.add_case(Promise.RECOVERY, has_ended, last.request.end_s, last.subject, last.action, "is incomplete")
+    return has_ended
 
 
 def list_expected_events(operation: Operation) -> list[Event]:
@@ -65,6 +71,26 @@ def check_events(
     for key in (key for key, values in state.lists.items() if contents.get(key) != values):
         difference = (key, "is", state.lists[key], "but its events give", contents.get(key))
         verdicts.add_violation(Promise.REPLAY, end_s, state.database, *difference)
+
+
+def check_feed_events(events: list[Event], reads: list[Step], verdicts: Verdicts) -> None:
+    """Each cursor returns consecutive `events`, and skips none. `historyLost` stands for those of its commit."""
+    commit_indexes = group_by(range(len(events)), lambda index: tuple(events[index][0]))
+    next_index = 0
+    for read in reads:
+        is_resumed = True
+        for event in read.values["events"]:
+            is_lost = event[1] == "historyLost"
+            indexes = [index for index in commit_indexes[tuple(event[0])] if is_lost or events[index] == event]
+            if is_lost and not indexes:
+                continue
+            # A commit can be erased while its events are being read.
+            is_next = next_index in indexes or (is_resumed and bool(indexes) and indexes[0] < next_index)
+            evidence = (read.subject, "has", event, "in place of", events[next_index : next_index + 1], read.request)
+            verdicts.add_case(Promise.FEED_REPLAY, is_next, read.request.end_s, *evidence)
+            next_index, is_resumed = (indexes[-1] + 1 if indexes else next_index), False
+    if next_index < len(events):
+        verdicts.add_violation(Promise.FEED_REPLAY, reads[-1].request.end_s, "the feed ends before", events[next_index])
 
 
 def replay_events(events: list[Event]) -> dict[str, list[int]]:

@@ -192,6 +192,8 @@ class Plan:
     is_extended: bool = False
     # For each database whose stream is compared with its operations: the token that precedes all of them.
     start_tokens: dict[str, dict[str, Any]] = field(default_factory=dict)
+    # For some of those: the `$changeStream` options of a feed that starts before all their operations.
+    feed_options: dict[str, dict[str, Any]] = field(default_factory=dict)
     # A region without clients, to which databases move until it is removed.
     removed_region: str | None = None
 

@@ -16,7 +16,7 @@ const MAX_CLIENT_COUNT = 1000;
 // The PyMongo clients have the indexes below this one.
 const FIRST_CLIENT_INDEX = 500;
 const MAX_THINK_TIME_MS = 200;
-const MAX_EMPTY_BATCH_COUNT = 20;
+const MAX_WATCH_DURATION_S = 10;
 
 /** @typedef {import("mongodb").Document} Document */
 
@@ -41,7 +41,8 @@ function appendRecord(type, record) {
 
 /** Returns a client that records each command of a session, the driver's own retries included. @param {string} uri */
 function connectClient(uri) {
-  const client = new MongoClient(uri, { monitorCommands: true, serverSelectionTimeoutMS: 2000, socketTimeoutMS: 40_000 });
+  const timeouts = { serverSelectionTimeoutMS: 2000, socketTimeoutMS: 40_000 };
+  const client = new MongoClient(uri, { monitorCommands: true, ...timeouts });
   /** @type {Map<number, Document>} */
   const pendingRequests = new Map();
   /** @param {number} requestId @param {Document} reply @param {Document} error */
@@ -75,7 +76,10 @@ function captureRequests(session) {
   return requests;
 }
 
-/** Returns whether `action` has succeeded. Rethrows all but the driver's errors. @param {() => Promise<unknown>} action */
+/**
+ * Returns whether `action` has succeeded. Rethrows all but the driver's errors.
+ * @param {() => Promise<unknown>} action
+ */
 async function tryAction(action) {
   try {
     await action();
@@ -211,10 +215,12 @@ async function followStream(clients) {
       token ??= (await database.collection("tokens").findOne({}, { session }))?.token;
       const stream = database.collection("counters").watch([], { resumeAfter: token, maxAwaitTimeMS: 200, session });
       try {
-        for (let emptyCount = 0; emptyCount < MAX_EMPTY_BATCH_COUNT && !isStopping; token = stream.resumeToken) {
+        const deadline = getTime() + Math.random() * MAX_WATCH_DURATION_S;
+        while (getTime() < deadline && !isStopping) {
           const event = /** @type {Document | null} */ (await stream.tryNext());
-          if (event) events.push([event.updateDescription.updatedFields.count, event.clusterTime.t, event.clusterTime.i]);
-          else emptyCount += 1;
+          const commitTime = event?.clusterTime;
+          if (event) events.push([event.updateDescription.updatedFields.count, commitTime.t, commitTime.i]);
+          token = stream.resumeToken;
         }
       } finally {
         await stream.close();
@@ -223,7 +229,8 @@ async function followStream(clients) {
     const lastRequest = requests.findLast(({ command }) => command !== "killCursors") ?? buildConnectRequest(startTime);
     const request = { ...lastRequest, start_s: startTime };
     const values = { watcher: Number(watcherIndex), token, events };
-    appendRecord("step", { workload: "streams", subject: database.databaseName, action: "watch", region, request, values });
+    const subject = database.databaseName;
+    appendRecord("step", { workload: "streams", subject, action: "watch", region, request, values });
     await session.endSession();
     await sleep(hasSucceeded ? 0 : 200);
   }
@@ -233,7 +240,8 @@ async function followStream(clients) {
 const clients = Object.entries(regionUris).map(([region, uri]) => [region, connectClient(uri)]);
 const tasks = [followStream(clients)];
 for (const [region, client] of clients) {
-  for (const name of [`${plan.prefix}_${region}_0`, `${plan.prefix}_${region}_1`, ...plan.moving_databases.slice(0, 2)]) {
+  const localNames = [0, 1].map((index) => `${plan.prefix}_${region}_${index}`);
+  for (const name of [...localNames, ...plan.moving_databases.slice(0, 2)]) {
     tasks.push(new DataClient(FIRST_CLIENT_INDEX + tasks.length, region, client.db(name)).runOperations());
   }
 }

@@ -98,6 +98,8 @@ class StreamClient(StepClient):
             token = token or database.tokens.find().next()["feed_token"]
             if token == ENDED_FEED_TOKEN:
                 with database.client.watch() as feed:
+                    # PyMongo has no token while the first batch has an unread event.
+                    feed.try_next()
                     token = dict(feed.resume_token or {})
                     step.values.update(reopened_count=database.counters.find().next()["count"], token=token)
             pipeline = [{"$match": {"ns.db": database.name, "operationType": "update"}}]

@@ -78,6 +78,37 @@ def test_find_interrupted_stream() -> None:
 
 
 @pytest.mark.parametrize(
+    ("first", "second", "is_kept"),
+    [
+        pytest.param(slice(4), slice(4, None), True, id="exact"),
+        pytest.param(slice(4), slice(2, None), True, id="repeated_after_a_resumption"),
+        pytest.param(slice(4), slice(5, None), False, id="gap_at_a_resumption"),
+        pytest.param(slice(0, 4, 2), slice(3, None), False, id="gap_in_a_cursor"),
+        pytest.param(slice(4), slice(4, -1), False, id="missing_end"),
+    ],
+)
+def test_check_resumed_feed(first: slice, second: slice, is_kept: bool) -> None:
+    events = build_events(1, 2, 3)
+    reads = [build_step("replay", "feed", 1, events=events[each], has_ended=True) for each in (first, second)]
+    assert find_replay_violations(events, *reads) == (set() if is_kept else {"FEED_REPLAY"})
+
+
+@pytest.mark.parametrize(
+    ("replacement", "is_kept"),
+    [
+        pytest.param([[[2, 0], "historyLost"]], True, id="erased_commit"),
+        pytest.param([[[2, 1], "historyLost"]], False, id="other_erased_commit"),
+        pytest.param(build_events(1, 2), False, id="repeated_in_a_cursor"),
+        pytest.param(build_events(4, times_s=(2,)), False, id="aborted_transaction"),
+    ],
+)
+def test_check_feed_with_another_second_commit(replacement: list[Event], is_kept: bool) -> None:
+    events = build_events(1, 2, 3)
+    read = build_step("replay", "feed", 1, events=[*events[:3], *replacement, *events[5:]], has_ended=True)
+    assert find_replay_violations(events, read) == (set() if is_kept else {"FEED_REPLAY"})
+
+
+@pytest.mark.parametrize(
     ("changes", "is_kept"),
     [
         ({}, True),

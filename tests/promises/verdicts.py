@@ -44,6 +44,7 @@ class Promise(enum.Enum):
     NODE_DRIVER = "Node.js, through two fronts, reports only acknowledged commits"
     SEARCH = "Text and geospatial searches match the data"
     REPLAY = "A database's stream equals its committed history"
+    FEED_REPLAY = "The feed has that history, in order"
     RESTORE_REPLAY = "A copy at a random time equals that history up to it"
     UNDROP = "An undrop returns every write before the drop"
     ERASE = "Nothing restores an erased database"
@@ -62,7 +63,7 @@ SCHEDULE_PROMISES = frozenset(
 )
 ARCHIVE_PROMISES = frozenset(Promise[name] for name in ("RESTORE_TIME", "RESTORE_REPLAY", "UNDROP", "ERASE"))
 EXTENDED_PROMISES = frozenset(
-    Promise[name] for name in ("NODE_DRIVER", "SEARCH", "REPLAY", "RESTORE_REPLAY", "UNDROP", "ERASE")
+    Promise[name] for name in ("NODE_DRIVER", "SEARCH", "REPLAY", "FEED_REPLAY", "RESTORE_REPLAY", "UNDROP", "ERASE")
 )
 LOSS_PROMISES = frozenset(promise for promise in Promise if promise.name.startswith("LOSS_"))
 

@@ -19,9 +19,16 @@ from harness import Client, generate_name, wait_until
 from promises.control_clients import ControlClient, build_schema
 from promises.data_clients import ClientRole, DataClient
 from promises.feature_clients import FeatureClient, create_feature_databases
-from promises.history import OK, FinalState, Plan, Step, append_record, compute_checksum, read_records
+from promises.history import OK, FinalState, Plan, Step, append_record, compute_checksum, group_by, read_records
 from promises.recorder import Recording, capture_requests, connect_client
-from promises.replay_clients import FINAL_WATCH_TIMEOUT_S, ReplayClient, fetch_start_tokens
+from promises.replay_clients import (
+    FINAL_WATCH_TIMEOUT_S,
+    EventSource,
+    ReplayClient,
+    fetch_feed_options,
+    fetch_start_tokens,
+    list_event_sources,
+)
 from promises.search_indexes import search_all_rows
 from promises.stalls import record_disk_stalls, record_scheduler_stalls
 from promises.stream_clients import StreamClient, create_stream_database
@@ -64,6 +71,14 @@ def create_databases(directory: Path, uris: dict[str, str], options: ClientOptio
         client[moving_databases[0]].entries.insert_many(entries)
         replayed_names = [*moving_databases[:BUSY_MOVING_DATABASE_COUNT], *(f"{prefix}_{each}_1" for each in regions)]
         start_tokens = fetch_start_tokens(client, replayed_names if options.is_extended else [])
+        # The removal of a region ends a feed of all regions.
+        feed_regions = {
+            replayed_names[-1]: regions[-1],
+            **({} if options.removed_region else {replayed_names[0]: None}),
+        }
+        feed_options = {
+            name: fetch_feed_options(client, feed_regions[name]) for name in start_tokens.keys() & feed_regions
+        }
     create_feature_databases(directory, prefix, uris)
     checksums = {moving_databases[0]: compute_checksum(entries)}
     create_stream_database(prefix, uris)
@@ -74,6 +89,7 @@ def create_databases(directory: Path, uris: dict[str, str], options: ClientOptio
         moving_databases=moving_databases,
         entry_checksums=checksums,
         start_tokens=start_tokens,
+        feed_options=feed_options,
         **vars(options),
     )
 
@@ -160,9 +176,9 @@ def list_control_tasks(recording: Recording) -> list[Task]:
 def list_extended_tasks(recording: Recording) -> list[Task]:
     clients = {region: connect_client(uri) for region, uri in recording.uris.items()}
     create_client = partial(ReplayClient, recording, clients, "replay")
-    names = recording.plan.start_tokens
-    tasks: list[Task] = [partial(create_client(index).follow_stream, name) for index, name in enumerate(names)]
-    tasks.append(create_client(len(names)).restore_random_times)
+    sources = list_event_sources(recording.plan)
+    tasks: list[Task] = [partial(create_client(index).follow_events, *source) for index, source in enumerate(sources)]
+    tasks.append(create_client(len(sources)).restore_random_times)
     tasks.append(UndropClient(recording, clients, "undrop").cycle_databases)
     return tasks
 
@@ -200,19 +216,19 @@ def record_final_state(recording: Recording) -> None:
         feed_tokens.append(step.values["token"])
         return step.request.code == OK
 
-    def finish_replay(name: str) -> bool:
-        step = replay_client.read_events(name, replay_tokens[name], FINAL_WATCH_TIMEOUT_S, is_final=True)
-        replay_tokens[name] = step.values["token"]
+    def finish_replay(name: str, source: EventSource) -> bool:
+        token = replay_tokens.get((name, source))
+        step = replay_client.read_events(name, source, token, FINAL_WATCH_TIMEOUT_S, is_final=True)
+        replay_tokens[name, source] = step.values["token"]
         return bool(step.values["has_ended"])
 
     replay_client = ReplayClient(recording, clients, "replay")
     stream_client = StreamClient(recording, clients, "streams")
-    feed_reads = (step for step in read_records(recording.directory, Step) if step.action == "feed")
-    feed_tokens = [None, *(step.values["token"] for step in feed_reads)]
-    watches = [step for step in read_records(recording.directory, Step) if step.action == "watch"]
-    tokens = {step.values["watcher"]: step.values["token"] for step in watches if step.workload == "streams"}
-    replay_tokens = dict(recording.plan.start_tokens)
-    replay_tokens.update((step.subject, step.values["token"]) for step in watches if step.workload == "replay")
+    steps = group_by(read_records(recording.directory, Step), lambda step: (step.workload, step.action))
+    feed_tokens = [None, *(step.values["token"] for step in steps["streams", "feed"])]
+    tokens = {step.values["watcher"]: step.values["token"] for step in steps["streams", "watch"]}
+    replay_steps = steps["replay", "watch"] + steps["replay", "feed"]
+    replay_tokens = {(step.subject, step.action): step.values["token"] for step in replay_steps}
     create_client = partial(FeatureClient, recording, clients)
     reads = [partial(read_database, name) for name in recording.plan.homes]
     reads.append(partial(is_answered, create_client("expiry").read_sessions))
@@ -220,7 +236,7 @@ def record_final_state(recording: Recording) -> None:
     reads.append(partial(is_answered, create_client("large").read_large_commit))
     reads.append(partial(is_answered, create_client("restored").read_restored_database))
     reads.extend(partial(finish_stream, watcher) for watcher in range(WATCHER_COUNT + recording.plan.is_extended))
-    reads.extend(partial(finish_replay, name) for name in replay_tokens)
+    reads.extend(partial(finish_replay, *source) for source in list_event_sources(recording.plan))
     reads.append(partial(finish_feed))
     inspector = ControlClient(recording, clients, "names")
     for step in read_records(recording.directory, Step):
