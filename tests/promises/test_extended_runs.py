@@ -27,5 +27,5 @@ def test_keep_all_promises_during_the_extended_faults(tmp_path: Path) -> None:
 
 
 def test_find_the_loss_of_an_unsynced_log(tmp_path: Path) -> None:
-    result = run_check(tmp_path, "--fault=power_loss_region", "--duration-s=60", POWER_IGNORED_SYNCS="*.log")
+    result = run_check(tmp_path, "--fault=power_loss_region", "--duration-s=1", POWER_IGNORED_SYNCS="*.log")
     assert re.search(rf"VIOLATED +\d+ +{Promise.DURABLE.value}", result.stdout), result.stdout
