@@ -1,7 +1,7 @@
-# mypy: disable-error-code="assignment, misc, type-arg, union-attr, var-annotated"
+# mypy: disable-error-code="assignment, misc, union-attr"
 """Checks storage and replication under long keys, full disks, stalled disks and missing files.
 
-Needs `cc`, `prlimit` and `unshare` on PATH. The cases with long index keys or a slow link run only when named. Those
+Needs `cc`, `prlimit` and `unshare` on PATH. The tests with long index keys or a slow link run only when named. Those
 with long index keys need about 8 GiB of memory and 6 GiB in TMPDIR, and raise the memory cap of a node to 8 GiB.
 """
 
@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pymongo
 import pytest
@@ -29,7 +30,7 @@ from faults.disk_faults import (
     mount_small_disk,
     wait_until_ready,
 )
-from harness import REGIONS, Cluster, poll_until, require_condition
+from harness import REGIONS, Cluster, Document, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
 from scenarios.journals import (
     create_journals,
@@ -42,7 +43,7 @@ OUT_OF_DISK_SPACE = 14031
 FREQUENT_CHECKPOINTS = ("--set", "storage.erasure_deadline_seconds=15")
 SHORT_DEAD_STORE_TIMEOUT = ("--set", "placement.dead_store_timeout_ms=4000")
 MANY_SEGMENTS = (*FREQUENT_CHECKPOINTS, "--set", "placement.min_shard_count=400")
-# These only bound the memory of the case: each store then writes the large database in one checkpoint.
+# These only bound the memory of the test: each store then writes the large database in one checkpoint.
 SINGLE_CHECKPOINT = (
     "--set",
     f"storage.memory_budget_bytes={4 << 30}",
@@ -100,12 +101,11 @@ def test_restart_after_long_index_keys(small_cluster: Cluster, text_bytes: int) 
     outcomes = [capture_outcome(journal.find_one, max_time_ms=3000) for journal in journals]
     unreadable = [outcome for outcome in outcomes if outcome != {"_id": "first"}]
     reasons = [line[-170:] for store in stores for line in store.find_log_lines("a replica is damaged")[:1]]
-    description = (
+    print(
         f"{len(unreadable)} of 12 other databases are unreadable: {unreadable[:1]}, "
         f"/ready={stores[0].fetch_endpoint('/ready')}, {reasons=}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}"
     )
-    print(description)
-    assert is_ready and not unreadable, description
+    assert is_ready and not unreadable
 
 
 def start_on_small_disks(cluster: Cluster, sizes_mib: Sequence[int]) -> list[ManagedNode]:
@@ -123,7 +123,7 @@ def list_free_mib(stores: Sequence[ManagedNode]) -> list[int]:
     return [entry.f_bavail * entry.f_frsize >> 20 for entry in statistics]
 
 
-def insert_megabytes(journals: Sequence[Collection], max_megabytes: int) -> str | Failure:
+def insert_megabytes(journals: Sequence[Collection[Document]], max_megabytes: int) -> str | Failure:
     """Insert about 20 MB/s until `max_megabytes`, a failure other than a rejection, or 10 s of rejections."""
     inserted_count, last_success_time = 0, time.monotonic()
     while inserted_count < max_megabytes * 4:
@@ -249,7 +249,7 @@ def stall_store(store: ManagedNode, is_disk_stalled: bool) -> None:
         store.process.send_signal(signal.SIGSTOP)
 
 
-def insert_with_timeout(journal: Collection, timeout_s: float) -> str | Failure:
+def insert_with_timeout(journal: Collection[Document], timeout_s: float) -> str | Failure:
     with pymongo.timeout(timeout_s):
         return capture_status(journal.insert_one, {})
 
@@ -267,7 +267,7 @@ def test_stalled_leader_hands_over(small_cluster: Cluster, is_disk_stalled: bool
     journals = create_journals(small_cluster, 12)
     stall_time, writable_names = time.monotonic() + 2, set()
 
-    def run_client(journal: Collection) -> None:
+    def run_client(journal: Collection[Document]) -> None:
         while time.monotonic() < stall_time + 25:
             if insert_with_timeout(journal, 3) == "ok" and time.monotonic() > stall_time + 10:
                 writable_names.add(journal.database.name)
@@ -312,7 +312,7 @@ def test_leadership_stays_off_stalled_store(small_cluster: Cluster, is_disk_stal
     initial_election_count, deadline, cursor_counts, latencies_s = (
         count_elections(),
         time.monotonic() + 30,
-        Counter(),
+        Counter[Any](),
         [],
     )
     while (open_time := time.monotonic()) < deadline:
@@ -346,7 +346,7 @@ def test_writes_at_descriptor_limit(small_cluster: Cluster, descriptor_limit: in
         store.command_prefix = ["prlimit", f"--nofile={descriptor_limit}"]
     restart_stores(stores)
     require_condition(wait_until_ready(stores), "the stores are ready")
-    journals, start_time, failures = create_journals(small_cluster, 400), time.monotonic(), []
+    journals, start_time, failures = create_journals(small_cluster, 400), time.monotonic(), list[Any]()
     status: str | Failure = "ok"
     while (elapsed_s := time.monotonic() - start_time) < (failures[0][0] + 30 if failures else 90):
         if (status := insert_with_timeout(random.choice(journals), 10)) != "ok":
@@ -416,13 +416,12 @@ def test_rebuild_of_large_documents_over_slow_link(small_cluster: Cluster, docum
     is_ready = wait_until_ready([store], 240)
     stored_mb = sum(path.stat().st_size for path in store.data_directory.rglob("*.segment")) // 10**6
     stored_mb += int(store.read_metric("hearthdb_storage_unwritten_bytes")) // 10**6
-    description = (
+    print(
         f"{is_ready=} after {time.monotonic() - start_time:.0f} s, transferred_mb={link.forwarded_bytes // 10**6}, "
         f"{stored_mb=}, "
         f"failed transfers: {sum(len(node.find_log_lines('transfer failed')) for node in list_stores(small_cluster))}"
     )
-    print(description)
-    assert is_ready, description
+    assert is_ready
 
 
 @pytest.mark.slow

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks drops and restores in databases whose declared indexes lack the collation of the schema's newest version.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -11,17 +10,23 @@ import pytest
 from pymongo.collection import Collection
 
 from faults.deployment import Deployment
-from harness import Cluster, require_condition
+from harness import Cluster, Document, require_condition
 from outcomes import capture_status
-from scenarios.administration import create_deployment, require_success
-from scenarios.dumped_collations import DOCUMENT_COUNT, RANGE_FILTER, assert_dump_and_restore, build_old_documents
+from scenarios.dumped_collations import (
+    CASE_INSENSITIVE,
+    DOCUMENT_COUNT,
+    RANGE_FILTER,
+    assert_dump_and_restore,
+    build_old_documents,
+)
 from scenarios.failed_adoptions import (
     UNIQUE_INDEX,
     Migration,
     create_failed_adoption,
     upgrade_deployment,
 )
-from scenarios.two_regions import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
+from scenarios.operations import create_deployment, require_success
+from scenarios.two_regions import DRAFT_TTL, apply_schema, count_after_expiry
 
 EXPLICIT_COLLATION = {"collation": CASE_INSENSITIVE}
 # These filters match "Published" only under the simple collation.
@@ -106,7 +111,7 @@ def test_collated_dump_beside_schema_error(small_cluster: Cluster, migration: Mi
 
 def upgrade_collated_databases(
     cluster: Cluster, index: dict[str, Any], is_stale: bool
-) -> tuple[Deployment, Collection, Collection]:
+) -> tuple[Deployment, Collection[Document], Collection[Document]]:
     """Upgrade two collated collections with `index`. The first has documents, and was dropped before if `is_stale`."""
     deployment = create_deployment(cluster, os.environ["HEARTHDB_6D89D5C"])
     cluster.client = deployment.create_client()
