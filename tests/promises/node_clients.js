@@ -15,6 +15,7 @@ const KEYS_PER_GROUP = 4;
 const MAX_CLIENT_COUNT = 1000;
 // The PyMongo clients have the indexes below this one.
 const FIRST_CLIENT_INDEX = 500;
+const SOCKET_TIMEOUT_S = 40;
 const MAX_THINK_TIME_MS = 200;
 const MAX_WATCH_DURATION_S = 10;
 
@@ -41,7 +42,7 @@ function appendRecord(type, record) {
 
 /** Returns a client that records each command of a session, the driver's own retries included. @param {string} uri */
 function connectClient(uri) {
-  const timeouts = { serverSelectionTimeoutMS: 2000, socketTimeoutMS: 40_000 };
+  const timeouts = { serverSelectionTimeoutMS: 2000, socketTimeoutMS: SOCKET_TIMEOUT_S * 1000 };
   const client = new MongoClient(uri, { monitorCommands: true, ...timeouts });
   /** @type {Map<number, Document>} */
   const pendingRequests = new Map();
@@ -68,6 +69,11 @@ function connectClient(uri) {
   return client;
 }
 
+/** The guarantees need no causal consistency, so the driver must not help with it. @param {MongoClient} client */
+function startSession(client) {
+  return client.startSession({ causalConsistency: false });
+}
+
 /** Returns the list of the session's requests from now on. @param {import("mongodb").ClientSession} session */
 function captureRequests(session) {
   /** @type {Document[]} */
@@ -77,17 +83,26 @@ function captureRequests(session) {
 }
 
 /**
- * Returns whether `action` has succeeded. Rethrows all but the driver's errors.
+ * Returns "hung" if a request outlasts the socket timeout, as when the driver waits to write to a closed socket.
+ * The action then never ends, so the caller must abandon its session. Rethrows all but the driver's errors.
+ * @param {() => Document[]} listRequests
  * @param {() => Promise<unknown>} action
+ * @returns {Promise<"succeeded" | "failed" | "hung">}
  */
-async function tryAction(action) {
-  try {
-    await action();
-    return true;
-  } catch (error) {
-    if (error instanceof MongoError) return false;
-    throw error;
-  }
+function runAction(listRequests, action) {
+  return new Promise((resolve, reject) => {
+    const timer = setInterval(() => {
+      const request = listRequests().find((each) => each.end_s === each.start_s);
+      if (!request || getTime() < request.start_s + SOCKET_TIMEOUT_S + 5) return;
+      console.log(`the Node.js driver has not ended a request: ${JSON.stringify(request)}`);
+      clearInterval(timer);
+      resolve("hung");
+    }, 1000);
+    action()
+      .then(() => resolve("succeeded"))
+      .catch((error) => (error instanceof MongoError ? resolve("failed") : reject(error)))
+      .finally(() => clearInterval(timer));
+  });
 }
 
 /** Returns the request that stands for a failure to connect or log in. @param {number} startTime */
@@ -101,8 +116,7 @@ class DataClient {
   constructor(index, region, database) {
     this.region = region;
     this.database = database;
-    this.session = database.client.startSession({ causalConsistency: false });
-    this.options = { session: this.session };
+    this.options = { session: startSession(database.client) };
     this.nextId = index;
     /** @type {Document | undefined} */
     this.operation = undefined;
@@ -114,11 +128,13 @@ class DataClient {
 
   async runOperations() {
     while (!isStopping) {
-      const hasSucceeded = await tryAction(() => (Math.random() < 0.7 ? this.runTransaction() : this.runCommand()));
-      this.finishOperation(hasSucceeded);
-      await sleep(randomInt(MAX_THINK_TIME_MS) + (hasSucceeded ? 0 : 100));
+      const action = () => (Math.random() < 0.7 ? this.runTransaction() : this.runCommand());
+      const outcome = await runAction(() => this.operation?.requests ?? [], action);
+      this.finishOperation(outcome === "succeeded");
+      if (outcome === "hung") this.options = { session: startSession(this.database.client) };
+      await sleep(randomInt(MAX_THINK_TIME_MS) + (outcome === "succeeded" ? 0 : 100));
     }
-    await this.session.endSession();
+    await this.options.session.endSession();
   }
 
   /** @param {string} kind */
@@ -128,7 +144,7 @@ class DataClient {
     this.group = Math.floor((this.startTime - plan.start_s) / GROUP_DURATION_S);
     this.unusedKeys = Array.from({ length: KEYS_PER_GROUP }, (_, index) => `${this.group}/${index}`);
     const fields = { id: this.nextId, kind, region: this.region, database: this.database.databaseName };
-    this.operation = { ...fields, driver: "node", statements: [], requests: captureRequests(this.session) };
+    this.operation = { ...fields, driver: "node", statements: [], requests: captureRequests(this.options.session) };
     this.nextId += MAX_CLIENT_COUNT;
     return this.operation;
   }
@@ -148,9 +164,9 @@ class DataClient {
 
   /** Each run of the callback is one operation. */
   async runTransaction() {
-    await this.session.withTransaction(async () => {
-      const operation = this.startOperation("transaction");
+    await this.options.session.withTransaction(async () => {
       if (isStopping) throw new MongoError("the clients are stopping");
+      const operation = this.startOperation("transaction");
       // These use different keys, so their order does not matter. Concurrent first statements can reach both fronts.
       const methods = [this.readList, this.readList, this.appendValue];
       if (Math.random() < 0.3) {
@@ -207,11 +223,11 @@ async function followStream(clients) {
   let token = null;
   while (!isStopping) {
     const [region, client] = clients[randomInt(clients.length)];
-    const [database, session, startTime] = [client.db(`${plan.prefix}_streams`), client.startSession(), getTime()];
+    const [database, session, startTime] = [client.db(`${plan.prefix}_streams`), startSession(client), getTime()];
     const requests = captureRequests(session);
     /** @type {number[][]} */
     const events = [];
-    const hasSucceeded = await tryAction(async () => {
+    const readEvents = async () => {
       token ??= (await database.collection("tokens").findOne({}, { session }))?.token;
       const stream = database.collection("counters").watch([], { resumeAfter: token, maxAwaitTimeMS: 200, session });
       try {
@@ -225,14 +241,15 @@ async function followStream(clients) {
       } finally {
         await stream.close();
       }
-    });
+    };
+    const outcome = await runAction(() => requests, readEvents);
     const lastRequest = requests.findLast(({ command }) => command !== "killCursors") ?? buildConnectRequest(startTime);
     const request = { ...lastRequest, start_s: startTime };
     const values = { watcher: Number(watcherIndex), token, events };
     const subject = database.databaseName;
     appendRecord("step", { workload: "streams", subject, action: "watch", region, request, values });
     await session.endSession();
-    await sleep(hasSucceeded ? 0 : 200);
+    await sleep(outcome === "succeeded" ? 0 : 200);
   }
 }
 

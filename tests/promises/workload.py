@@ -44,6 +44,8 @@ FEATURE_MOVE_INTERVAL_S = 10
 # PyMongo's watchers of the counter. That of Node.js has the next index.
 WATCHER_COUNT = 2
 FINAL_READ_TIMEOUT_S = 120
+# Exceeds the 120 s for which `withTransaction` repeats a commit.
+NODE_STOP_TIMEOUT_S = 180
 Task = Callable[[], object]
 
 
@@ -256,7 +258,11 @@ def run_node_clients(directory: Path, uris: dict[str, str]) -> Iterator[None]:
     command = ["node", str(Path(__file__).with_name("node_clients.js")), str(directory), str(WATCHER_COUNT)]
     environment = {**os.environ, "HEARTHDB_REGION_URIS": json.dumps(uris)}
     with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment) as process:
-        yield
+        try:
+            yield
+            process.communicate(timeout=NODE_STOP_TIMEOUT_S)
+        finally:
+            process.kill()
     if process.returncode:
         raise RuntimeError(f"the record is incomplete: the Node.js clients exited with {process.returncode}")
 
