@@ -122,7 +122,7 @@ impl EventLoop {
         start_time: Instant,
         deadline: Instant,
     ) -> anyhow::Result<()> {
-        let deadline = self.context.peers.deliveries.get_deadline().map_or(deadline, |time| time.min(deadline));
+        let deadline = self.context.peers.get_deadline().map_or(deadline, |time| time.min(deadline));
         let deadline = if self.context.clients.has_disconnected_clients() { start_time } else { deadline };
         match pause {
             Pause::Sleep(duration) => std::thread::sleep(duration),

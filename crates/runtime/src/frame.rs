@@ -38,6 +38,13 @@ pub enum Frame<'a, M> {
         #[serde(serialize_with = "serialize_bytes")]
         frames: &'a [u8],
     },
+    /// Measures the round trip for `peers::write_spacing`.
+    Timestamp {
+        /// From the sender's monotonic clock.
+        send_time_us: u64,
+        /// The latest `send_time_us` from the receiver, plus the time since the sender has read it.
+        echo_time_us: Option<u64>,
+    },
 }
 
 /// Serde would otherwise serialize a slice one byte at a time.

@@ -12,6 +12,7 @@
 //! A host name or a proxy can lead to another process without a new registration, so a silent connection starts a probe too.
 
 mod relay;
+mod write_spacing;
 
 pub use relay::RelayedFrames;
 
@@ -38,6 +39,7 @@ use std::mem;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
+use write_spacing::{ReceivedTimestamp, WriteSpacing};
 
 /// A message is dropped if its link already has more unsent bytes of encoded frames than this.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -49,6 +51,8 @@ const MIN_READ_BYTES: usize = 128 << 10;
 const SMALL_WINDOW_BYTES: usize = 512 << 10;
 /// The window on other links. It allows 80 MB/s at a round trip of 100 ms.
 const LARGE_WINDOW_BYTES: usize = 8 << 20;
+/// Output above this size is written directly and at once, because a write costs less than two more copies of it.
+const MAX_SMALL_OUTPUT_BYTES: usize = 32 << 10;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A registered address is probed once an outbound connection has had no input for this long after a write.
 const ADDRESS_PROBE_DELAY: Duration = Duration::from_secs(3);
@@ -95,6 +99,9 @@ struct Connection {
     unanswered_write_time: Option<Instant>,
     is_outbound: bool,
     is_front: bool,
+    /// The connection joins a front and a store of one region, on the interactive channel.
+    is_spaced: bool,
+    received_timestamp: Option<ReceivedTimestamp>,
     stream: Stream,
     /// The bytes of `Frame::Message`s that the stream's buffer has received since the last write.
     message_bytes: usize,
@@ -105,13 +112,22 @@ struct Connection {
     large_messages: SendQueue,
     window_bytes: usize,
     reassembly: Reassembly,
-    /// Whether the connection is in `Peers::pending_indexes`.
+    /// Whether the connection is in `Peers::pending_indexes` or `Peers::held_indexes`.
     is_pending: bool,
     /// The socket's send buffer is full. Writes resume when epoll reports space.
     is_blocked: bool,
 }
 
 impl Connection {
+    /// Returns whether the pending output is a few `Frame::Message`s, of which nothing has been written.
+    fn has_only_small_messages(&self) -> bool {
+        self.is_pending
+            && self.large_messages.is_empty()
+            && (1..=MAX_SMALL_OUTPUT_BYTES).contains(&self.message_bytes)
+            && self.message_bytes == self.stream.get_buffered_length()
+            && !self.stream.has_unsent_ciphertext()
+    }
+
     /// Returns whether another process of the remote node may listen at its registered `address`.
     fn needs_address_probe(&self, now: Instant, address: &str) -> bool {
         // A cached resolution can still lead to the predecessor of a process that has connected to this one.
@@ -162,6 +178,11 @@ pub struct Peers {
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
     pending_indexes: Vec<usize>,
+    /// Pending connections that `write_spacing` has postponed to a later iteration.
+    held_indexes: Vec<usize>,
+    /// When the first of those is due.
+    write_deadline: Option<Instant>,
+    write_spacings: FxHashMap<NodeId, WriteSpacing>,
     next_stall_check_time: Instant,
     /// Every connection has had the node's report with this number.
     sent_report_number: u64,
@@ -179,6 +200,9 @@ impl Peers {
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
+            held_indexes: Vec::new(),
+            write_deadline: None,
+            write_spacings: FxHashMap::default(),
             next_stall_check_time: Instant::default(),
             sent_report_number: 0,
             metrics: PeerMetrics::new(local_address.worker),
@@ -300,6 +324,7 @@ impl Peers {
         let is_latency_critical =
             key.channel == Channel::Interactive && remote.node.region == self.connector.authenticator.identity.region;
         let address = self.connector.address_overrides.get(&remote.node.name).unwrap_or(&remote.peer_address);
+        let is_front = remote.peer_address.is_empty();
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
@@ -308,7 +333,9 @@ impl Peers {
             confirmed_address: address.clone(),
             unanswered_write_time: None,
             is_outbound,
-            is_front: remote.peer_address.is_empty(),
+            is_front,
+            is_spaced: is_latency_critical && is_front != self.connector.authenticator.peer_address.is_empty(),
+            received_timestamp: None,
             stream,
             message_bytes: 0,
             relay_count: 0,
@@ -392,7 +419,16 @@ impl Peers {
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
         self.connections[index].unanswered_write_time = None;
         let Connection {
-            link, remote, stream, partial_frame, large_messages, window_bytes, reassembly, report, ..
+            link,
+            remote,
+            stream,
+            partial_frame,
+            large_messages,
+            window_bytes,
+            reassembly,
+            report,
+            received_timestamp,
+            ..
         } = &mut self.connections[index];
         // The rest of a long frame is received in place, so that it is not copied for every read.
         let is_in_place = partial_frame.len() > MAX_MOVED_FRAME_BYTES;
@@ -427,6 +463,15 @@ impl Peers {
                         RelayedFrames { from: link.address, start_id: remote.start_id, frames: frames.into() };
                     if !inbox.send_relayed_frames(relayed) {
                         self.metrics.dropped_messages.increment(1);
+                    }
+                    None
+                }
+                Frame::Timestamp { send_time_us, echo_time_us } => {
+                    let receive_time = clock::get_time();
+                    *received_timestamp = Some(ReceivedTimestamp { send_time_us, receive_time });
+                    if let Some(echo_time_us) = echo_time_us {
+                        let round_trip = Duration::from_micros(receive_time.as_micros().saturating_sub(echo_time_us));
+                        self.write_spacings.entry(link.address.node).or_default().record_round_trip(round_trip);
                     }
                     None
                 }
@@ -465,14 +510,24 @@ impl Peers {
         }
     }
 
-    /// Writes once to each connection that has new output or has become writable.
+    /// Returns the time by which the event loop must run another iteration.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deliveries.get_deadline().into_iter().chain(self.write_deadline).min()
+    }
+
+    /// Writes once to each connection that has become writable, or has new output that is due.
     pub fn write_connections(&mut self, poller: &OwnedFd, is_shutting_down: bool) {
         self.send_changed_report();
+        self.pending_indexes.append(&mut self.held_indexes);
+        self.write_deadline = None;
+        let now = clock::get_time();
         if !is_shutting_down {
+            self.hold_output(now);
             self.combine_output();
         }
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
+            self.record_write(index, now);
             self.write_connection(index, poller);
         }
         self.pending_indexes = indexes;
@@ -528,6 +583,7 @@ impl Peers {
         let Connection { link: key, remote, .. } = self.connections.remove(index);
         tracing::info!(peer = remote.name, peer_worker = key.address.worker, reason, "closed a peer connection");
         self.metrics.connections.decrement(1);
+        self.write_spacings.remove(&key.address.node);
         let link = self.links.get_mut(&key).expect("every connection belongs to a link");
         link.connection_indexes = link.connection_indexes.map(|slot| slot.filter(|other_index| *other_index != index));
         if link.get_sending_index().is_none() {

@@ -22,10 +22,8 @@ use hearthdb_protocol::worker::Event;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
-/// An iteration that has output for at most this many connections writes to each.
+/// An iteration that has output for at most this many connections, held ones included, writes to each.
 const MAX_DIRECT_WRITE_COUNT: usize = 4;
-/// Above this size, two more copies cost as much as the write that they save.
-const MAX_RELAYED_BYTES: usize = 32 << 10;
 /// Only a write shows that the peer has closed a connection during a partition, and so drops its relayed messages.
 const MAX_CONSECUTIVE_RELAY_COUNT: u8 = 63;
 
@@ -40,14 +38,10 @@ pub struct RelayedFrames {
 impl Connection {
     fn can_combine_output(&self) -> bool {
         // The report shows that the remote worker has added the connection.
-        self.is_pending
-            && self.report.is_some()
+        self.report.is_some()
             && self.relay_count < MAX_CONSECUTIVE_RELAY_COUNT
             && self.link.channel == Channel::Interactive
-            && self.large_messages.is_empty()
-            && (1..=MAX_RELAYED_BYTES).contains(&self.message_bytes)
-            && self.message_bytes == self.stream.get_buffered_length()
-            && !self.stream.has_unsent_ciphertext()
+            && self.has_only_small_messages()
     }
 }
 
@@ -59,7 +53,7 @@ fn get_carrier_rank(local: Address, remote: Address) -> u64 {
 impl Peers {
     /// Moves the output of each node's pending connections to one of them.
     pub(super) fn combine_output(&mut self) {
-        if self.pending_indexes.len() <= MAX_DIRECT_WRITE_COUNT {
+        if self.pending_indexes.len() + self.held_indexes.len() <= MAX_DIRECT_WRITE_COUNT {
             return;
         }
         let is_front = self.connector.authenticator.peer_address.is_empty();
@@ -76,7 +70,7 @@ impl Peers {
         candidates.sort_unstable();
         // A new connection may have the index of one that was closed in this iteration.
         candidates.dedup();
-        if candidates.len() <= MAX_DIRECT_WRITE_COUNT {
+        if candidates.len() + self.held_indexes.len() <= MAX_DIRECT_WRITE_COUNT {
             return;
         }
         let mut relay_count = 0;
@@ -85,7 +79,7 @@ impl Peers {
                 let (carrier, source) = self.connections.get2_mut(group[0].2, index).expect("candidates exist");
                 let (worker, frames) = (source.link.address.worker, source.stream.get_output_buffer());
                 encode_frame(&Frame::Relay { worker, frames }, carrier.stream.get_output_buffer())
-                    .expect("MAX_RELAYED_BYTES is below the limit of a frame");
+                    .expect("MAX_SMALL_OUTPUT_BYTES is below the limit of a frame");
                 frames.clear();
                 (source.message_bytes, source.is_pending) = (0, false);
                 source.relay_count += 1;
