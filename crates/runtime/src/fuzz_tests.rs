@@ -23,6 +23,7 @@ fn fuzz_peer_frames() {
         Frame::Message(response.clone()),
         Frame::Start { id: 1, envelope: response, payload_lengths: vec![] },
         Frame::Relay { worker: 1, frames: &relayed_frame },
+        Frame::Timestamp { send_time_us: 1, echo_time_us: Some(2) },
     ];
     let seeds = frames.map(|frame| [postcard::to_stdvec(&frame).unwrap(), vec![1; 60]].concat());
     run_target(seeds, |payload| {
@@ -38,6 +39,7 @@ fn fuzz_peer_frames() {
                     | reassembly.add_segment(id, payload).is_ok();
             }
             Ok(Some(Frame::Relay { mut frames, .. })) => return decode_frame(&mut frames).is_ok(),
+            Ok(Some(Frame::Timestamp { .. })) => return true,
             _ => return false,
         };
         let (frame, mut encoded) = (Frame::Message(&message), Vec::new());

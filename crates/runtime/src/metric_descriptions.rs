@@ -110,6 +110,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("open_transactions", "Transactions on this store's leaders."),
     ("peer_connect_failures_total", "Failed attempts to connect to another node."),
     ("peer_connections", "Open connections to other nodes."),
+    (
+        "peer_holding_iterations_total",
+        "Iterations that postponed a write to another node because round trips are long.",
+    ),
     ("peer_messages_dropped_total", "Messages that were dropped for lack of an address, a connection or queue space."),
     ("peer_messages_sent_total", "Messages sent to other nodes."),
     ("peer_reads_total", "Reads from connections to other nodes."),

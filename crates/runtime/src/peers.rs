@@ -145,6 +145,7 @@ struct PeerMetrics {
     writes: Counter,
     reads: Counter,
     relays: Counter,
+    holding_iterations: Counter,
     connections: metrics::Gauge,
 }
 
@@ -159,6 +160,7 @@ impl PeerMetrics {
             writes: counter!("hearthdb_peer_writes_total", &labels),
             reads: counter!("hearthdb_peer_reads_total", &labels),
             relays: counter!("hearthdb_peer_relayed_writes_total", &labels),
+            holding_iterations: counter!("hearthdb_peer_holding_iterations_total", &labels),
             connections: metrics::gauge!("hearthdb_peer_connections"),
         }
     }

@@ -9,7 +9,7 @@
 //! - A measured round trip includes the network and the wait for each read. It excludes the time for which output is held,
 //!   so spacing does not sustain itself.
 
-use super::{Connection, Peers};
+use super::Peers;
 use crate::frame::{Frame, encode_frame};
 use hearthdb_base::Instant;
 use std::time::Duration;
@@ -43,19 +43,9 @@ pub(super) struct ReceivedTimestamp {
     pub receive_time: Instant,
 }
 
-impl Connection {
-    fn can_hold_output(&self) -> bool {
-        self.is_spaced && self.has_only_small_messages()
-    }
-
-    fn append_timestamp(&mut self, now: Instant) {
-        let echo_time_us = (self.received_timestamp.take())
-            .map(|received| received.send_time_us.wrapping_add((now - received.receive_time).as_micros() as u64));
-        encode_frame(
-            &Frame::Timestamp { send_time_us: now.as_micros(), echo_time_us },
-            self.stream.get_output_buffer(),
-        )
-        .expect("a timestamp is small");
+impl ReceivedTimestamp {
+    fn compute_echo_time_us(self, now: Instant) -> u64 {
+        self.send_time_us.saturating_add((now - self.receive_time).as_micros() as u64)
     }
 }
 
@@ -63,26 +53,64 @@ impl Peers {
     /// Moves the connections whose output must wait from `pending_indexes` to `held_indexes`, and sets `write_deadline`.
     pub(super) fn hold_output(&mut self, now: Instant) {
         self.pending_indexes.retain(|&index| {
-            let connection = self.connections.get(index).filter(|connection| connection.can_hold_output());
-            let spacing = connection.and_then(|connection| self.write_spacings.get(&connection.link.address.node));
-            let write_time = spacing.map_or(now, |spacing| spacing.last_write_time + spacing.interval);
+            let Some(connection) = self.connections.get(index) else { return false };
+            let write_time = match self.write_spacings.get(&connection.link.address.node) {
+                Some(spacing) if connection.is_spaced && connection.has_only_small_messages() => {
+                    spacing.last_write_time + spacing.interval
+                }
+                _ => now,
+            };
             if write_time > now {
                 self.held_indexes.push(index);
                 self.write_deadline = Some(self.write_deadline.map_or(write_time, |time| time.min(write_time)));
             }
             write_time <= now
         });
+        if !self.held_indexes.is_empty() {
+            self.metrics.holding_iterations.increment(1);
+        }
     }
 
-    /// Called before the write of the connection at `index`.
+    /// Called before the write of the connection at `index`. Adds a timestamp to its messages.
     pub(super) fn record_write(&mut self, index: usize, now: Instant) {
         if let Some(connection) = self.connections.get_mut(index)
             && connection.is_spaced
             && connection.is_pending
             && connection.message_bytes > 0
         {
-            connection.append_timestamp(now);
+            let echo_time_us = connection.received_timestamp.take().map(|received| received.compute_echo_time_us(now));
+            let frame = Frame::Timestamp { send_time_us: now.as_micros(), echo_time_us };
+            encode_frame(&frame, connection.stream.get_output_buffer()).expect("a timestamp is small");
             self.write_spacings.entry(connection.link.address.node).or_default().last_write_time = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_interval_us(round_trips_us: impl IntoIterator<Item = u64>) -> u128 {
+        let mut spacing = WriteSpacing::default();
+        round_trips_us.into_iter().for_each(|time_us| spacing.record_round_trip(Duration::from_micros(time_us)));
+        (spacing.interval.as_nanos() + 500) / 1000
+    }
+
+    #[test]
+    fn follow_a_standing_queue_up_to_the_maximum() {
+        let intervals_us = [100, 1000, 5000, 60_000, u64::MAX].map(|time_us| compute_interval_us([time_us; 100]));
+        assert_eq!(intervals_us, [0, 0, 1000, 4000, 4000]);
+    }
+
+    #[test]
+    fn forget_a_single_stall() {
+        assert_eq!(compute_interval_us([3_000_000]), 500);
+        assert_eq!(compute_interval_us([3_000_000].into_iter().chain([200; 10])), 0);
+    }
+
+    #[test]
+    fn exclude_the_time_until_the_reply_from_a_round_trip() {
+        let timestamp = ReceivedTimestamp { send_time_us: 70, receive_time: Instant::from_micros(9000) };
+        assert_eq!(timestamp.compute_echo_time_us(Instant::from_micros(13_000)), 4070);
     }
 }

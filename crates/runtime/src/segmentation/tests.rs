@@ -38,7 +38,7 @@ impl Link {
                     self.queue.handle_acknowledgement(Instant::default(), data.len()).unwrap();
                     self.reassembly.add_segment(id, data).unwrap()
                 }
-                Frame::Acknowledgement { .. } | Frame::Report(_) | Frame::Relay { .. } => {
+                Frame::Acknowledgement { .. } | Frame::Report(_) | Frame::Relay { .. } | Frame::Timestamp { .. } => {
                     unreachable!("the queue encodes only messages")
                 }
             });

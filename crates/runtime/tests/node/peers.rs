@@ -9,6 +9,7 @@ use hearthdb_runtime::NodeOptions;
 use hearthdb_runtime::network_conditions::{ConditionsFile, NetworkConditions, RoundTrip};
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::tls::{TlsContext, TlsFiles, issue_certificate};
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::num::NonZeroU8;
 use std::sync::{Arc, Mutex, mpsc};
@@ -123,8 +124,8 @@ fn transfer_to_workers(sender: &TestNode, receiver: &TestNode, payloads: Vec<Vec
     }
 }
 
-/// Held by each test that relays messages, because all nodes of the process share their counters.
-static RELAY_COUNTER_LOCK: Mutex<()> = Mutex::new(());
+/// Held by each test that relays or holds messages, because all nodes of the process share their counters.
+static COUNTER_LOCK: Mutex<()> = Mutex::new(());
 const RELAY_WORKER_COUNT: u8 = 10;
 
 fn send_to_all_workers(context: &mut dyn Context, node: NodeId, payload: &'static str) {
@@ -165,7 +166,7 @@ fn list_receiving_workers(node: &TestNode, message_count: u8) -> Vec<u8> {
 
 #[test]
 fn write_to_each_connection_once_in_64_iterations() {
-    let _guard = RELAY_COUNTER_LOCK.lock();
+    let _guard = COUNTER_LOCK.lock();
     let store = start_relaying_store();
     let front = start_relaying_front(&store, store.descriptor.peer_address.clone());
     let initial_count = store.read_counter("hearthdb_peer_relayed_writes_total");
@@ -175,7 +176,7 @@ fn write_to_each_connection_once_in_64_iterations() {
 
 #[test]
 fn drop_the_relayed_frames_of_a_replaced_process() {
-    let _guard = RELAY_COUNTER_LOCK.lock();
+    let _guard = COUNTER_LOCK.lock();
     let (store, proxy) = (start_relaying_store(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (proxy_address, store_address) = (proxy.local_addr().unwrap(), store.listen_address);
     // The proxy does not forward the end of a connection, so the earlier process goes on relaying for worker 0.
@@ -200,7 +201,7 @@ fn drop_the_relayed_frames_of_a_replaced_process() {
 
 #[test]
 fn deliver_the_last_messages_of_a_stopping_front_before_its_disconnection() {
-    let _guard = RELAY_COUNTER_LOCK.lock();
+    let _guard = COUNTER_LOCK.lock();
     let store = start_relaying_store();
     let front = start_relaying_front(&store, store.descriptor.peer_address.clone());
     // Worker 0 finds its message and the end of its connection in one iteration.
@@ -222,9 +223,62 @@ fn deliver_the_last_messages_of_a_stopping_front_before_its_disconnection() {
     assert_eq!(message_count, RELAY_WORKER_COUNT);
 }
 
+/// Returns the address of a proxy that adds `delay` to the connections to `node`, in the direction to it.
+fn start_delaying_proxy(node: &TestNode, delay: Duration) -> String {
+    let (proxy, node_address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.listen_address);
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut client in proxy.incoming().map(Result::unwrap) {
+            let mut server = TcpStream::connect(node_address).unwrap();
+            let (mut replies, mut reply_output) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut replies, &mut reply_output));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(length @ 1..) = client.read(&mut buffer) {
+                    std::thread::sleep(delay);
+                    server.write_all(&buffer[..length])?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    proxy_address
+}
+
+#[test]
+fn hold_writes_after_long_round_trips_and_deliver_every_message_in_order() {
+    let _guard = COUNTER_LOCK.lock();
+    let store = TestNode::start(build_announcing_options("store"));
+    let front = TestNode::start(build_options("front", NodeRole::Front));
+    let peer_address = start_delaying_proxy(&store, Duration::from_millis(30));
+    let descriptor = NodeDescriptor { peer_address, ..store.descriptor.clone() };
+    for _ in 0..15 {
+        front.send_message(&descriptor, 0, build_message("request"));
+        expect_message(&store, &front, "request");
+        transfer_message(&store, &front, "response");
+    }
+    let count_holding_iterations = || front.read_counter("hearthdb_peer_holding_iterations_total");
+    let (initial_count, deadline) = (count_holding_iterations(), Instant::now() + TIMEOUT);
+    let payloads = Vec::from_iter((0..10).map(|index| vec![index; 100]));
+    let send_payloads =
+        || payloads.iter().for_each(|payload| front.send_message(&descriptor, 0, build_message(payload.clone())));
+    let expect_payloads = || payloads.iter().for_each(|payload| expect_message(&store, &front, payload.clone()));
+    while count_holding_iterations() == initial_count {
+        assert!(Instant::now() < deadline, "no write was held");
+        send_payloads();
+        expect_payloads();
+    }
+
+    send_payloads();
+    front.stop_node();
+    for _ in &payloads {
+        assert!(matches!(store.receive_event(), ReportedEvent::Message { .. }), "a stopping front lost held output");
+    }
+}
+
 #[test]
 fn combine_small_messages_from_a_front_to_the_workers_of_a_store() {
-    let _guard = RELAY_COUNTER_LOCK.lock();
+    let _guard = COUNTER_LOCK.lock();
     let worker_count = NonZeroU8::new(10).unwrap();
     let store = TestNode::start(NodeOptions { worker_count, ..build_announcing_options("store") });
     let count_relayed_writes = || store.read_counter("hearthdb_peer_relayed_writes_total");
