@@ -2,7 +2,7 @@
 //! write to its predecessor does not run again.
 
 use super::Catalog;
-use super::commands::{Failure, refuse_command};
+use super::commands::{Failure, reject_command};
 use super::state::Blocked;
 use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::DatabaseId;
@@ -71,7 +71,7 @@ impl Catalog {
         let sessions = self.read_drop_record(context, name)?.map(|record| record.sessions).unwrap_or_default();
         if sessions.iter().any(|id| id.session == write.session && id.number >= write.number) {
             let message = format!("txnNumber {} precedes the drop of database {name:?}", write.number);
-            return refuse_command(ErrorCode::TransactionTooOld, message);
+            return reject_command(ErrorCode::TransactionTooOld, message);
         }
         Ok(())
     }

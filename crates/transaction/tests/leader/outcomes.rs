@@ -64,7 +64,7 @@ fn abort_a_transaction_with_two_first_statements() {
 }
 
 #[test]
-fn refuse_a_commit_that_missed_a_statement() {
+fn reject_a_commit_that_missed_a_statement() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
     session.begin_transaction(shard, &build_increment(0));
@@ -90,7 +90,7 @@ fn repeat_the_first_reply_for_thousands_of_sessions() {
 }
 
 #[test]
-fn refuse_an_old_transaction_number() {
+fn reject_an_old_transaction_number() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
     let delayed =
@@ -212,7 +212,7 @@ fn fetch_copy_token(shard: &mut crate::harness::TestShard) -> u64 {
 }
 
 #[test]
-fn refuse_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() {
+fn reject_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() {
     let shard = &mut crate::harness::TestShard::with_database(Limits::default());
     let copy_token = fetch_copy_token(shard);
     Session::new(1).run_write(shard, &build_insert([doc! {"_id": 0, "count": 5}]));
@@ -223,7 +223,7 @@ fn refuse_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() 
 }
 
 #[test]
-fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
+fn reject_delayed_requests_of_a_staged_name_once_the_database_is_live() {
     let shard = &mut crate::harness::TestShard::with_database(Limits::default());
     let copy_token = fetch_copy_token(shard);
     let use_staged_name = |operation| add_staged_name(operation, copy_token);
@@ -248,7 +248,7 @@ fn drop_database(shard: &mut TestShard) -> DroppedSessions {
 }
 
 #[test]
-fn refuse_every_write_of_a_dropped_database_in_its_successors() {
+fn reject_every_write_of_a_dropped_database_in_its_successors() {
     // The larger count needs a job for the drop, and several steps for the inheritance.
     for session_count in [1, 4000] {
         let shard = &mut create_habits(Limits::default(), 1);
@@ -299,7 +299,7 @@ fn inherit_only_the_latest_sessions_of_a_dropped_database() {
     shard.database.0 += 1;
     shard.send_lifecycle(LifecycleOperation::CreateSuccessor { name: "user_42".into(), sessions });
     shard.run_until_idle();
-    let is_refused = |seed: &u64| matches!(shard.run_operation(build_write(*seed)), DataResponse::OutcomeUnknown);
-    let refused_seeds = Vec::from_iter((0..4).filter(is_refused));
-    assert_eq!(refused_seeds, [1, 2, 3]);
+    let is_rejected = |seed: &u64| matches!(shard.run_operation(build_write(*seed)), DataResponse::OutcomeUnknown);
+    let rejected_seeds = Vec::from_iter((0..4).filter(is_rejected));
+    assert_eq!(rejected_seeds, [1, 2, 3]);
 }

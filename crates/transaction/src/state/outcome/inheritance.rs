@@ -1,6 +1,8 @@
 //! Converts the outcome records of a dropped database to those of the next database of its name.
 
-use super::{BUCKET_PREFIX, Bucket, LogPosition, REPLY_PREFIX, SCAN_BATCH_BUCKET_COUNT, SessionOutcome, StoredReply};
+use super::{
+    BUCKET_PREFIX, Bucket, DatabasePosition, REPLY_PREFIX, SCAN_BATCH_BUCKET_COUNT, SessionOutcome, StoredReply,
+};
 use crate::state::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_protocol::data::{SessionKey, TransactionId};
@@ -15,7 +17,7 @@ const MAX_NON_BLOCKING_BUCKET_COUNT: usize = 512;
 /// catalog retains for as long as they are needed.
 pub(crate) fn list_sessions(
     snapshot: &dyn Snapshot,
-    expiry: LogPosition,
+    expiry: DatabasePosition,
     mode: ReadMode,
 ) -> Result<Vec<TransactionId>, ReadError> {
     let (mut start, mut rows, mut bucket_count) = (BUCKET_PREFIX.to_vec(), Vec::new(), 0);
@@ -47,7 +49,7 @@ pub(crate) fn list_sessions(
 /// Returns the writes that add `sessions` to the records of the database that `read_row` reads.
 pub(crate) fn build_inherited_records(
     sessions: &[TransactionId],
-    written_at: LogPosition,
+    written_at: DatabasePosition,
     read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
 ) -> Result<WriteSet, ReadError> {
     let mut writes = WriteSet::default();
@@ -55,7 +57,13 @@ pub(crate) fn build_inherited_records(
         let read_newest_row = |key: &[u8]| writes.get(key).map_or_else(|| read_row(key), |value| Ok(value.clone()));
         let outcome = SessionOutcome::load_buckets(id.session, read_newest_row)?;
         if outcome.get_number() < Some(id.number) {
-            outcome.replace_record(id.number, StoredReply::Inherited, written_at, LogPosition::default(), &mut writes);
+            outcome.replace_record(
+                id.number,
+                StoredReply::Inherited,
+                written_at,
+                DatabasePosition::default(),
+                &mut writes,
+            );
         }
     }
     Ok(writes)
