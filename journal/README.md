@@ -157,6 +157,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Thread counts and pinning on nine cores](performance/thread-placement.md): why the default layout stays, and the launcher pins store workers.
 - [The cost of TLS](performance/tls.md): cache misses on the fronts, and little on the stores.
 - [One write per remote node](performance/relayed-messages.md): relaying between the workers of a node.
+- [Spacing writes by the round trip](performance/write-spacing.md): the messages of a transaction, and the packet limit of a large region.
 - [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.
