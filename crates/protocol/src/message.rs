@@ -125,4 +125,14 @@ impl Message {
             _ => Channel::Interactive,
         }
     }
+
+    /// Returns whether the message must be written in the iteration that sends it. Nobody awaits or resends these, and they
+    /// must precede a crash of their sender or the end of a lease.
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::Session(SessionMessage::Inquiry(_) | SessionMessage::LeaseRevocation(_))
+                | Self::Response { response: Response::LongRunning, .. }
+        )
+    }
 }

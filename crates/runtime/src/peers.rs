@@ -100,7 +100,7 @@ struct Connection {
     unacknowledged_write_time: Option<Instant>,
     is_outbound: bool,
     is_front: bool,
-    /// The connection joins a front and a store of one region, on the interactive channel.
+    /// The connection is on the interactive channel inside a region.
     is_spaced: bool,
     received_timestamp: Option<ReceivedTimestamp>,
     stream: Stream,
@@ -254,6 +254,9 @@ impl Peers {
 
     pub fn send_message(&mut self, to: Address, message: &Message) {
         self.send_changed_report();
+        if message.is_urgent() {
+            self.write_spacings.entry(to.node).and_modify(WriteSpacing::release_output);
+        }
         let key = LinkKey { address: to, channel: message.get_channel() };
         match self.queue_message(key, message) {
             Some(Ok(())) => return self.metrics.unreported_message_count += 1,
@@ -328,7 +331,6 @@ impl Peers {
         let is_latency_critical =
             key.channel == Channel::Interactive && remote.node.region == self.connector.authenticator.identity.region;
         let address = self.connector.address_overrides.get(&remote.node.name).unwrap_or(&remote.peer_address);
-        let is_front = remote.peer_address.is_empty();
         let index = self.connections.insert(Connection {
             link: key,
             remote: remote.node,
@@ -337,8 +339,8 @@ impl Peers {
             confirmed_address: address.clone(),
             unacknowledged_write_time: None,
             is_outbound,
-            is_front,
-            is_spaced: is_latency_critical && is_front != self.connector.authenticator.peer_address.is_empty(),
+            is_front: remote.peer_address.is_empty(),
+            is_spaced: is_latency_critical,
             received_timestamp: None,
             stream,
             message_bytes: 0,

@@ -5,7 +5,9 @@
 //! while round trips are short, and no message that follows a pause. See `journal/performance/write-spacing.md`.
 //!
 //! # Invariants
-//! - Only small messages between a front and a store of one region are held, for at most `MAX_WRITE_INTERVAL`.
+//! - Only small messages on the interactive channel inside a region are held, for at most `MAX_WRITE_INTERVAL`. They keep
+//!   their order. A crash loses them, as a power loss does those in a socket's buffer.
+//! - Nothing is held while the worker shuts down, or together with a message for which `Message::is_urgent` is true.
 //! - A measured round trip includes the network and the wait for each read. It excludes the time for which output is held,
 //!   so spacing does not sustain itself.
 
@@ -17,17 +19,26 @@ use std::time::Duration;
 /// Writes are not spaced up to this round trip.
 const MAX_UNSPACED_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// The write interval is the rest of the round trip divided by this.
-const ROUND_TRIP_DIVISOR: u32 = 4;
-const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(4);
+const ROUND_TRIP_DIVISOR: u32 = 2;
+const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One worker's state for one remote node.
 #[derive(Default)]
 pub(super) struct WriteSpacing {
     interval: Duration,
-    last_write_time: Instant,
+    /// `None` lets the next write start at once.
+    last_write_time: Option<Instant>,
 }
 
 impl WriteSpacing {
+    fn get_next_write_time(&self) -> Instant {
+        self.last_write_time.map_or(Instant::default(), |time| time + self.interval)
+    }
+
+    pub(super) fn release_output(&mut self) {
+        self.last_write_time = None;
+    }
+
     /// The interval falls faster than it rises, so that it follows a standing queue and not a single stall.
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
         let target = (round_trip.saturating_sub(MAX_UNSPACED_ROUND_TRIP) / ROUND_TRIP_DIVISOR).min(MAX_WRITE_INTERVAL);
@@ -56,7 +67,7 @@ impl Peers {
             let Some(connection) = self.connections.get(index) else { return false };
             let write_time = match self.write_spacings.get(&connection.link.address.node) {
                 Some(spacing) if connection.is_spaced && connection.has_only_small_messages() => {
-                    spacing.last_write_time + spacing.interval
+                    spacing.get_next_write_time()
                 }
                 _ => now,
             };
@@ -81,7 +92,7 @@ impl Peers {
             let echo_time_us = connection.received_timestamp.take().map(|received| received.compute_echo_time_us(now));
             let frame = Frame::Timestamp { send_time_us: now.as_micros(), echo_time_us };
             encode_frame(&frame, connection.stream.get_output_buffer()).expect("a timestamp is small");
-            self.write_spacings.entry(connection.link.address.node).or_default().last_write_time = now;
+            self.write_spacings.entry(connection.link.address.node).or_default().last_write_time = Some(now);
         }
     }
 }
@@ -98,14 +109,14 @@ mod tests {
 
     #[test]
     fn follow_a_standing_queue_up_to_the_maximum() {
-        let intervals_us = [100, 1000, 5000, 60_000, u64::MAX].map(|time_us| compute_interval_us([time_us; 100]));
-        assert_eq!(intervals_us, [0, 0, 1000, 4000, 4000]);
+        let intervals_us = [100, 1000, 5000, 60_000, u64::MAX].map(|time_us| compute_interval_us([time_us; 200]));
+        assert_eq!(intervals_us, [0, 0, 2000, 10_000, 10_000]);
     }
 
     #[test]
     fn forget_a_single_stall() {
-        assert_eq!(compute_interval_us([3_000_000]), 500);
-        assert_eq!(compute_interval_us([3_000_000].into_iter().chain([200; 10])), 0);
+        assert_eq!(compute_interval_us([3_000_000]), 1250);
+        assert_eq!(compute_interval_us([3_000_000].into_iter().chain([200; 12])), 0);
     }
 
     #[test]

@@ -61,7 +61,8 @@ impl Worker for TestWorker {
 
     fn flush(&mut self, context: &mut dyn Context) -> Instant {
         if context.get_address().worker == 0 {
-            self.actions.lock().unwrap().try_iter().for_each(|action| action(context, &mut self.status));
+            // Each action gets its own iteration, whose writes precede the next action.
+            self.actions.lock().unwrap().try_recv().into_iter().for_each(|action| action(context, &mut self.status));
         }
         context.get_time() + ACTION_POLL_INTERVAL
     }

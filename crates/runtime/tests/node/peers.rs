@@ -245,9 +245,8 @@ fn start_delaying_proxy(node: &TestNode, delay: Duration) -> String {
     proxy_address
 }
 
-#[test]
-fn hold_writes_after_long_round_trips_and_deliver_every_message_in_order() {
-    let _guard = COUNTER_LOCK.lock();
+/// Returns a front and a store that have measured round trips of over 30 ms.
+fn connect_with_long_round_trips() -> (TestNode, TestNode) {
     let store = TestNode::start(build_announcing_options("store"));
     let front = TestNode::start(build_options("front", NodeRole::Front));
     let peer_address = start_delaying_proxy(&store, Duration::from_millis(30));
@@ -257,23 +256,50 @@ fn hold_writes_after_long_round_trips_and_deliver_every_message_in_order() {
         expect_message(&store, &front, "request");
         transfer_message(&store, &front, "response");
     }
+    (front, store)
+}
+
+#[test]
+fn hold_writes_after_long_round_trips_and_deliver_every_message_in_order() {
+    let _guard = COUNTER_LOCK.lock();
+    let (front, store) = connect_with_long_round_trips();
+    let address = Address { node: store.descriptor.get_id(), worker: 0 };
     let count_holding_iterations = || front.read_counter("hearthdb_peer_holding_iterations_total");
     let (initial_count, deadline) = (count_holding_iterations(), Instant::now() + TIMEOUT);
     let payloads = Vec::from_iter((0..10).map(|index| vec![index; 100]));
-    let send_payloads =
-        || payloads.iter().for_each(|payload| front.send_message(&descriptor, 0, build_message(payload.clone())));
-    let expect_payloads = || payloads.iter().for_each(|payload| expect_message(&store, &front, payload.clone()));
     while count_holding_iterations() == initial_count {
         assert!(Instant::now() < deadline, "no write was held");
-        send_payloads();
-        expect_payloads();
+        for message in payloads.iter().cloned().map(build_message) {
+            front.run_action(move |context| context.send_message(address, &message));
+        }
+        payloads.iter().for_each(|payload| expect_message(&store, &front, payload.clone()));
     }
 
-    send_payloads();
+}
+
+#[test]
+fn write_held_output_when_a_worker_stops() {
+    let _guard = COUNTER_LOCK.lock();
+    let (front, store) = connect_with_long_round_trips();
+    let address = Address { node: store.descriptor.get_id(), worker: 0 };
+    (0..2).for_each(|_| front.run_action(move |context| context.send_message(address, &build_message("held"))));
     front.stop_node();
-    for _ in &payloads {
-        assert!(matches!(store.receive_event(), ReportedEvent::Message { .. }), "a stopping front lost held output");
+    assert_eq!(list_receiving_workers(&store, 2), [0, 0]);
+}
+
+#[test]
+fn write_an_urgent_message_in_the_iteration_that_sends_it() {
+    let _guard = COUNTER_LOCK.lock();
+    let (front, store) = connect_with_long_round_trips();
+    let address = Address { node: store.descriptor.get_id(), worker: 0 };
+    let notice = Message::Response { call: CallId(1), response: Response::LongRunning, claim: None };
+    for message in [build_message("starts an interval"), notice] {
+        front.run_action(move |context| context.send_message(address, &message));
     }
+    let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+    front.start_action(move |_| resume_receiver.recv().unwrap());
+    assert_eq!(list_receiving_workers(&store, 2), [0, 0]);
+    resume_sender.send(()).unwrap();
 }
 
 #[test]
