@@ -274,7 +274,6 @@ fn hold_writes_after_long_round_trips_and_deliver_every_message_in_order() {
         }
         payloads.iter().for_each(|payload| expect_message(&store, &front, payload.clone()));
     }
-
 }
 
 #[test]
