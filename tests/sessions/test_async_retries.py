@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg, var-annotated"
 """Checks that asynchronous PyMongo's retries succeed, and that its equal writes are told apart during an election."""
 
 import asyncio
@@ -6,15 +5,15 @@ import itertools
 import signal
 import time
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 from pymongo import AsyncMongoClient
-from pymongo.errors import PyMongoError
 
 from faults.fronts import build_uri, find_leader, list_front_ports, signal_nodes
 from faults.tcp_proxy import DROP_REPLY, FORWARD, Command, Proxy
-from harness import Cluster, require_condition
-from scenarios.equal_writes import assert_counts, send_equal_writes
+from harness import Cluster, Document, require_condition
+from scenarios.equal_writes import assert_counts, increment_count, send_equal_writes
 
 ELECTION_COUNT = 4
 
@@ -33,15 +32,7 @@ def run_retry(cluster: Cluster, before_close: Callable[[], object]) -> None:
     proxy = Proxy(cluster.base_port + 900, ports[1:2], select_action, switch_front)
     cluster.cleanup.callback(proxy.close)
 
-    async def increment_count() -> str:
-        async with AsyncMongoClient(build_uri(cluster, proxy.port)) as client:
-            try:
-                await client.user_a.entries.update_one({"_id": 0}, {"$inc": {"count": 1}}, upsert=True)
-            except PyMongoError as error:
-                return str(error)[:150]
-            return "ok"
-
-    status, counts = asyncio.run(increment_count()), entries.distinct("count")
+    status, counts = asyncio.run(increment_count(build_uri(cluster, proxy.port))), entries.distinct("count")
     require_condition(next(actions, None) is None, "the proxy has dropped a reply")
     assert status == "ok" and counts == [1], f"{status=}, {counts=}"
 
@@ -71,11 +62,11 @@ async def run_elections(cluster: Cluster) -> None:
     ports, counts = list_front_ports(cluster), []
     next_ports = itertools.cycle(ports)
 
-    def select_front(servers: list) -> list:
+    def select_front(servers: list[Any]) -> list[Any]:
         port = next(next_ports)
         return [server for server in servers if server.address[1] == port] or servers
 
-    async with AsyncMongoClient(build_uri(cluster, *ports), server_selector=select_front) as client:
+    async with AsyncMongoClient[Document](build_uri(cluster, *ports), server_selector=select_front) as client:
 
         async def run_session(entry_id: int) -> tuple[int, int]:
             await asyncio.sleep(entry_id % 20 * 0.05)
