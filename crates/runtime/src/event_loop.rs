@@ -67,6 +67,9 @@ impl EventLoop {
         let mut next_status_time = Instant::default();
         loop {
             let start_time = self.profile.start_iteration();
+            let previous_duration_us = self.context.iteration_durations[0].as_micros() as u64;
+            self.context.peers.busy_start_time =
+                Instant::from_micros(start_time.as_micros().saturating_sub(previous_duration_us));
             self.context.get_inbox().take_commands(&mut commands);
             self.uses_short_reads = events.len() > MAX_EVENTS_FOR_FULL_READS;
             for event in &events {

@@ -42,7 +42,7 @@ pub enum Frame<'a, M> {
     Timestamp {
         /// From the sender's monotonic clock.
         send_time_us: u64,
-        /// The latest `send_time_us` from the receiver, plus the time since the sender has read it.
+        /// The latest `send_time_us` from the receiver, plus the time since its earliest possible arrival.
         echo_time_us: Option<u64>,
     },
 }

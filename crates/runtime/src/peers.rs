@@ -170,6 +170,8 @@ impl PeerMetrics {
 
 pub struct Peers {
     pub deliveries: DeliveryQueue,
+    /// The input of this iteration may have waited for the worker since this time. The event loop sets it.
+    pub busy_start_time: Instant,
     local_address: Address,
     connector: Arc<Connector>,
     /// The latest address of each registered node in each region, the last registered first. A name has several if it
@@ -197,6 +199,7 @@ impl Peers {
     pub fn new(local_address: Address, connector: Arc<Connector>, deliveries: DeliveryQueue) -> Self {
         Self {
             deliveries,
+            busy_start_time: Instant::default(),
             local_address,
             connector,
             socket_addresses: FxHashMap::default(),
@@ -473,7 +476,7 @@ impl Peers {
                     None
                 }
                 Frame::Timestamp { send_time_us, echo_time_us } => {
-                    let receive_time = clock::get_time();
+                    let receive_time = self.busy_start_time;
                     *received_timestamp = Some(ReceivedTimestamp { send_time_us, receive_time });
                     if let Some(echo_time_us) = echo_time_us {
                         let round_trip = Duration::from_micros(receive_time.as_micros().saturating_sub(echo_time_us));

@@ -8,8 +8,8 @@
 //! - Only small messages on the interactive channel inside a region are held, for at most `MAX_WRITE_INTERVAL`. They keep
 //!   their order. A crash loses them, as a power loss does those in a socket's buffer.
 //! - Nothing is held while the worker shuts down, or together with a message for which `Message::is_urgent` is true.
-//! - A measured round trip includes the network and the wait for each read. It excludes the time for which output is held,
-//!   so spacing does not sustain itself.
+//! - A measured round trip excludes the time for which output is held, so spacing does not sustain itself. It also excludes
+//!   the wait for a busy worker, whose long iterations already batch its reads and writes.
 
 use super::Peers;
 use crate::frame::{Frame, encode_frame};
