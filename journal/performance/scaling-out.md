@@ -48,7 +48,7 @@ The answer is no: 6 stores keep 85% of linear throughput, 12 keep 71%, and 24 ke
   Relaying combines only what one thread sends in one iteration.
 - A front sends 16 messages per transaction once none are shared: about 4.6 statements, a probe for each and the hedges of late ones, and
   the claims. Probes through the leader, which has few peers and all fronts' reads, would remove a third or more. So would less frequent
-  writes while a connection's round trip is several milliseconds. Neither is built.
+  writes while a connection's round trip is several milliseconds. The latter is [now built](write-spacing.md).
 - We expected relaying to raise the figure for 12 stores, and it did not show: 156,700 before, on other hosts. Old and new never ran on the
   same machines, whose speeds differ by up to 2 times.
 - With 24 stores, admission refused first statements in the second and third loop, which the generator retried.

@@ -63,8 +63,8 @@ Using all of the excess was faster here, but would double the cost on a network 
 | 12 | 147, 130, 131 | 148, 145, 140 | 179, 161, 157 |
 | 24 | 123, 124 | 299, 296, 244, 250 | 338, 298, 279, 272 |
 
-So 24 stores keep 81% of linear throughput in the middle column and 85% in the last, against 38% before. The chosen values ran only on 24 stores, where 278,000/s is 80% of eight
-times 43,400/s. Six stores were not measured. No transaction of a closed loop failed, and the first cluster passed `verify`. At 100,000/s, 1,769 of 10.7 million arrivals found no connection
+So 24 stores keep 81% of linear throughput in the middle column and 85% in the last, against 38% before. The chosen values ran only on 24 stores, where 278,000/s is 82% of eight
+times 42,200/s. Six stores were not measured. No transaction of a closed loop failed, and the first cluster passed `verify`. At 100,000/s, 1,769 of 10.7 million arrivals found no connection
 within 1 s in the first cluster, whose variants included the old one, and none in the second.
 
 Three regions of 5 stores, at 112,500 transactions/s and 250 moves/s, had a p50/p99 of 171/1,270 and 185/734 ms before, and 91/353 ms with the first spacing row. A front's
