@@ -209,7 +209,9 @@ from its id. With exactly two regions, a create or a restore is acknowledged onl
 directly after a create can start one round trip later. A waiting move also delays those behind it in its queue.
 
 **Lead.** `regions.move_back_after_catalog_loss`, whose setup needs a move to start within 0.6 s, sometimes gave ERROR on
-loaded cores, both with and without this fix. To limit the delay, a directory's answer resumes the queue at once.
+loaded cores, both with and without this fix. To limit the delay, a directory's answer resumes the queue at once. The cause was
+the setup: it paused the target's stores before the catalog had learnt their shards, so the move stayed queued in 6 of 24 runs,
+however long the test waited. With a database in the target first, it started in 48 of 48.
 
 **Limits,** from the code. Users, and the names of the lost region's databases, are still lost if no other directory has
 loaded them. For a restored database, a move waits for its staged name, not for the later switch to the final one.

@@ -17,7 +17,7 @@ from bootstrap import start_cluster_init
 from faults.deployment import start_deployment
 from harness import REGIONS, Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import capture_outcome, capture_status
-from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names, start_proxy
+from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names, start_proxy, stop_catalog_during_move
 
 NINE_STORES = (*SHORT_RTT, "--stores", "9", "--set", "placement.replica_count=3")
 
@@ -192,18 +192,11 @@ def test_move_back_with_old_catalog_disks(small_cluster: Cluster, has_old_disks:
 
     Control: the same for a catalog on empty disks.
     """
+    small_cluster.create_named_database("probe", "eu-west")
     database, admin = small_cluster.create_named_database(), small_cluster.client.admin
     database.entries.insert_one({})
     copy_catalog_disks(small_cluster)
-    target_pids = [small_cluster.get_node(f"eu-west-store-{index}").pid for index in range(3)]
-    # The pause only ensures that the source decides the move after the catalog has stopped.
-    for pid in target_pids:
-        os.kill(pid, signal.SIGSTOP)
-    admin.command("moveDatabase", "user_a", toRegion="eu-west", wait=False)
-    time.sleep(0.6)
-    small_cluster.kill_running_nodes(*list_catalog_names(small_cluster))
-    for pid in target_pids:
-        os.kill(pid, signal.SIGCONT)
+    stop_catalog_during_move(small_cluster, "us-east", "eu-west")
     is_decided = poll_until(lambda: "homeRegion" in database.command("find", "entries"), 10)
     require_condition(is_decided, "the move is decided")
     replace_catalog_disks(small_cluster, has_old_disks)

@@ -17,9 +17,9 @@ import pytest
 from bootstrap import start_cluster_init
 from documents import get_time
 from faults.network import ProxiedNetwork
-from harness import PASSWORD, Client, Cluster, poll_until, require_condition, wait_until
+from harness import PASSWORD, Client, Cluster, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
-from scenarios.catalog_nodes import SHORT_RTT
+from scenarios.catalog_nodes import SHORT_RTT, stop_catalog_during_move
 from scenarios.journal_schema import apply_indexes, build_ttl_index, measure_status
 
 # Bounds the disk space of a test that rewrites large documents.
@@ -523,21 +523,11 @@ def test_move_back_after_catalog_loss(small_cluster: Cluster, loses_disks: bool)
 
     Control: the same if the catalog keeps its disks.
     """
+    small_cluster.create_named_database("probe", "ap-south")
     database, admin = small_cluster.create_named_database(), small_cluster.client.admin
     database.entries.insert_one({})
-    target_pids = [small_cluster.get_node(f"ap-south-store-{index}").pid for index in range(3)]
     catalog_names = [node.name for node in small_cluster.list_nodes() if node.role == "catalog"]
-    # The pause only ensures that the source decides the move after the catalog has stopped.
-    for pid in target_pids:
-        os.kill(pid, signal.SIGSTOP)
-    admin.command("moveDatabase", "user_a", toRegion="ap-south", wait=False)
-    wait_until(
-        lambda: small_cluster.sum_metric("hearthdb_move_attempts", "store", "us-east"),
-        "the move has started",
-    )
-    small_cluster.kill_running_nodes(*catalog_names)
-    for pid in target_pids:
-        os.kill(pid, signal.SIGCONT)
+    stop_catalog_during_move(small_cluster, "us-east", "ap-south")
     require_condition(
         poll_until(lambda: "homeRegion" in database.command("find", "entries"), 10), "the move is decided"
     )

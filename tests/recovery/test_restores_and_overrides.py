@@ -11,7 +11,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import threading
@@ -37,7 +36,7 @@ from faults.tcp_proxy import DROP_REPLY, FORWARD, Proxy
 from faults.wire_client import Connection, create_session_id, get_code
 from harness import PASSWORD, PROGRAM_DIRECTORY, Client, Cluster, assert_promise, poll_until, require_condition
 from outcomes import Failure, capture_outcome, capture_status, is_rejection, is_server_error
-from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names
+from scenarios.catalog_nodes import SHORT_RTT, list_catalog_names, stop_catalog_during_move
 from scenarios.overrides import SLOW_FILTER, find_leader
 
 CLIENT_PROXY_PORT_OFFSET = 900
@@ -399,22 +398,15 @@ def test_two_homes(small_cluster: Cluster, loses_catalog_disks: bool) -> None:
 
     Control: the same if the catalog keeps its disks.
     """
+    small_cluster.create_named_database("probe", "ap-south")
     entries, admin = small_cluster.create_named_database(region="eu-west").entries, small_cluster.client.admin
     entries.insert_one({"_id": "before"})
     clients = {region: small_cluster.connect_client(region) for region in ("eu-west", "ap-south")}
     time.sleep(1)
     small_cluster.kill_running_nodes("eu-west-store-2")
     time.sleep(3)
-    target_pids = [small_cluster.get_node(f"ap-south-store-{index}").pid for index in range(3)]
     clients["ap-south"].user_a.entries.find_one()
-    # The pause only ensures that the source decides the move after the catalog has stopped.
-    for pid in target_pids:
-        os.kill(pid, signal.SIGSTOP)
-    admin.command("moveDatabase", "user_a", toRegion="ap-south", wait=False)
-    time.sleep(0.6)
-    small_cluster.kill_running_nodes(*list_catalog_names(small_cluster))
-    for pid in target_pids:
-        os.kill(pid, signal.SIGCONT)
+    stop_catalog_during_move(small_cluster, "eu-west", "ap-south")
     is_moved = poll_until(lambda: "homeRegion" not in clients["ap-south"].user_a.command("find", "entries"), 10)
     require_condition(is_moved, "ap-south serves user_a")
     small_cluster.kill_running_nodes("eu-west-store-0", "eu-west-store-1")

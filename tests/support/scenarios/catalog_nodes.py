@@ -1,11 +1,14 @@
-"""Finds the catalog nodes of a local cluster, and delays their links."""
+"""Finds and stops the catalog nodes of a local cluster, and delays the requests of its clients."""
 
 import contextlib
+import signal
 import socket
 import threading
 from collections.abc import Callable
 
-from harness import Cluster
+from faults.fronts import signal_nodes
+from faults.stress import read_metric
+from harness import Cluster, wait_until
 
 SHORT_RTT = ("--rtt-ms", "10-20")
 ADDED_REGIONS = ("sa-east", "af-south")
@@ -40,3 +43,17 @@ def start_proxy(cluster: Cluster, delay_request: Callable[[bytes], object]) -> s
 
 def list_catalog_names(cluster: Cluster) -> list[str]:
     return [node.name for node in cluster.list_nodes() if node.role == "catalog"]
+
+
+def stop_catalog_during_move(cluster: Cluster, source_region: str, target_region: str) -> None:
+    """Start a move of user_a, and kill the catalog nodes before the source can decide it.
+
+    `target_region` must already have a database. Otherwise the catalog may not know its shards, and cannot learn them
+    from the paused stores, so the move stays queued.
+    """
+    target_stores = [node.name for node in cluster.list_nodes("store", target_region)]
+    signal_nodes(cluster, target_stores, signal.SIGSTOP)
+    cluster.client.admin.command("moveDatabase", "user_a", toRegion=target_region, wait=False)
+    wait_until(lambda: any(read_metric(cluster, "move_attempts", "store", source_region).values()), "the move runs")
+    cluster.kill_running_nodes(*list_catalog_names(cluster))
+    signal_nodes(cluster, target_stores, signal.SIGCONT)
