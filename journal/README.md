@@ -23,7 +23,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [One of two concurrent writes of a session was dropped](sessions/concurrent-writes-of-one-session.md): telling a retry from another write with its `txnNumber`.
 - [One claim per transaction](sessions/one-claim-per-transaction.md): a lease in place of the read before the commit, and partitions in place of one thread.
 - [Retryable writes register nothing](sessions/writes-without-registration.md): fronts ask each other only when an outcome record names another attempt.
-- [Sessions beyond those that a drop hands over](sessions/sessions-beyond-a-drop.md): why the bound of 30,000 stays.
+- [Sessions beyond those that a drop hands over](sessions/sessions-beyond-a-drop.md): a Bloom filter has those that the list of 30,000 omits.
 - [Bugs](sessions/bugs.md)
 
 ## Drivers

@@ -12,18 +12,13 @@
 //! database need not wait for them.
 
 use crate::catalog::Refusal;
-use crate::data::{Home, TransactionId};
+use crate::data::Home;
+use crate::dropped_sessions::DroppedSessions;
 use crate::transfer::AttemptId;
 use hearthdb_base::{DatabaseId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
-
-/// The latest `txnNumber` of each session that has written to a dropped database, the most recent write first.
-pub type DroppedSessions = Arc<Vec<TransactionId>>;
-
-/// Bounds `DroppedSessions`, and the log entry that creates a database with them, to about 1 MB.
-pub const MAX_DROPPED_SESSION_COUNT: usize = 30_000;
 
 /// Positive, and higher for each later move of a database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,11 +88,11 @@ pub enum LifecycleOperation {
     /// `Create` and `InheritSessions` in one log entry.
     CreateSuccessor {
         name: String,
-        sessions: DroppedSessions,
+        sessions: Arc<DroppedSessions>,
     },
     /// Makes the database answer a retry of the writes in `sessions` with an unknown outcome.
     InheritSessions {
-        sessions: DroppedSessions,
+        sessions: Arc<DroppedSessions>,
     },
     /// Deletes the sessions of `LifecycleResponse::Dropped`, which the catalog has stored.
     DeleteSessions,
@@ -123,7 +118,7 @@ pub enum LifecycleResponse {
         next_database: Option<DatabaseId>,
     },
     /// Answers `Drop` in place of `Done` if the database had unexpired outcome records.
-    Dropped(DroppedSessions),
+    Dropped(Arc<DroppedSessions>),
 }
 
 /// A copy whose move the catalog may not have ended.

@@ -19,7 +19,8 @@ use crate::state::write_set::append_write;
 use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use hearthdb_protocol::catalog::{StagedName, get_original_name};
-use hearthdb_protocol::data::{Home, TransactionId};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::dropped_sessions::DroppedSessions;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::Caller;
@@ -141,7 +142,9 @@ impl Database {
     ) -> Result<(), Blocked> {
         let mut response = LifecycleResponse::Done;
         match *operation {
-            LifecycleOperation::Create { ref name } => self.create_database(shard, name, &[])?,
+            LifecycleOperation::Create { ref name } => {
+                self.create_database(shard, name, &DroppedSessions::default())?
+            }
             LifecycleOperation::CreateSuccessor { ref name, ref sessions } => {
                 self.create_database(shard, name, sessions)?
             }
@@ -151,7 +154,7 @@ impl Database {
             },
             LifecycleOperation::DeleteSessions => {
                 let database = shard.database;
-                shard.propose(|batch| write_dropped_sessions(batch, database, &[]));
+                shard.propose(|batch| write_dropped_sessions(batch, database, &DroppedSessions::default()));
             }
             LifecycleOperation::Drop => match self.record.residence {
                 // Only a catalog that has lost the move sends this here.
@@ -258,7 +261,7 @@ impl Database {
         &mut self,
         shard: &mut Shard<'_>,
         name: &str,
-        sessions: &[TransactionId],
+        sessions: &DroppedSessions,
     ) -> Result<(), Blocked> {
         if self.record != DatabaseRecord::default() {
             return Ok(());
@@ -267,7 +270,10 @@ impl Database {
         self.is_staged = StagedName::parse(name).is_some();
         let mut record = DatabaseRecord { name: get_original_name(name).to_owned(), ..DatabaseRecord::default() };
         record.activate_copy(keyspace, 1, start_index);
-        let writes = build_inherited_records(sessions, LogPosition { epoch: 1, index: start_index }, |_| Ok(None))
+        let writes =
+            build_inherited_records(sessions, 0..usize::MAX, LogPosition { epoch: 1, index: start_index }, |_| {
+                Ok(None)
+            })
             .expect("a new database reads no stored row");
         self.propose_record_with_rows(shard, record, |batch| {
             writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));

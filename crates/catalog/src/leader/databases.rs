@@ -18,7 +18,7 @@ use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route, StagedName};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleResponse};
+use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::message::CallId;
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_protocol::topology::Topology;
@@ -193,8 +193,7 @@ impl Catalog {
                 }
             }
             (Step::Create, Done) if task.is_dropping() => {
-                self.tasks
-                    .put_task(&mut self.state, Task { step: Step::Drop, sessions: DroppedSessions::default(), ..task });
+                self.tasks.put_task(&mut self.state, Task { step: Step::Drop, sessions: Default::default(), ..task });
             }
             (Step::Create, Done)
             | (Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions, Done | NotHere) => {

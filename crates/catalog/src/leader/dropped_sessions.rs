@@ -9,9 +9,9 @@ use hearthdb_base::DatabaseId;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::Feed;
 use hearthdb_protocol::data::TransactionId;
-use hearthdb_protocol::lifecycle::{DroppedSessions, MAX_DROPPED_SESSION_COUNT};
+use hearthdb_protocol::dropped_sessions::DroppedSessions;
 use hearthdb_protocol::service::LeaderContext;
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// A row is retained for one to two periods of this many generations, and so for as long as an outcome record.
 const PERIOD_GENERATION_COUNT: u64 = 35;
@@ -20,18 +20,12 @@ const PERIOD_GENERATION_COUNT: u64 = 35;
 pub struct DropRecord {
     /// A database that was created or staged before the name's last drop has no higher id.
     pub max_earlier_database: DatabaseId,
-    pub sessions: DroppedSessions,
+    pub sessions: Arc<DroppedSessions>,
 }
 
 define_struct_layout!(DropRecord { max_earlier_database, sessions });
 
 impl Row for DropRecord {}
-
-fn merge_sessions(newer: &[TransactionId], older: &[TransactionId]) -> DroppedSessions {
-    let mut keys = BTreeSet::new();
-    let sessions = newer.iter().chain(older).filter(|id| keys.insert(id.session));
-    DroppedSessions::new(sessions.take(MAX_DROPPED_SESSION_COUNT).copied().collect())
-}
 
 impl Catalog {
     /// Periods are numbered from 2, so that each has two predecessors.
@@ -56,7 +50,7 @@ impl Catalog {
         };
         Ok(match (read_record(0)?, read_record(1)?) {
             (Some(newer), Some(older)) => {
-                Some(DropRecord { sessions: merge_sessions(&newer.sessions, &older.sessions), ..newer })
+                Some(DropRecord { sessions: Arc::new(newer.sessions.merge_sessions(&older.sessions)), ..newer })
             }
             (newer, older) => newer.or(older),
         })
@@ -68,8 +62,7 @@ impl Catalog {
         name: &str,
         write: TransactionId,
     ) -> Result<(), Failure> {
-        let sessions = self.read_drop_record(context, name)?.map(|record| record.sessions).unwrap_or_default();
-        if sessions.iter().any(|id| id.session == write.session && id.number >= write.number) {
+        if self.read_drop_record(context, name)?.is_some_and(|record| record.sessions.may_contain_write(write)) {
             let message = format!("txnNumber {} precedes the drop of database {name:?}", write.number);
             return refuse_command(ErrorCode::TransactionTooOld, message);
         }
@@ -81,7 +74,7 @@ impl Catalog {
         &mut self,
         context: &mut dyn LeaderContext,
         name: &str,
-        sessions: &[TransactionId],
+        sessions: &DroppedSessions,
     ) -> Result<(), Blocked> {
         let table = self.get_session_table(0);
         let older = self.state.read_row::<DropRecord>(context, table, name.as_bytes())?;
@@ -91,7 +84,7 @@ impl Catalog {
                 .metadata
                 .history
                 .build_database_id(self.state.get_last_sequence(Feed::Names)),
-            sessions: merge_sessions(sessions, &older.map(|older| older.sessions).unwrap_or_default()),
+            sessions: Arc::new(sessions.merge_sessions(&older.map(|older| older.sessions).unwrap_or_default())),
         };
         self.state.put_row(table, name.as_bytes(), &record);
         Ok(())

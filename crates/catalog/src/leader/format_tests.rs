@@ -123,11 +123,12 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("05 {home} 00"), format!("Release {HOME} Keep")),
         ("06 09060708 00".to_owned(), format!("Discard {target} Keep")),
     ] {
-        let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values}"#);
+        let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values} DroppedSessions"#);
         add_row(decode_row::<Task>, &format!("01 05 0161 ac02 {home} {step}"), &task);
         add_row(decode_row::<Task>, &format!("02 05 0161 ac02 {home} {step} 00"), &task);
     }
-    let (sessions, session_values) = ("01 07*16 09", format!("TransactionId SessionKey {}9", "7 ".repeat(16)));
+    let (sessions, session_values) =
+        ("01 07*16 09", format!("DroppedSessions TransactionId SessionKey {}9", "7 ".repeat(16)));
     add_row(
         decode_row::<Task>,
         &format!("02 05 0161 ac02 {home} 07 00 {sessions}"),
@@ -137,6 +138,11 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         decode_row::<DropRecord>,
         &format!("01 ac02 {sessions}"),
         &format!("DropRecord DatabaseId 300 {session_values}"),
+    );
+    add_row(
+        decode_row::<DropRecord>,
+        &format!("01 ac02 {sessions} 01 07 09 02f00f"),
+        &format!("DropRecord DatabaseId 300 {session_values} FilterBlock 9 240 15"),
     );
 
     let (counters, counter_values) =

@@ -12,11 +12,13 @@ use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_protocol::catalog::{Refusal, Route};
 use hearthdb_protocol::data::Home;
-use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleRequest, MoveId};
+use hearthdb_protocol::dropped_sessions::DroppedSessions;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::{CallId, Request};
 use hearthdb_protocol::service::LeaderContext;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,7 +63,7 @@ pub struct Task {
     pub step: Step,
     pub completion: Completion,
     /// In `Step::Create`, those that the database inherits. In `Step::Drop`, those that the shard has reported.
-    pub sessions: DroppedSessions,
+    pub sessions: Arc<DroppedSessions>,
 }
 
 /// What becomes of the database once its task has created it or ended its move.
@@ -280,7 +282,7 @@ impl Tasks {
         let id = TaskId(state.metadata.last_task_id);
         self.put_task(
             state,
-            Task { id, name: name.to_owned(), database, home, step, completion, sessions: DroppedSessions::default() },
+            Task { id, name: name.to_owned(), database, home, step, completion, sessions: Arc::default() },
         );
         id
     }

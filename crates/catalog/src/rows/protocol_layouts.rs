@@ -8,6 +8,7 @@ use hearthdb_protocol::catalog::{
     UserFieldVersions, UserId,
 };
 use hearthdb_protocol::data::{Home, SessionKey, TransactionId};
+use hearthdb_protocol::dropped_sessions::{DroppedSessions, FilterBlock};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
 use std::sync::Arc;
@@ -129,6 +130,27 @@ define_enum_layout!(Reply {
     4 => Resubmit(order),
     else _
 });
+
+define_struct_layout!(FilterBlock { max_number, bits });
+
+/// Must be the last value of its row, because an empty filter is omitted.
+impl Layout for DroppedSessions {
+    fn write(&self, output: &mut Vec<u8>) {
+        let Self { latest, filter } = self;
+        latest.write(output);
+        if !filter.is_empty() {
+            filter.write(output);
+        }
+    }
+
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        let latest = Layout::read(input)?;
+        if input.is_empty() {
+            return Some(Self { latest, ..Self::default() });
+        }
+        Some(Self { latest, filter: Layout::read(input)? }).filter(|sessions| !sessions.filter.is_empty())
+    }
+}
 
 impl Layout for SessionKey {
     fn write(&self, output: &mut Vec<u8>) {

@@ -74,8 +74,10 @@ impl ServingCopy {
             let error = CommandError::new(ErrorCode::ConflictingOperationInProgress, message);
             return Ok(HandlerResult::RespondWhenApplied(build_rejection(error), Validity::Permanent));
         }
-        // The write has run, and its reply has been erased.
-        if outcome.get_number() == Some(id.number) && !outcome.is_transaction() {
+        // The write has run and its reply has been erased, or it may have run in an earlier database of this name.
+        if (outcome.get_number() == Some(id.number) && !outcome.is_transaction())
+            || outcome.may_precede_drop(self.get_outcome_expiry(shard))
+        {
             return Ok(HandlerResult::RespondWhenApplied(DataResponse::OutcomeUnknown, Validity::Permanent));
         }
         if outcome.get_number() < Some(id.number)

@@ -19,7 +19,7 @@
 
 mod inheritance;
 
-pub(crate) use inheritance::{build_inherited_records, list_sessions};
+pub(crate) use inheritance::{build_inherited_records, count_inherited_records, list_sessions};
 
 use super::record::{decode_with, encode_with_version};
 use super::view::View;
@@ -29,6 +29,7 @@ use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_document::Document;
 use hearthdb_protocol::data::{RetryIdentity, SessionKey, TransactionId};
+use hearthdb_protocol::dropped_sessions::FilterBlock;
 use hearthdb_protocol::write_inquiry::{Numbering, WriteAttempt};
 use hearthdb_query::{Interrupt, KeyValueAccess};
 use hearthdb_storage::{ReadError, ReadMode};
@@ -64,6 +65,9 @@ enum StoredReply {
     Erased,
     /// The write went to an earlier database of the same name.
     Inherited,
+    /// The record is no session's. It has the unlisted sessions of earlier databases, and is in a bucket with a prefix of
+    /// one byte, which every write reads.
+    Filter(Box<FilterBlock>),
 }
 
 /// Tells the retry of a write from another write of its session. The fields come from the write's `RetryIdentity`.
@@ -161,6 +165,8 @@ pub(crate) struct SessionOutcome {
     buckets: SmallVec<[Bucket; 2]>,
     /// That of the write that the outcome was loaded for.
     identity: Option<RetryIdentity>,
+    /// The result of `match_filter` for that write.
+    filter_position: Option<LogPosition>,
 }
 
 fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
@@ -182,7 +188,7 @@ impl SessionOutcome {
         SessionKey(session): SessionKey,
         read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
     ) -> Result<Self, ReadError> {
-        let mut outcome = Self { session, buckets: SmallVec::new(), identity: None };
+        let mut outcome = Self { session, buckets: SmallVec::new(), identity: None, filter_position: None };
         for prefix_length in 1..=session.len() {
             let bucket = Bucket::decode_bucket(read_row(&build_key(BUCKET_PREFIX, &session[..prefix_length]))?)?;
             let has_overflow = bucket.has_overflow;
@@ -203,13 +209,15 @@ impl SessionOutcome {
     ) -> Result<Self, ReadError> {
         let outcome = Self::load(view, id.session, mode)?;
         let Some(identity) = identity else { return Ok(outcome) };
+        let mut filter_position = outcome.match_filter(id.number);
         if outcome.get_number().is_none() {
             let old_outcome = Self::load(view, identity.version_1_session, mode)?;
             if old_outcome.get_number() >= Some(id.number) {
                 return Ok(old_outcome);
             }
+            filter_position = filter_position.max(old_outcome.match_filter(id.number));
         }
-        Ok(Self { identity: Some(identity), ..outcome })
+        Ok(Self { identity: Some(identity), filter_position, ..outcome })
     }
 
     /// Returns whether the record is that of another command than the write that it was loaded for.
@@ -253,7 +261,9 @@ impl SessionOutcome {
     /// Returns the reply of the latest write, or `None` if it is erased or the latest outcome is a transaction's.
     pub fn load_reply(&self, view: &View, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         match self.find_record().map(|record| &record.reply) {
-            None | Some(StoredReply::None | StoredReply::Erased | StoredReply::Inherited) => Ok(None),
+            None | Some(StoredReply::None | StoredReply::Erased | StoredReply::Inherited | StoredReply::Filter(_)) => {
+                Ok(None)
+            }
             Some(StoredReply::Inline(reply)) => Ok(Some(reply.clone())),
             Some(StoredReply::Separate) => view.get(&build_reply_key(self.session), mode),
         }
@@ -391,6 +401,7 @@ mod tests {
             [&[1], &bucket[..]].concat(),
             [&[2], &bucket[..], &[1, 1, 5]].concat(),
             [&[3], &bucket[..], &[1, 1, 5, 1], &[6; 8], &[2, 8, 9, 1]].concat(),
+            [&[3], &bucket[..24], &[5, 9, 2, 0xF0, 0x0F, 1, 0, 0, 0]].concat(),
         ];
         hearthdb_fuzz::run_target(seeds, |value| {
             let Ok(bucket) = Bucket::decode_bucket(Some(Bytes::copy_from_slice(value))) else { return false };

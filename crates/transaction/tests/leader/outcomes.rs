@@ -3,12 +3,14 @@
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
-use hearthdb_protocol::data::{DataOperation, DataResponse};
-use hearthdb_protocol::lifecycle::{DroppedSessions, LifecycleOperation, LifecycleResponse, MAX_DROPPED_SESSION_COUNT};
+use hearthdb_protocol::data::{DataOperation, DataResponse, RetryIdentity, TransactionId};
+use hearthdb_protocol::dropped_sessions::{DroppedSessions, MAX_LISTED_SESSION_COUNT};
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse};
 use hearthdb_protocol::limits::{Limits, SESSION_TIMEOUT_MINUTES};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_transaction::{DataService, WorkerResources};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[test]
@@ -236,13 +238,13 @@ fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
     assert_eq!((session.commit_transaction(shard), read_count(shard, 0)), (Some(251), 5));
 }
 
-fn drop_database(shard: &mut TestShard) -> DroppedSessions {
+fn drop_database(shard: &mut TestShard) -> Arc<DroppedSessions> {
     let caller = shard.send_lifecycle(LifecycleOperation::Drop);
     shard.run_until_idle();
     shard.advance_time(Duration::from_secs(2));
     match shard.context.responses.remove(&caller) {
         Some((Response::Lifecycle(LifecycleResponse::Dropped(sessions)), _)) => sessions,
-        Some((Response::Lifecycle(LifecycleResponse::Done), _)) => DroppedSessions::default(),
+        Some((Response::Lifecycle(LifecycleResponse::Done), _)) => Arc::default(),
         other => panic!("expected the response to a drop: {other:?}"),
     }
 }
@@ -279,27 +281,62 @@ fn refuse_every_write_of_a_dropped_database_in_its_successors() {
                 assert!(matches!(shard.run_operation(build_write(seed)), DataResponse::OutcomeUnknown), "seed={seed}");
             }
             assert_eq!(get_error_code(&shard.run_operation(build_write(session_count))), None);
-            assert_eq!(drop_database(shard).len(), 1);
+            assert_eq!(drop_database(shard).latest.len(), 1);
             shard.database.0 += 1;
         }
     }
 }
 
-/// Shows a known issue too: the retry of the oldest session runs again.
 #[test]
-fn inherit_only_the_latest_sessions_of_a_dropped_database() {
+fn refuse_the_writes_of_unlisted_sessions_until_their_outcomes_expire() {
+    const UNLISTED_COUNT: u64 = 40;
     let shard = &mut create_habits(Limits::default(), 1);
-    let build_write = |seed| Session::new(seed).build_write(&build_increment(0), Default::default());
-    for seed in 0..=MAX_DROPPED_SESSION_COUNT as u64 {
-        shard.run_operation(build_write(seed));
+    let build_write = |seed, number: u64| {
+        let mut session = Session::new(seed);
+        session.id.number = number - 1;
+        let mut write = session.build_write(&build_increment(0), Default::default());
+        let DataOperation::Write { statement, .. } = &mut write else { unreachable!() };
+        statement.retry_identity = Some(RetryIdentity {
+            command_hash: 0,
+            version_1_session: Session::new(!seed / 2).id.session,
+            attempt: None,
+            numbering: Default::default(),
+            allows_repetition: false,
+        });
+        write
+    };
+    for seed in 0..UNLISTED_COUNT + MAX_LISTED_SESSION_COUNT as u64 {
+        shard.run_operation(build_write(seed, 5));
         shard.advance_time(Duration::from_millis(1));
     }
     let sessions = drop_database(shard);
-    assert_eq!(sessions.len(), MAX_DROPPED_SESSION_COUNT);
-    shard.database.0 += 1;
-    shard.send_lifecycle(LifecycleOperation::CreateSuccessor { name: "user_42".into(), sessions });
-    shard.run_until_idle();
-    let is_refused = |seed: &u64| matches!(shard.run_operation(build_write(*seed)), DataResponse::OutcomeUnknown);
-    let refused_seeds = Vec::from_iter((0..4).filter(is_refused));
-    assert_eq!(refused_seeds, [1, 2, 3]);
+    assert_eq!(sessions.latest.len(), MAX_LISTED_SESSION_COUNT);
+    shard.replace_leader();
+    assert_eq!(drop_database(shard), sessions);
+
+    // A staged database may have inherited an earlier number of the session at its creation.
+    let latest = vec![TransactionId { number: 2, ..Session::new(0).id }];
+    let create_successor = |sessions| LifecycleOperation::CreateSuccessor { name: "user_42".into(), sessions };
+    let inheritance = LifecycleOperation::InheritSessions { sessions: sessions.clone() };
+    let older_sessions = Arc::new(DroppedSessions { latest, ..DroppedSessions::default() });
+    for operations in [vec![create_successor(sessions)], vec![create_successor(older_sessions), inheritance]] {
+        shard.database.0 += 1;
+        for operation in operations {
+            shard.send_lifecycle(operation);
+            shard.run_until_idle();
+        }
+        let is_refused = |shard: &mut TestShard, seed, number| {
+            matches!(shard.run_operation(build_write(seed, number)), DataResponse::OutcomeUnknown)
+        };
+        for seed in 0..UNLISTED_COUNT - 1 {
+            assert_eq!([4, 5, 6].map(|number| is_refused(shard, seed, number)), [true, true, false], "seed={seed}");
+            assert!(!is_refused(shard, u64::MAX - seed, 1), "seed={seed}");
+        }
+        for minute in 0..=2 * SESSION_TIMEOUT_MINUTES {
+            assert!(minute > SESSION_TIMEOUT_MINUTES || is_refused(shard, UNLISTED_COUNT - 1, 5), "minute={minute}");
+            shard.run_operation(build_write(1, 7 + minute));
+            shard.advance_time(Duration::from_mins(1));
+        }
+        assert!(!is_refused(shard, UNLISTED_COUNT - 1, 5));
+    }
 }
