@@ -1,6 +1,6 @@
 //! The archive's object stores: S3-compatible servers and directories, through the `object_store` crate.
 //!
-//! S3 credentials come only from the environment. The client never asks an instance metadata service for them.
+//! S3 credentials come only from the environment. The client never queries an instance metadata service for them.
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};

@@ -11,7 +11,7 @@ use bson::{Document, doc};
 
 pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> anyhow::Result<()> {
     let cluster = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
-    let shards = list_endangered_shards(&cluster, &name)?;
+    let shards = list_shards_losing_quorum(&cluster, &name)?;
     if connection.prints_json {
         let entries = Vec::from_iter(shards.iter().map(|[id, reason]| doc! {"id": id, "reason": reason}));
         print_reply(doc! {"node": &name, "canStop": shards.is_empty(), "shards": entries}, true)?;
@@ -25,7 +25,7 @@ pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> a
 }
 
 /// Returns the id and an explanation of each shard in `cluster` that has no quorum without `node`.
-fn list_endangered_shards(cluster: &Document, node: &str) -> anyhow::Result<Vec<[String; 2]>> {
+fn list_shards_losing_quorum(cluster: &Document, node: &str) -> anyhow::Result<Vec<[String; 2]>> {
     let catalog = cluster.get_document("catalog")?;
     if find_node(catalog, "replicas", node).is_some() {
         let reason = explain_quorum_loss(catalog, node, |_| false);

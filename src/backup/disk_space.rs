@@ -1,7 +1,7 @@
 //! Fits a restore into the free disk space of one region's stores.
 //!
-//! Copies run concurrently until a store refuses one for lack of space. That copy is deleted and repeated alone, and may
-//! then wait until the stores have released the log and the replaced databases of the earlier copies.
+//! Copies run concurrently until a store rejects one for lack of space. That copy is deleted and repeated alone, and
+//! may then wait until the stores have released the log and the replaced databases of the earlier copies.
 
 use hearthdb_client::Error;
 use hearthdb_document::ErrorCode;
@@ -45,7 +45,7 @@ impl CopyScheduler {
 
     /// Repeats a copy whose first attempt had `result`, if it lacked space. `copy_database` deletes its copy when it
     /// fails. `print_warning` precedes the region's first repetition.
-    pub async fn repeat_refused_copy(
+    pub async fn repeat_rejected_copy(
         &self,
         mut result: anyhow::Result<()>,
         copy_database: impl AsyncFn() -> anyhow::Result<()>,
@@ -76,13 +76,13 @@ impl CopyScheduler {
 
     /// Repeats `insert_batch` while a lack of space may be temporary. Call it within a first attempt or a repetition.
     pub async fn run_insert<T>(&self, mut insert_batch: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut first_refusal_time = None;
+        let mut first_rejection_time = None;
         loop {
             let error = match insert_batch().await {
                 Err(error) if is_full_disk_error(&error) => error,
                 result => return result.inspect(|_| self.last_insert_time.set(Some(Instant::now()))),
             };
-            let wait_duration = first_refusal_time.get_or_insert_with(Instant::now).elapsed();
+            let wait_duration = first_rejection_time.get_or_insert_with(Instant::now).elapsed();
             if wait_duration >= MEASUREMENT_TIMEOUT && !(self.is_exclusive.get() && self.expects_release()) {
                 return Err(error);
             }

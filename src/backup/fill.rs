@@ -182,8 +182,9 @@ pub async fn insert_documents<'a>(
         };
         let (mut commands, mut round_trip) = (vec![batch.command], Duration::ZERO);
         while let Some(command) = commands.pop() {
-            // A refusal for overload says nothing about earlier attempts, so its repetitions keep the `txnNumber`. A leader
-            // refuses for a full disk only a number that it has not applied, and then continues to refuse that number.
+            // A rejection for overload says nothing about earlier attempts, so its repetitions keep the `txnNumber`. A
+            // leader rejects for a full disk only a number that it has not applied, and then continues to reject that
+            // number.
             let write_batch = async || {
                 session.start_retryable_write();
                 Ok(retry_request(Error::is_overload, async || send_batch(&mut session, &command).await).await?)

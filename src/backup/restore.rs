@@ -412,7 +412,7 @@ impl Restorer<'_> {
                 let result = self.restore_database(entry, CopyAttempt::First(&limits)).await;
                 let Some(limits) = limits.take() else { return result };
                 let copy_database = async || self.restore_database(entry, CopyAttempt::Repetition).await;
-                limits.copy_scheduler.repeat_refused_copy(result, copy_database, print_warning).await
+                limits.copy_scheduler.repeat_rejected_copy(result, copy_database, print_warning).await
             }
             EntryKind::Schema if !self.args.without_schemas => {
                 self.create_missing_schema(&open_entry(entry).await?.read_value()?).await.map(drop)

@@ -99,7 +99,7 @@ impl<'a> StagedDatabase<'a> {
         let mut is_outcome_unknown = false;
         let send_command = async || {
             let result = self.connection.run_admin_command(doc! {"commitStagedDatabase": &self.name}).await;
-            // An overloaded front rejects the command without asking the catalog, so it resolves no earlier attempt.
+            // An overloaded front rejects the command without querying the catalog, so it resolves no earlier attempt.
             is_outcome_unknown = result.as_ref().is_err_and(|error| {
                 has_unknown_outcome(error) || (is_outcome_unknown && !has_error_code(error, &FINAL_SWITCH_ERRORS))
             });

@@ -1,6 +1,6 @@
 //! Requests to a running launcher: one JSON request and one JSON reply per connection to a Unix socket.
 //!
-//! The launcher answers only processes of its own user, or of root.
+//! The launcher responds only to processes of its own user, or of root.
 
 use crate::quorum_override::LossArgs;
 use anyhow::{Context, anyhow, ensure};

@@ -149,7 +149,7 @@ impl Launcher {
     async fn start_new_nodes(self: &Rc<Self>, layout: Layout) -> anyhow::Result<()> {
         let mut new_nodes = Vec::from_iter(layout.iterate_active_nodes().cloned());
         new_nodes.retain(|node| !self.processes.borrow().contains_key(&node.name));
-        // Otherwise another cluster on the same ports would answer the readiness checks.
+        // Otherwise another cluster on the same ports would respond to the readiness checks.
         for address in new_nodes.iter().map(|node| self.files.get_metrics_address(node)) {
             std::net::TcpListener::bind(address)
                 .with_context(|| format!("cannot listen on {address}; choose another --base-port"))?;

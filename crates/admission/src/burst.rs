@@ -5,7 +5,7 @@ use std::time::Duration;
 
 /// The rate of admissions is measured for at least this long, because the limiter's rate fluctuates.
 const MIN_MEASURED_DURATION: Duration = Duration::from_secs(1);
-/// An overload ends after this long without a refusal.
+/// An overload ends after this long without a rejection.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

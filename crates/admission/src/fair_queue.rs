@@ -1,6 +1,6 @@
 //! Waiting requests, served round-robin by database.
 //!
-//! A database that had nothing waiting at its previous turn is served first. So one that asks for less than an equal
+//! A database that had nothing waiting at its previous turn is served first. So one that requests less than an equal
 //! share hardly waits, and the others divide the rest equally: max-min fairness.
 
 use hearthdb_base::{DatabaseId, Instant};
@@ -11,19 +11,19 @@ use std::time::Duration;
 pub struct FairQueue<T> {
     /// The requests with their arrival times. A queue stays, possibly empty, until its next turn.
     queues: FxHashMap<DatabaseId, VecDeque<(Instant, T)>>,
-    /// The keys of `queues`, in the order of their turns.
-    turns: VecDeque<DatabaseId>,
-    /// The length of the prefix of `turns` whose databases have not had a turn yet.
+    /// The keys of `queues`, in round-robin order.
+    service_order: VecDeque<DatabaseId>,
+    /// The length of the prefix of `service_order` whose databases have not had a turn yet.
     new_database_count: usize,
     /// While both kinds wait, new databases get only every second turn.
-    was_last_turn_new: bool,
+    was_last_served_new: bool,
     request_count: usize,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (queues, turns) = Default::default();
-        Self { queues, turns, new_database_count: 0, was_last_turn_new: false, request_count: 0 }
+        let (queues, service_order) = Default::default();
+        Self { queues, service_order, new_database_count: 0, was_last_served_new: false, request_count: 0 }
     }
 }
 
@@ -33,7 +33,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn get_database_count(&self) -> usize {
-        self.turns.len()
+        self.service_order.len()
     }
 
     pub fn count_requests(&self, database: DatabaseId) -> usize {
@@ -48,7 +48,7 @@ impl<T> FairQueue<T> {
     /// An urgent request precedes the others of its database.
     pub fn push_request(&mut self, now: Instant, database: DatabaseId, request: T, is_urgent: bool) {
         let queue = self.queues.entry(database).or_insert_with(|| {
-            self.turns.insert(self.new_database_count, database);
+            self.service_order.insert(self.new_database_count, database);
             self.new_database_count += 1;
             VecDeque::new()
         });
@@ -58,16 +58,16 @@ impl<T> FairQueue<T> {
 
     pub fn pop_request(&mut self) -> Option<T> {
         loop {
-            let has_old_database = self.turns.len() > self.new_database_count;
-            let is_new = self.new_database_count > 0 && !(self.was_last_turn_new && has_old_database);
-            let database = self.turns.remove(if is_new { 0 } else { self.new_database_count })?;
+            let has_old_database = self.service_order.len() > self.new_database_count;
+            let is_new = self.new_database_count > 0 && !(self.was_last_served_new && has_old_database);
+            let database = self.service_order.remove(if is_new { 0 } else { self.new_database_count })?;
             self.new_database_count -= usize::from(is_new);
             let Some((_, request)) = self.queues.get_mut(&database).and_then(VecDeque::pop_front) else {
                 self.queues.remove(&database);
                 continue;
             };
-            self.turns.push_back(database);
-            self.was_last_turn_new = is_new;
+            self.service_order.push_back(database);
+            self.was_last_served_new = is_new;
             self.request_count -= 1;
             return Some(request);
         }

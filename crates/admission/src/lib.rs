@@ -41,12 +41,12 @@ pub const HISTORY_DURATION: Duration = Duration::from_secs(2);
 const RATE_WINDOW: Duration = Duration::from_millis(250);
 /// Together, concurrent databases get at least this fraction of the rate of the sequential ones.
 const GUARANTEED_RATE_RATIO: f64 = 0.2;
-/// In an overload, a request for a sequential database is refused on arrival if the queue ahead of it takes longer.
+/// In an overload, a request for a sequential database is rejected on arrival if the queue ahead of it takes longer.
 const MAX_SEQUENTIAL_WAIT: Duration = Duration::from_millis(50);
 /// The same for a concurrent database, whose requests wait only behind each other. Its clients are typically a closed
-/// loop, so a refusal costs CPU and does not reduce the load.
+/// loop, so a rejection costs CPU and does not reduce the load.
 const MAX_CONCURRENT_WAIT: Duration = Duration::from_secs(5);
-/// A request that was queued is refused after this multiple of its class's maximum wait.
+/// A request that was queued is rejected after this multiple of its class's maximum wait.
 const TIMEOUT_MULTIPLE: u32 = 2;
 /// A queue of sequential databases accepts this many requests at any rate.
 const MIN_QUEUE_CAPACITY: usize = 8;
@@ -59,7 +59,7 @@ pub struct AdmissionSettings {
     pub overload_target: Duration,
     /// The target of concurrent databases beside sequential ones. Zero selects `overload_target`.
     pub fairness_target: Duration,
-    /// A backlog that takes longer to admit is an overload, in which requests are refused.
+    /// A backlog that takes longer to admit is an overload, in which requests are rejected.
     pub max_burst_wait: Duration,
 }
 
@@ -78,7 +78,7 @@ pub struct Arrival {
     pub database: DatabaseId,
     /// The database's admitted requests or transactions that have not ended.
     pub in_progress_count: usize,
-    /// A retry after a conflict precedes first attempts, and is not refused on arrival.
+    /// A retry after a conflict precedes first attempts, and is not rejected on arrival.
     pub is_retry: bool,
 }
 
@@ -93,7 +93,7 @@ pub struct Load {
 
 /// Which queue was full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RefusalCause {
+pub enum RejectionCause {
     /// That of the request's own, concurrent database.
     Database,
     /// The one that all sequential databases share.
@@ -103,7 +103,7 @@ pub enum RefusalCause {
 pub enum Decision<T> {
     Admitted(T),
     Queued,
-    Refused(T, RefusalCause),
+    Rejected(T, RejectionCause),
 }
 
 struct TrafficClass<T> {
@@ -175,7 +175,7 @@ impl<T> AdmissionControl<T> {
     }
 
     /// Returns whether a request that arrives now may have to wait.
-    pub fn is_engaged(&self) -> bool {
+    pub fn is_limiting(&self) -> bool {
         self.limiters.is_some()
     }
 
@@ -206,7 +206,7 @@ impl<T> AdmissionControl<T> {
 
     /// Returns the time by which `poll_admitted` must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.is_engaged().then_some(self.update_time + PACING_INTERVAL)
+        self.is_limiting().then_some(self.update_time + PACING_INTERVAL)
     }
 
     pub fn submit_request(&mut self, now: Instant, arrival: Arrival, request: T) -> Decision<T> {
@@ -223,17 +223,17 @@ impl<T> AdmissionControl<T> {
                 let (is_queue_full, cause) = if is_concurrent {
                     let is_full = waiting_count >= self.max_database_queue_length
                         || class.queue.get_wait_duration(database, now) >= MAX_CONCURRENT_WAIT;
-                    (is_full, RefusalCause::Database)
+                    (is_full, RejectionCause::Database)
                 } else {
                     let capacity = class.limiter.get_rate().unwrap_or(f64::MAX) * MAX_SEQUENTIAL_WAIT.as_secs_f64();
                     let (length, capacity) =
                         (class.queue.get_request_count(), MIN_QUEUE_CAPACITY.max(capacity as usize));
-                    (!limiters.bursts.accept_request(now, length, capacity), RefusalCause::Worker)
+                    (!limiters.bursts.accept_request(now, length, capacity), RejectionCause::Worker)
                 };
                 if !class.has_waiters() && class.limiter.take_token() {
                     Decision::Admitted(request)
                 } else if is_queue_full && !is_retry {
-                    return Decision::Refused(request, cause);
+                    return Decision::Rejected(request, cause);
                 } else {
                     class.queue.push_request(now, database, request, is_retry);
                     Decision::Queued
@@ -297,7 +297,7 @@ impl<T> AdmissionControl<T> {
         removed_requests
     }
 
-    /// Returns the waiting requests that must be refused.
+    /// Returns the waiting requests that must be rejected.
     pub fn remove_expired(&mut self, now: Instant) -> Vec<T> {
         self.concurrent_until.retain(|_, until| now < *until);
         let mut expired_requests = Vec::new();

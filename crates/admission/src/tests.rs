@@ -46,7 +46,7 @@ struct Report {
     sequential_commit_count: u64,
     max_sequential_latency_us: u64,
     writer_commit_counts: BTreeMap<u64, u64>,
-    immediate_refusal_count: u64,
+    immediate_rejection_count: u64,
     expired_count: usize,
 }
 
@@ -90,7 +90,7 @@ impl Model {
         self.schedule_event(self.now_us, Event::Request(transaction));
     }
 
-    fn refuse_transaction(&mut self, transaction: Transaction) {
+    fn reject_transaction(&mut self, transaction: Transaction) {
         if transaction.database < FIRST_SEQUENTIAL_DATABASE {
             self.schedule_arrival(self.now_us + BACKOFF_US, transaction.database);
         }
@@ -101,9 +101,9 @@ impl Model {
         let arrival = Arrival { database, in_progress_count: self.in_flight.get_count(database), is_retry: false };
         match self.control.submit_request(Instant::from_micros(self.now_us), arrival, transaction) {
             Decision::Admitted(transaction) => self.send_request(transaction),
-            Decision::Refused(transaction, _) => {
-                report.immediate_refusal_count += 1;
-                self.refuse_transaction(transaction);
+            Decision::Rejected(transaction, _) => {
+                report.immediate_rejection_count += 1;
+                self.reject_transaction(transaction);
             }
             Decision::Queued => {}
         }
@@ -141,7 +141,7 @@ impl Model {
                 self.next_expiry_us = (now + CONTROL_INTERVAL).as_micros();
                 for transaction in self.control.remove_expired(now) {
                     report.expired_count += 1;
-                    self.refuse_transaction(transaction);
+                    self.reject_transaction(transaction);
                 }
             }
             let mut requests = Vec::new();
@@ -175,15 +175,15 @@ const SLOW_NETWORK: fn(u64) -> u64 = |time_us| time_us + 6000;
 const STALLING_NETWORK: fn(u64) -> u64 = |time_us| (time_us + 6000).max(time_us - time_us % 200_000 + 40_000);
 
 #[test]
-fn keep_throughput_and_refuse_on_arrival_at_three_times_capacity() {
+fn keep_throughput_and_reject_on_arrival_at_three_times_capacity() {
     for network in [LOOPBACK, SLOW_NETWORK] {
         let mut model = Model::new(network);
         model.run_second(CAPACITY / 2);
         for second in 0..4 {
             let report = model.run_second(3 * CAPACITY);
             assert!(report.sequential_commit_count >= CAPACITY * 9 / 10, "second={second} {report:?}");
-            let is_refusal_quick = report.immediate_refusal_count > 100 * report.expired_count as u64;
-            assert!(second == 0 || is_refusal_quick, "second={second} {report:?}");
+            let is_rejection_immediate = report.immediate_rejection_count > 100 * report.expired_count as u64;
+            assert!(second == 0 || is_rejection_immediate, "second={second} {report:?}");
         }
         model.run_second(CAPACITY / 2);
         let report = model.run_second(CAPACITY / 2);
@@ -194,12 +194,12 @@ fn keep_throughput_and_refuse_on_arrival_at_three_times_capacity() {
 }
 
 #[test]
-fn refuse_nothing_because_of_network_delay() {
+fn reject_nothing_because_of_network_delay() {
     for network in [SLOW_NETWORK, STALLING_NETWORK] {
         let mut model = Model::new(network);
         for _ in 0..4 {
             let report = model.run_second(CAPACITY * 6 / 10);
-            assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0), "{report:?}");
+            assert_eq!((report.immediate_rejection_count, report.expired_count), (0, 0), "{report:?}");
         }
     }
 }
@@ -211,7 +211,7 @@ fn divide_the_remaining_capacity_equally_between_concurrent_databases() {
     let report = model.run_until_stable(CAPACITY / 2);
     assert!(report.sequential_commit_count >= CAPACITY * 49 / 100, "{report:?}");
     assert!(report.max_sequential_latency_us < 8000, "{report:?}");
-    assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0));
+    assert_eq!((report.immediate_rejection_count, report.expired_count), (0, 0));
     let counts = || report.writer_commit_counts.values().copied();
     assert!(counts().count() == 100 && counts().sum::<u64>() >= CAPACITY / 4, "{report:?}");
     assert!(counts().max().unwrap() - counts().min().unwrap() <= 2, "{report:?}");
@@ -254,11 +254,11 @@ fn admit_sequential_databases_while_one_tenant_makes_the_loop_slow() {
 }
 
 #[test]
-fn queue_a_short_burst_without_refusals() {
+fn queue_a_short_burst_without_rejections() {
     let mut model = Model::new(LOOPBACK);
     for load_percent in [50, 140, 140, 50, 50, 50] {
         let report = model.run_second(CAPACITY * load_percent / 100);
-        assert_eq!((report.immediate_refusal_count, report.expired_count), (0, 0), "{report:?}");
+        assert_eq!((report.immediate_rejection_count, report.expired_count), (0, 0), "{report:?}");
     }
     assert_eq!(model.control.get_waiting_count(), 0);
 }

@@ -110,17 +110,17 @@ impl Archiver {
         self.spool.is_recording()
     }
 
-    /// Must directly follow the proposal of a commit, and adds to the same `batch`. `staged_part_count` counts the
+    /// Must directly follow the proposal of a commit, and adds to the same `batch`. `appended_part_count` counts the
     /// preceding parts that belong to the commit, and `rows` are its other writes.
     pub fn record_commit<'a>(
         &mut self,
         batch: &mut WriteBatch,
         stream: StreamId,
         time: CommitTime,
-        staged_part_count: usize,
+        appended_part_count: usize,
         rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
     ) {
-        self.spool.append_commit(batch, stream, time, staged_part_count, rows);
+        self.spool.append_commit(batch, stream, time, appended_part_count, rows);
     }
 
     pub fn record_part(&mut self, batch: &mut WriteBatch, stream: StreamId, part_index: usize, part: &[u8]) {

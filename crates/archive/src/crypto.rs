@@ -85,15 +85,16 @@ impl Cipher {
 
     pub fn open_bytes(&self, label: &str, sealed: &[u8]) -> Result<Vec<u8>> {
         let Some((&[version, ref nonce @ ..], ciphertext)) = sealed.split_first_chunk::<PREFIX_BYTES>() else {
-            return Err(ArchiveError::from_damage(label, "it is truncated"));
+            return Err(ArchiveError::from_corruption(label, "it is truncated"));
         };
         if version != FORMAT_VERSION {
             let reason = format!("its format version is {version}, and this release reads {FORMAT_VERSION}");
-            return Err(ArchiveError::from_damage(label, &reason));
+            return Err(ArchiveError::from_corruption(label, &reason));
         }
         let mut buffer = ciphertext.to_vec();
         let plaintext = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(label), &mut buffer);
-        let length = plaintext.map_err(|_| ArchiveError::from_damage(label, "its authentication has failed"))?.len();
+        let length =
+            plaintext.map_err(|_| ArchiveError::from_corruption(label, "its authentication has failed"))?.len();
         buffer.truncate(length);
         Ok(buffer)
     }
@@ -113,5 +114,5 @@ pub(crate) fn decompress_block(compressed: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn build_decoding_error(label: &str) -> ArchiveError {
-    ArchiveError::from_damage(label, "its contents cannot be decoded")
+    ArchiveError::from_corruption(label, "its contents cannot be decoded")
 }

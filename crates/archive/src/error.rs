@@ -1,7 +1,7 @@
 //! Why an operation on the archive has failed.
 
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::catalog::Rejection;
 use hearthdb_storage::ReadError;
 
 pub(crate) type Result<T = ()> = std::result::Result<T, ArchiveError>;
@@ -14,7 +14,7 @@ pub enum ArchiveError {
     #[error("{0}")]
     Misconfigured(String),
     #[error("the archive object {path} is damaged: {reason}")]
-    Damaged { path: String, reason: String },
+    Corrupt { path: String, reason: String },
     /// The database did not exist, or has been erased.
     #[error("{0}")]
     NotFound(String),
@@ -24,19 +24,19 @@ pub enum ArchiveError {
 }
 
 impl ArchiveError {
-    pub(crate) fn from_damage(path: &str, reason: &str) -> Self {
-        Self::Damaged { path: path.to_owned(), reason: reason.to_owned() }
+    pub(crate) fn from_corruption(path: &str, reason: &str) -> Self {
+        Self::Corrupt { path: path.to_owned(), reason: reason.to_owned() }
     }
 
-    pub(crate) fn to_refusal(&self) -> Refusal {
+    pub(crate) fn to_rejection(&self) -> Rejection {
         let code = match self {
             Self::Unavailable(_) => ErrorCode::HostUnreachable,
             Self::Misconfigured(_) => ErrorCode::InvalidOptions,
-            Self::Damaged { .. } => ErrorCode::OperationFailed,
+            Self::Corrupt { .. } => ErrorCode::OperationFailed,
             Self::NotFound(_) => ErrorCode::NamespaceNotFound,
             Self::NotCovered(_) => ErrorCode::SnapshotUnavailable,
         };
-        Refusal { code: code.get_number(), message: self.to_string() }
+        Rejection { code: code.get_number(), message: self.to_string() }
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_fuzz::run_target;
 use hearthdb_protocol::archive::{LogId, StreamId};
-use hearthdb_storage::{KeyspaceId, decode_staged_parts, encode_staged_parts};
+use hearthdb_storage::{KeyspaceId, decode_commit_parts, encode_commit_parts};
 
 #[test]
 fn fuzz_archive_groups() {
@@ -24,12 +24,12 @@ fn fuzz_archive_groups() {
 }
 
 #[test]
-fn fuzz_archive_staged_parts() {
+fn fuzz_archive_commit_parts() {
     let rows = [(&b"deleted"[..], None), (b"key", Some(&b"value"[..]))];
-    let parts = encode_staged_parts(rows);
+    let parts = encode_commit_parts(rows);
     let expected_rows = rows.map(|(key, value)| (Bytes::from(key), value.map(Bytes::from)));
-    assert_eq!(decode_staged_parts(parts.clone()).unwrap(), expected_rows);
-    run_target([parts.concat()], |input| decode_staged_parts(vec![Bytes::copy_from_slice(input)]).is_ok());
+    assert_eq!(decode_commit_parts(parts.clone()).unwrap(), expected_rows);
+    run_target([parts.concat()], |input| decode_commit_parts(vec![Bytes::copy_from_slice(input)]).is_ok());
 }
 
 #[test]

@@ -220,7 +220,7 @@ impl History {
             let message = format!("the archive has no database '{name}': it never existed, has expired or was erased");
             return Err(ArchiveError::NotFound(message));
         };
-        let refuse = |message| Err(ArchiveError::NotFound(message));
+        let reject = |message| Err(ArchiveError::NotFound(message));
         let (stream, cutoff) = match (point, latest.end) {
             (RestorePoint::Time(time_ms), _) => self.select_stream_at(time_ms)?,
             (RestorePoint::Drop, Some((time, EndReason::Dropped))) => (latest, time),
@@ -230,10 +230,10 @@ impl History {
                 )));
             }
             (RestorePoint::Latest, Some((_, EndReason::Dropped))) => {
-                return refuse(format!("database '{name}' was dropped"));
+                return reject(format!("database '{name}' was dropped"));
             }
             (RestorePoint::Latest, Some((time, EndReason::Moved))) => {
-                return refuse(format!("database '{name}' has moved away at {}", format_time(time.to_unix_ms())));
+                return reject(format!("database '{name}' has moved away at {}", format_time(time.to_unix_ms())));
             }
             (RestorePoint::Latest, None | Some((_, EndReason::MovedWithinRegion))) => {
                 self.select_latest(latest, now_ms)
@@ -354,7 +354,7 @@ mod tests {
     }
 
     #[test]
-    fn refuse_the_times_at_which_a_staged_database_may_have_had_its_name() {
+    fn reject_the_times_at_which_a_staged_database_may_have_had_its_name() {
         let history = History::new("a".into(), vec![build_stream(1, Origin::Switched, 50_000, Some(2000), None)]);
         assert!(matches!(history.build_plan(RestorePoint::Time(1000), 0), Err(ArchiveError::NotFound(_))));
         assert!(matches!(history.build_plan(RestorePoint::Time(3000), 0), Err(ArchiveError::NotCovered(_))));

@@ -10,7 +10,7 @@
 //! - A log has no holes. Whatever would lose a commit, such as a full spool or a quorum override, starts a new log.
 //! - A log's head is uploaded last. The archive then has every commit and every end of a stream before its watermark.
 //! - A segment is deleted only if every stream with a group in it has a later base image before the log's horizon.
-//! - Every object is authenticated together with its path, so a restore detects damaged and misplaced objects.
+//! - Every object is authenticated together with its path, so a restore detects corrupt and misplaced objects.
 
 mod archiver;
 mod base_image;

@@ -97,7 +97,7 @@ impl Bucket {
         match self.read_value::<()>(MANIFEST_PATH) {
             Ok(Some(())) => Ok(()),
             Ok(None) => Err(ArchiveError::Misconfigured(format!("there is no archive at {}", self.location))),
-            Err(ArchiveError::Damaged { reason, .. }) => Err(ArchiveError::Misconfigured(format!(
+            Err(ArchiveError::Corrupt { reason, .. }) => Err(ArchiveError::Misconfigured(format!(
                 "the master key is not that of the archive at {}, or its object {MANIFEST_PATH} is damaged: {reason}",
                 self.location
             ))),
@@ -143,5 +143,5 @@ impl Bucket {
 }
 
 pub(crate) fn build_missing_error(path: &str) -> ArchiveError {
-    ArchiveError::from_damage(path, "it is missing")
+    ArchiveError::from_corruption(path, "it is missing")
 }

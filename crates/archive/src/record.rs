@@ -3,8 +3,8 @@
 //! ```text
 //! field:   u32 length, bytes
 //! row:     the key as a field, then the value as a field, or u32::MAX for a deletion
-//! record:  0, u64 time, u32 staged part count, rows   a commit; its staged parts apply before its rows
-//!          1, u32 part index, bytes                   a part of a large commit, from `encode_staged_parts`
+//! record:  0, u64 time, u32 part count, rows   a commit; its uncommitted parts apply before its rows
+//!          1, u32 part index, bytes                   a part of a large commit, from `encode_commit_parts`
 //! group:   records, each as a field
 //! ```
 
@@ -38,10 +38,10 @@ pub(crate) fn put_row(output: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
 }
 
 /// The commit's rows follow.
-pub(crate) fn put_commit_header(output: &mut Vec<u8>, time: CommitTime, staged_part_count: usize) {
+pub(crate) fn put_commit_header(output: &mut Vec<u8>, time: CommitTime, appended_part_count: usize) {
     output.push(COMMIT_TAG);
     output.put_u64_le(time.0);
-    output.put_u32_le(staged_part_count as u32);
+    output.put_u32_le(appended_part_count as u32);
 }
 
 pub(crate) fn put_part(output: &mut Vec<u8>, part_index: usize, part: &[u8]) {
@@ -71,7 +71,7 @@ pub(crate) fn decode_rows(mut input: Bytes) -> Option<Vec<Row>> {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Record {
-    Commit { time: CommitTime, staged_part_count: usize, rows: Vec<Row> },
+    Commit { time: CommitTime, appended_part_count: usize, rows: Vec<Row> },
     Part { part_index: usize, part: Bytes },
 }
 
@@ -82,7 +82,7 @@ pub(crate) fn decode_group(mut group: Bytes) -> Option<Vec<Record>> {
         records.push(match input.try_get_u8().ok()? {
             COMMIT_TAG => Record::Commit {
                 time: CommitTime(input.try_get_u64_le().ok()?),
-                staged_part_count: input.try_get_u32_le().ok()? as usize,
+                appended_part_count: input.try_get_u32_le().ok()? as usize,
                 rows: decode_rows(input)?,
             },
             PART_TAG => Record::Part { part_index: input.try_get_u32_le().ok()? as usize, part: input },

@@ -10,7 +10,7 @@ use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct ArchivedDatabase {
-    /// The directory of its objects if they are too damaged to tell.
+    /// The directory of its objects if they are too corrupt to tell.
     pub name: String,
     /// `NotFound` if it has just moved to another region, whose archive may lack it too.
     pub plan: Result<RestorePlan>,
@@ -56,8 +56,8 @@ impl RegionReader {
         let load_streams = |objects| Stream::load_streams(&self.bucket, &self.archive, objects, &self.heads);
         let mut databases = Vec::new();
         let mut streams = match load_streams(objects.clone()) {
-            // A damaged object must not hide the other databases.
-            Err(ArchiveError::Damaged { .. }) => {
+            // A corrupt object must not hide the other databases.
+            Err(ArchiveError::Corrupt { .. }) => {
                 let mut streams = Vec::new();
                 for objects in Vec::from_iter(objects).chunk_by(|left, right| left.0.directory == right.0.directory) {
                     match load_streams(objects.iter().cloned().collect()) {

@@ -91,14 +91,14 @@ impl CommitReader {
                     *self = Self { times: self.times.clone(), ..Self::default() };
                 }
                 Record::Commit { time, .. } if time < self.times.start => {}
-                Record::Commit { staged_part_count, rows, .. } => {
-                    let staged_rows = match staged_part_count {
+                Record::Commit { appended_part_count, rows, .. } => {
+                    let part_rows = match appended_part_count {
                         0 => Vec::new(),
                         count if count != self.parts.len() => return Ok(None),
-                        _ => hearthdb_storage::decode_staged_parts(std::mem::take(&mut self.parts))
+                        _ => hearthdb_storage::decode_commit_parts(std::mem::take(&mut self.parts))
                             .map_err(|_| build_decoding_error(&self.segment_path))?,
                     };
-                    for row in staged_rows.into_iter().filter(|(key, _)| is_archived_key(key)).chain(rows) {
+                    for row in part_rows.into_iter().filter(|(key, _)| is_archived_key(key)).chain(rows) {
                         // An overwritten row counts too, because the rows are slices that keep their group in memory.
                         size_bytes += compute_row_bytes(&row) + ENTRY_OVERHEAD_BYTES;
                         changes.insert(row.0, row.1);

@@ -44,7 +44,7 @@ define_planted_bugs! {
     NoHistoryCheck,
     /// Votes, appends and probes are accepted from any incarnation of a node.
     NoIncarnationCheck,
-    /// A shard serves after a quorum override without asking the catalog where its databases are homed.
+    /// A shard serves after a quorum override without querying the catalog where its databases are homed.
     NoCatalogCheckAfterOverride,
     /// Each statement decides by its own clock which documents have expired, outside the serial order.
     ExpiryOutsideSerialOrder,

@@ -156,7 +156,7 @@ impl ThreadContext<'_> {
     }
 
     /// Runs `operation`, records its latency from `scheduled` in the series `name`, and returns whether it succeeded.
-    /// Only a wrong answer is returned as an error.
+    /// Only an incorrect result is returned as an error.
     pub async fn measure_operation(
         &self,
         name: &'static str,
@@ -168,7 +168,7 @@ impl ThreadContext<'_> {
         let failure = match tokio::time::timeout_at(deadline.into(), operation(session)).await {
             Ok(Ok(())) => None,
             Ok(Err(Error::Request(error))) => Some(error.get_name().to_owned()),
-            Ok(Err(wrong_answer)) => return Err(wrong_answer),
+            Ok(Err(incorrect_result)) => return Err(incorrect_result),
             Err(_elapsed) => Some("Unfinished".to_owned()),
         };
         self.record_outcome(name, scheduled, session, failure.as_deref());

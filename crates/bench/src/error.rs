@@ -1,4 +1,4 @@
-//! Separates failed requests, which a run counts, from wrong answers, which stop it.
+//! Separates failed requests, which a run counts, from incorrect results, which stop it.
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -7,14 +7,14 @@ pub enum Error {
     #[error(transparent)]
     Request(#[from] hearthdb_client::Error),
     #[error("wrong answer from database {database}: {detail}")]
-    WrongAnswer { database: String, detail: String },
+    IncorrectResult { database: String, detail: String },
 }
 
 impl hearthdb_client::CallbackError for Error {
     fn as_client_error(&self) -> Option<&hearthdb_client::Error> {
         match self {
             Self::Request(error) => Some(error),
-            Self::WrongAnswer { .. } => None,
+            Self::IncorrectResult { .. } => None,
         }
     }
 }
@@ -26,7 +26,7 @@ pub fn check_range(
     actual: Option<i64>,
     expected: std::ops::RangeInclusive<i64>,
 ) -> Result<i64> {
-    actual.filter(|value| expected.contains(value)).ok_or_else(|| Error::WrongAnswer {
+    actual.filter(|value| expected.contains(value)).ok_or_else(|| Error::IncorrectResult {
         database: database.into(),
         detail: format!("{quantity}: expected={expected:?} actual={actual:?}"),
     })

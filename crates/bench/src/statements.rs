@@ -64,7 +64,7 @@ impl Statements<'_> {
             }
             let [command, expected, actual] = [Some(command), expected.as_deref(), actual].map(format_document);
             let detail = format!("command={command} expected={expected} actual={actual}");
-            Err(Error::WrongAnswer { database: database.into(), detail })
+            Err(Error::IncorrectResult { database: database.into(), detail })
         };
         self.read_cursor(command, |document| compare_next(Some(document))).await?;
         compare_next(None)

@@ -25,7 +25,7 @@ pub async fn resolve_outcome(session: &mut Session, database: &str, model: &mut 
             .await
     };
     match check_state(model).await {
-        Err(Error::WrongAnswer { .. }) => {
+        Err(Error::IncorrectResult { .. }) => {
             model.apply_transaction(transaction);
             check_state(model).await
         }

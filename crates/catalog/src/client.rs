@@ -38,39 +38,39 @@ pub fn expects_claim(request: &Request) -> bool {
     !matches!(request, Request::Catalog(CatalogRequest::Command { .. } | CatalogRequest::AwaitMove { .. }))
 }
 
-/// Matches an event to the call that caused it. Every ticket gets exactly one event.
+/// Matches an event to the call that caused it. Every id gets exactly one event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct CorrelationId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RefreshReason {
-    /// The home answered `NotHere`. If the route is unchanged, a create or drop is in progress: the event is delayed,
-    /// and the request can be sent again at once.
+    /// The home responded with `NotHere`. If the route is unchanged, a create or drop is in progress: the event is
+    /// delayed, and the request can be sent again at once.
     NotHere,
-    /// The home is unreachable. The answer comes from the local directory, or from the cache if that lookup fails: if it
-    /// is unchanged, refuse the request.
+    /// The home is unreachable. The response comes from the local directory, or from the cache if that lookup fails: if
+    /// it is unchanged, reject the request.
     Unreachable,
 }
 
 /// In the results of lookups, `Ok(None)` means that the catalog confirmed that the name does not exist. An error
-/// means that the directory lacks the name and the catalog could not be asked.
+/// means that the directory lacks the name and the catalog could not be queried.
 #[derive(Debug)]
 pub enum DirectoryEvent {
     RouteResolved {
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         result: Result<Option<Route>, CommandError>,
     },
     UserResolved {
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         result: Result<Option<Arc<User>>, CommandError>,
     },
     SchemaResolved {
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         result: Result<Option<Schema>, CommandError>,
     },
     /// Ends `start_command` and `start_query`.
     Completed {
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         result: Result<Reply, CommandError>,
     },
     /// Every `Arc<User>` with this id that the front holds, also in an unfinished login, is revoked.
@@ -87,7 +87,7 @@ pub struct DirectoryClient {
     lookups: Lookups,
     commands: Commands,
     proof: ProofTracker,
-    ticket_count: u64,
+    correlation_id_count: u64,
     has_found_other_cluster: bool,
 }
 
@@ -99,7 +99,7 @@ impl DirectoryClient {
             lookups: Lookups::default(),
             commands: Commands::new(client_id),
             proof: ProofTracker::new(region),
-            ticket_count: 0,
+            correlation_id_count: 0,
             has_found_other_cluster: false,
         }
     }
@@ -140,24 +140,24 @@ impl DirectoryClient {
         self.caches.schemas.get(name)
     }
 
-    pub fn resolve_route(&mut self, name: &str) -> Ticket {
+    pub fn resolve_route(&mut self, name: &str) -> CorrelationId {
         self.start_lookup(EntryKey::Route(name.to_owned()), Purpose::Resolve)
     }
 
-    pub fn resolve_user(&mut self, name: &str) -> Ticket {
+    pub fn resolve_user(&mut self, name: &str) -> CorrelationId {
         self.start_lookup(EntryKey::User(name.to_owned()), Purpose::Resolve)
     }
 
-    pub fn resolve_schema(&mut self, name: &str) -> Ticket {
+    pub fn resolve_schema(&mut self, name: &str) -> CorrelationId {
         self.start_lookup(EntryKey::Schema(name.to_owned()), Purpose::Resolve)
     }
 
     /// Looks for a route that is newer than `failed_route`. Ends with `RouteResolved`.
-    pub fn refresh_route(&mut self, name: &str, failed_route: &Route, reason: RefreshReason) -> Ticket {
+    pub fn refresh_route(&mut self, name: &str, failed_route: &Route, reason: RefreshReason) -> CorrelationId {
         self.start_lookup(EntryKey::Route(name.to_owned()), Purpose::Refresh(failed_route.clone(), reason))
     }
 
-    /// Caches the answer to a `RouteQuery` for `names`. Returns the usable routes in that order, or an empty list.
+    /// Caches the response to a `RouteQuery` for `names`. Returns the usable routes in that order, or an empty list.
     pub fn merge_replica_routes<'a>(
         &mut self,
         names: impl Iterator<Item = &'a str>,
@@ -185,21 +185,21 @@ impl DirectoryClient {
     }
 
     /// The command's client must still be waiting. The reply may be `Resubmit`.
-    pub fn start_command(&mut self, now: Instant, command: Command) -> Ticket {
+    pub fn start_command(&mut self, now: Instant, command: Command) -> CorrelationId {
         self.resubmit_command(now, CommandOrder::from_position(self.proof.get_position()), command)
     }
 
     /// The command's client must have been waiting after the catalog reached `order`.
-    pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> Ticket {
-        let ticket = self.allocate_ticket();
-        self.commands.start_command(now, ticket, self.proof.get_generation(now), order, command);
-        ticket
+    pub fn resubmit_command(&mut self, now: Instant, order: CommandOrder, command: Command) -> CorrelationId {
+        let correlation_id = self.allocate_correlation_id();
+        self.commands.start_command(now, correlation_id, self.proof.get_generation(now), order, command);
+        correlation_id
     }
 
-    pub fn start_query(&mut self, now: Instant, query: Query) -> Ticket {
-        let ticket = self.allocate_ticket();
-        self.commands.start_query(now, ticket, query);
-        ticket
+    pub fn start_query(&mut self, now: Instant, query: Query) -> CorrelationId {
+        let correlation_id = self.allocate_correlation_id();
+        self.commands.start_query(now, correlation_id, query);
+        correlation_id
     }
 
     /// Returns whether `call` was started by `flush` and has not finished.
@@ -245,14 +245,14 @@ impl DirectoryClient {
         self.caches.events.pop_front()
     }
 
-    fn start_lookup(&mut self, key: EntryKey, purpose: Purpose) -> Ticket {
-        let ticket = self.allocate_ticket();
-        self.lookups.start_lookup(key, ticket, purpose, &mut self.caches);
-        ticket
+    fn start_lookup(&mut self, key: EntryKey, purpose: Purpose) -> CorrelationId {
+        let correlation_id = self.allocate_correlation_id();
+        self.lookups.start_lookup(key, correlation_id, purpose, &mut self.caches);
+        correlation_id
     }
 
-    fn allocate_ticket(&mut self) -> Ticket {
-        self.ticket_count += 1;
-        Ticket(self.ticket_count)
+    fn allocate_correlation_id(&mut self) -> CorrelationId {
+        self.correlation_id_count += 1;
+        CorrelationId(self.correlation_id_count)
     }
 }

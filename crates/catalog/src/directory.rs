@@ -1,13 +1,13 @@
 //! The leader of a region's directory shard: a copy of the catalog's entries that serves without the catalog.
 //!
 //! # Invariants
-//! - Every answer comes from applied state, so a reported sequence number survives the loss of the leader.
-//! - A user is returned only if no revocation up to the answer's control sequence has replaced it.
+//! - Every response comes from applied state, so a reported sequence number survives the loss of the leader.
+//! - A user is returned only if no revocation up to the response's control sequence has replaced it.
 //! - A proof counts the regions of the topology at the directory's own position in the control feed.
 //! - Every change that the directory holds is one of its history. It enters a newer history only if that continues its
 //!   changes, or by discarding them after the catalog has merged them.
 //! - A group that placement has replaced can elect a leader again once all its stores restart. So until placement has
-//!   confirmed the leader, the directory acknowledges no revocation, and answers no lookup and supports no proof before
+//!   confirmed the leader, the directory acknowledges no revocation, and serves no lookup and supports no proof before
 //!   it has caught up with the catalog.
 //! - A directory that started empty may replace one that acknowledged revocations. It counts toward no proof, its own or
 //!   a peer's, until a push has told it the catalog's control sequence.
@@ -80,7 +80,7 @@ impl ServiceLoader for DirectoryLoader {
 struct Proposal {
     id: ProposalId,
     state: Replica,
-    /// The callers of pushes and claims, which are answered from `state` once it is applied.
+    /// The callers of pushes and claims, which are served from `state` once it is applied.
     callers: Vec<(Caller, Report)>,
 }
 
@@ -118,13 +118,13 @@ impl Directory {
             context.update_topology(topology);
         }
         if state.history.get_number() != self.applied_state.history.get_number() {
-            self.peers.forget_unreached_reports();
+            self.peers.discard_unreached_reports();
         }
         self.peers.record_applied_sequence(state.get_sequences().control);
         self.applied_state = Arc::new(state);
     }
 
-    fn answer_lookup(
+    fn respond_to_lookup(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -139,7 +139,7 @@ impl Directory {
         }
         let state = self.applied_state.clone();
         let snapshots = PerFeed::from_fn(|feed| context.get_snapshot(state.get_entries_keyspace(feed)));
-        self.reader.answer_point_reads(context, caller, move |mode| {
+        self.reader.serve_point_reads(context, caller, move |mode| {
             let entries = keys.iter().map(|key| state.find_entry(&snapshots, key, mode)).collect::<Result<_, _>>()?;
             Ok(Response::Directory(state.build_entries_response(history_number, entries)))
         });
@@ -210,7 +210,7 @@ impl Directory {
     }
 
     fn handle_claim(&mut self, context: &mut dyn LeaderContext, caller: Caller, claim: HistoryClaim) {
-        // The answer follows a proposal in any case, which shows that this leader has not been replaced.
+        // The response follows a proposal in any case, which shows that this leader has not been replaced.
         self.propose_update(context, |state, _| {
             if claim.number > state.promise.number {
                 state.promise = claim;
@@ -261,7 +261,7 @@ impl Directory {
         let (own_number, own_sequences) =
             (self.proposed_state.history.get_number(), self.proposed_state.get_sequences());
         if let Some(history) = push.history.get_history_after(own_number)
-            && push.salvaged_position == Some((own_number, own_sequences))
+            && push.merged_position == Some((own_number, own_sequences))
         {
             tracing::warn!(?own_sequences, "the directory has diverged from the catalog, and loads all entries again");
             (self.recent_control_batches, self.recent_control_bytes) = Default::default();
@@ -398,7 +398,7 @@ impl ShardService for Directory {
         let state = &self.applied_state;
         match request {
             DirectoryRequest::Lookup { history_number, keys } => {
-                self.answer_lookup(context, caller, history_number, keys)
+                self.respond_to_lookup(context, caller, history_number, keys)
             }
             DirectoryRequest::GetProof { history_number, control_sequence } => {
                 let proof = self.build_proof(context, history_number, control_sequence);
@@ -420,17 +420,11 @@ impl ShardService for Directory {
                 context.send_response(caller, Response::Directory(DirectoryResponse::OtherHistory));
             }
             DirectoryRequest::ReadFeed { feed, after_sequence, .. } => {
-                self.reader.answer_feed_read(context, caller, feed, after_sequence, &state.feeds[feed].log);
+                self.reader.serve_feed_read(context, caller, feed, after_sequence, &state.feeds[feed].log);
             }
             DirectoryRequest::ReadSnapshot { feed, start_key, .. } => {
                 let entries = context.get_snapshot(state.get_entries_keyspace(feed));
-                self.reader.answer_snapshot_read(
-                    context,
-                    caller,
-                    entries,
-                    start_key,
-                    state.get_snapshot_position(feed),
-                );
+                self.reader.serve_snapshot_read(context, caller, entries, start_key, state.get_snapshot_position(feed));
             }
         }
     }
@@ -471,7 +465,7 @@ impl ShardService for Directory {
                 self.advance_feed(context, feed);
             }
             for (caller, history_number, keys) in std::mem::take(&mut self.held_lookups) {
-                self.answer_lookup(context, caller, history_number, keys);
+                self.respond_to_lookup(context, caller, history_number, keys);
             }
             self.record_metrics(context);
         }

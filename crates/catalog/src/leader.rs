@@ -60,7 +60,7 @@ const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_COMMIT_BYTES: usize = 512 << 10;
 /// Outcomes are retained for one to two generations, which is longer than a client sends a command.
 const GENERATION_DURATION: Duration = Duration::from_secs(60);
-/// A request that has waited this long is answered with `Pending`.
+/// A request that has waited this long receives `Pending`.
 const MAX_REQUEST_WAIT: Duration = Duration::from_secs(2);
 const MAX_ROWS_PER_READ_JOB: usize = 64;
 /// Bounds the requests that wait for the disk, and those that wait for the next tick.
@@ -198,9 +198,9 @@ impl Catalog {
             CatalogRequest::Rebalance(request) => self.start_rebalancing_move(context, request)?,
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
             CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
-                Some(refusal) => waiters::Outcome::from_refusal(refusal),
+                Some(rejection) => waiters::Outcome::from_rejection(rejection),
                 None => {
-                    self.answer_query(context, caller, query.clone());
+                    self.serve_query(context, caller, query.clone());
                     return Ok(());
                 }
             },
@@ -279,7 +279,12 @@ impl Catalog {
         self.release_waiters(context, Condition::ControlAcknowledged, self.regions.get_acknowledged_control_sequence());
     }
 
-    fn handle_region_answer(&mut self, context: &mut dyn LeaderContext, region: RegionId, stores: Vec<NodeDescriptor>) {
+    fn handle_region_response(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        region: RegionId,
+        stores: Vec<NodeDescriptor>,
+    ) {
         let topology = &self.state.metadata.topology;
         if !stores.is_empty()
             && let Some(index) = topology.regions.iter().position(|other| other.id == region && other.stores != stores)
@@ -321,7 +326,7 @@ impl Catalog {
         self.regions.refresh_shards(context);
         self.tasks.resend_steps(context, &self.state, &self.regions);
         self.ordering.expire_reservations(now);
-        self.advance_salvages(context);
+        self.advance_divergence_merges(context);
         self.advance_lost_move_scan(context);
         if !std::mem::replace(&mut self.lost_shards.has_pending_work, true) {
             self.run_work(context, Work::EndLostDrops);
@@ -383,7 +388,7 @@ impl ShardService for Catalog {
         match request {
             // Until the first commit of a new cluster is applied, the root user would be reported as unknown.
             _ if self.state.applied_metadata.generation == 0 => {}
-            Request::Directory(request) => self.answer_directory_request(context, caller, request),
+            Request::Directory(request) => self.serve_directory_request(context, caller, request),
             Request::Catalog(request) => {
                 let arrival_time = context.get_time();
                 self.run_work(context, Work::Request { caller, arrival_time, request });
@@ -406,7 +411,9 @@ impl ShardService for Catalog {
     }
 
     fn handle_response(&mut self, context: &mut dyn LeaderContext, call: CallId, result: Result<Response, CallError>) {
-        self.regions.iterate_salvages().for_each(|(_, salvage)| salvage.handle_response(call, result.as_ref().ok()));
+        self.regions
+            .iterate_divergence_merges()
+            .for_each(|(_, merge)| merge.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
             _ if self.lost_shards.owns_call(call) => self.lost_shards.handle_response(context, call, result.ok()),
@@ -416,7 +423,7 @@ impl ShardService for Catalog {
                 if let Some((region, stores)) =
                     self.regions.handle_response(&self.state.applied_metadata, call, result.ok())
                 {
-                    self.handle_region_answer(context, region, stores);
+                    self.handle_region_response(context, region, stores);
                 }
             }
         }

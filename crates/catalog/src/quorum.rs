@@ -25,7 +25,7 @@ pub fn find_majority_among<'a, T: Ord + Copy>(
 }
 
 /// Returns whether a node should replace `current`. The configuration of a new region's nodes lists that region
-/// before the catalog does, and they must not forget it while they replay older versions.
+/// before the catalog does, and they must not discard it while they replay older versions.
 pub fn should_adopt_topology(current: &Topology, candidate: &Topology) -> bool {
     candidate.version > current.version && candidate.count_region_ids() >= current.count_region_ids()
 }

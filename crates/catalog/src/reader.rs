@@ -1,4 +1,4 @@
-//! Answers read-only requests from snapshots, in a job when they need the disk.
+//! Serves read-only requests from snapshots, in a job when they need the disk.
 
 use crate::feed_log::{FeedLog, read_batches};
 use crate::rows::{RowPage, scan_rows};
@@ -24,7 +24,7 @@ pub struct Reader {
 
 impl Reader {
     /// Runs `read` at once, and again in a job if it would block.
-    pub fn answer_point_reads(
+    pub fn serve_point_reads(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -38,7 +38,7 @@ impl Reader {
         }
     }
 
-    pub fn answer_scan(
+    pub fn serve_scan(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -47,7 +47,7 @@ impl Reader {
         self.spawn_job(context, caller, Job::new(JobClass::Query, scan));
     }
 
-    pub fn answer_feed_read(
+    pub fn serve_feed_read(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -63,7 +63,7 @@ impl Reader {
         self.spawn_job(context, caller, Job::new(JobClass::Read, read));
     }
 
-    pub fn answer_snapshot_read(
+    pub fn serve_snapshot_read(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -71,7 +71,7 @@ impl Reader {
         start_key: Bytes,
         position: SnapshotPosition,
     ) {
-        self.answer_scan(context, caller, move || {
+        self.serve_scan(context, caller, move || {
             let RowPage { rows, next_key } =
                 scan_rows(&*entries, &[], &start_key, usize::MAX, MAX_SNAPSHOT_PAGE_BYTES)?;
             Ok(Response::Directory(DirectoryResponse::SnapshotPage(SnapshotPage { rows, next_key, position })))

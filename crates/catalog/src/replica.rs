@@ -8,7 +8,7 @@
 //! # Users
 //! The names feed maintains the stored users, and may lag behind the control feed, which repeats every update and drop.
 //! Such early changes override the stored users. If they are too many or were skipped, the directory reports every
-//! other user as absent until the names feed has caught up, and fronts ask the catalog.
+//! other user as absent until the names feed has caught up, and fronts query the catalog.
 
 use crate::feed_log::FeedLog;
 use crate::rows::{

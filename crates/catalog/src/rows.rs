@@ -132,7 +132,7 @@ pub fn decode_value<T: Row>(encoded: &[u8]) -> Result<T, ReadError> {
         value.filter(|_| input.is_empty())
     });
     value.ok_or_else(|| {
-        ReadError::Damaged(format!("invalid {} of format version {:?}", std::any::type_name::<T>(), encoded.first()))
+        ReadError::Corrupt(format!("invalid {} of format version {:?}", std::any::type_name::<T>(), encoded.first()))
     })
 }
 

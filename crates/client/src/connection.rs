@@ -52,14 +52,14 @@ async fn open_stream(host: &str, tls_connector: Option<&TlsConnector>) -> io::Re
 struct Endpoint {
     host: String,
     tls_connector: Option<TlsConnector>,
-    /// While a reply is outstanding, the host is checked at this interval, and has this long to answer each check.
+    /// While a reply is outstanding, the host is checked at this interval, and has this long to respond to each check.
     liveness_timeout: Duration,
 }
 
 impl Endpoint {
-    /// Returns once the host leaves a `hello` on a new connection unanswered. A command itself may take any time. A
-    /// refused connection does not count: a front that is stopping or full still finishes its requests.
-    async fn wait_for_silence(&self) -> Error {
+    /// Returns once the host leaves a `hello` on a new connection without a response. A command itself may take any
+    /// time. A rejected connection does not count: a front that is stopping or full still finishes its requests.
+    async fn wait_until_unresponsive(&self) -> Error {
         let send_hello = async || {
             let mut connection =
                 Connection::open(&self.host, self.tls_connector.as_ref(), self.liveness_timeout).await?;
@@ -100,7 +100,7 @@ impl Connection {
         tokio::select! {
             biased;
             result = self.send_and_receive(parts) => result,
-            error = endpoint.wait_for_silence() => Err(error),
+            error = endpoint.wait_until_unresponsive() => Err(error),
         }
     }
 

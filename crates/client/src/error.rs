@@ -13,7 +13,7 @@ pub enum Error {
     /// The server sent a message that violates the protocol.
     #[error("protocol error: {0}")]
     Protocol(String),
-    /// The server refused the command or one of its writes.
+    /// The server rejected the command or one of its writes.
     #[error(transparent)]
     Server(Box<ServerError>),
 }
@@ -61,7 +61,7 @@ impl Error {
         matches!(self, Self::Network { .. }) || self.has_label("RetryableWriteError")
     }
 
-    /// Returns true if the server refused the command for overload, without executing it.
+    /// Returns true if the server rejected the command for overload, without executing it.
     pub fn is_overload(&self) -> bool {
         self.has_label("SystemOverloadedError") && self.has_label("RetryableError")
     }

@@ -1,6 +1,6 @@
 //! OP_MSG framing on the client side. Performs no I/O.
 //!
-//! A message is five little-endian 32-bit integers (length, request id, the request id that it answers, opcode and
+//! A message is five little-endian 32-bit integers (length, request id, the request id that it responds to, opcode and
 //! flag bits), the section kind 0, and one BSON document.
 
 use crate::{Error, Result};

@@ -118,7 +118,7 @@ pub(crate) fn parse_decimal(text: &str) -> Option<Decimal128> {
     create_context().parse(text).ok()
 }
 
-/// Like `parse_decimal`, but refuses overflow, underflow, signaling NaNs and NaNs with a payload.
+/// Like `parse_decimal`, but rejects overflow, underflow, signaling NaNs and NaNs with a payload.
 pub(crate) fn parse_representable_decimal(text: &str) -> Option<Decimal128> {
     let mut context = create_context();
     let number = context.parse(text).ok()?;

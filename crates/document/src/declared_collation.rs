@@ -1,8 +1,8 @@
 //! The collation of an index whose declaration in a schema names none.
 //!
 //! A new index gets the collation of its collection. An existing one keeps its own, so that no adoption changes which
-//! documents an index refuses or expires unless the schema says so. The two differ only if an earlier release has dropped
-//! a collated collection, or if a restore has given the schema to a database.
+//! documents an index rejects or expires unless the schema says so. The two differ only if an earlier release has
+//! dropped a collated collection, or if a restore has given the schema to a database.
 
 use crate::{Collation, Document, Result, Value, compare_values, has_same_index_key, is_text_index};
 

@@ -150,7 +150,7 @@ fn load_program(source: &[u8], is_stored: bool, environment: &Environment<'_>) -
     Ok(program)
 }
 
-/// Validators in format version 1 can have `\u00e9` and `[\w-.]`, which PCRE2 and MongoDB refuse.
+/// Validators in format version 1 can have `\u00e9` and `[\w-.]`, which PCRE2 and MongoDB reject.
 fn compile_javascript_syntax(pattern: &str, options: &[u8], environment: &Environment<'_>) -> Result<Program> {
     let mut escaped = String::new();
     let (mut characters, mut follows_class) = (pattern.chars().peekable(), false);

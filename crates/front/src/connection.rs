@@ -284,8 +284,8 @@ impl FrontWorker {
         Some(message)
     }
 
-    /// Closes the connection, after answering its next message with `error` if that is possible. A statement gets no reply
-    /// unless its transaction is known to be aborted by then.
+    /// Closes the connection, after responding to its next message with `error` if that is possible. A statement gets
+    /// no reply unless its transaction is known to be aborted by then.
     fn reject_input(
         &mut self,
         context: &mut dyn Context,

@@ -9,7 +9,7 @@ pub const RESUMABLE_CHANGE_STREAM_ERROR: &str = "ResumableChangeStreamError";
 const NO_WRITES_PERFORMED: &str = "NoWritesPerformed";
 const SYSTEM_OVERLOADED_ERROR: &str = "SystemOverloadedError";
 const RETRYABLE_ERROR: &str = "RetryableError";
-/// A refusal costs as much CPU as a statement, so retries must be rare. A driver waits up to four times this long.
+/// A rejection costs as much CPU as a statement, so retries must be rare. A driver waits up to four times this long.
 const OVERLOAD_BASE_BACKOFF_MS: i64 = 400;
 
 /// The properties of a request that select its error labels.
@@ -66,13 +66,14 @@ impl Failure {
         self.labels.contains(&TRANSIENT_TRANSACTION_ERROR)
     }
 
-    /// Makes a driver whose retry gets this refusal report the first attempt's error, whose outcome is unknown. A refusal
-    /// leaves no outcome record, so a delayed first attempt can still run. Does not change an error that is no refusal.
+    /// Makes a driver whose retry gets this rejection report the first attempt's error, whose outcome is unknown. A
+    /// rejection leaves no outcome record, so a delayed first attempt can still run. Does not change an error that is
+    /// no rejection.
     pub fn mark_as_unwritten(self) -> Self {
         use ErrorCode::{HostUnreachable, Interrupted, MaxTimeMSExpired, TransactionTooOld};
-        let is_refusal =
+        let is_rejection =
             !matches!(self.error.code, HostUnreachable | Interrupted | MaxTimeMSExpired | TransactionTooOld);
-        if is_refusal && self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
+        if is_rejection && self.labels.is_empty() { self.with_labels(&[NO_WRITES_PERFORMED]) } else { self }
     }
 
     /// Makes a driver resume its change stream, on any front, if this error is an outage.
@@ -83,9 +84,9 @@ impl Failure {
         }
     }
 
-    /// Turns a temporary refusal, after which an application would repeat the write, into an unknown outcome. The front
-    /// cannot distinguish a first attempt from the retry of one that another front has applied.
-    pub fn replace_temporary_refusal(self) -> Self {
+    /// Turns a temporary rejection, after which an application would repeat the write, into an unknown outcome. The
+    /// front cannot distinguish a first attempt from the retry of one that another front has applied.
+    pub fn replace_temporary_rejection(self) -> Self {
         let is_temporary = matches!(
             self.error.code,
             ErrorCode::FailedToSatisfyReadPreference
@@ -110,11 +111,11 @@ impl Failure {
 
     /// The request cannot be served now, and has had no durable effect.
     pub fn for_outage(kind: RequestKind, cause: &str) -> Self {
-        let refusal = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);
+        let rejection = Self::new(ErrorCode::FailedToSatisfyReadPreference, cause);
         match kind {
-            RequestKind::Read | RequestKind::FirstStatement { is_write: false } => refusal,
+            RequestKind::Read | RequestKind::FirstStatement { is_write: false } => rejection,
             RequestKind::Write | RequestKind::RetryableWrite | RequestKind::FirstStatement { is_write: true } => {
-                refusal.with_labels(&[NO_WRITES_PERFORMED])
+                rejection.with_labels(&[NO_WRITES_PERFORMED])
             }
             RequestKind::LaterStatement => Self::for_aborted_transaction(
                 ErrorCode::NoSuchTransaction,
@@ -195,7 +196,7 @@ impl Failure {
     }
 
     pub fn build_reply(&self, driver: DriverProperties) -> Vec<u8> {
-        let is_sent = |label: &&str| *label != NO_WRITES_PERFORMED || !driver.reports_retry_refusal;
+        let is_sent = |label: &&str| *label != NO_WRITES_PERFORMED || !driver.reports_retry_rejection;
         self.error.build_reply(&self.labels.iter().copied().filter(is_sent).collect::<Vec<_>>())
     }
 }

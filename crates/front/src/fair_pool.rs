@@ -2,7 +2,7 @@
 //!
 //! An account may grow while its usage is at most `share_factor` times what would remain free. So with a factor of 1
 //! one greedy account gets half of the pool, and each of `n` gets `1 / (n + 1)`. The last eighth of the pool is
-//! reserved for small accounts. An account that is refused although it is within its share is *starved*; the owner of
+//! reserved for small accounts. An account that is rejected although it is within its share is *starved*; the owner of
 //! the pool then evicts from the largest account.
 
 use hearthdb_base::{DatabaseId, Instant};
@@ -17,8 +17,8 @@ const RESERVE_DIVISOR: usize = 8;
 const SMALL_ACCOUNT_DIVISOR: usize = 1024;
 /// The same for one size class of a user's requests.
 const SMALL_CLASS_DIVISOR: usize = 64;
-/// `get_pressure` reports a refusal for this long. Waiters ask again more often.
-const REFUSAL_HISTORY: Duration = Duration::from_millis(250);
+/// `get_pressure` reports a rejection for this long. Waiters retry more often.
+const REJECTION_HISTORY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Account {
@@ -45,7 +45,7 @@ struct State {
     usage: usize,
     /// The accounts with a usage or an overdraft.
     accounts: BTreeMap<Account, AccountState>,
-    last_refusal_time: Option<Instant>,
+    last_rejection_time: Option<Instant>,
     last_starvation_time: Option<Instant>,
 }
 
@@ -91,19 +91,19 @@ impl FairPool {
         let mut state = self.state.lock();
         let other_usage = state.get_account_usage(account);
         if !self.is_admissible(state.usage + amount, other_usage, amount) {
-            self.record_refusal(&mut state, now, other_usage);
+            self.record_rejection(&mut state, now, other_usage);
             return None;
         }
         state.update_account(account, |account| account.usage += amount);
         Some(Charge { pool: self.clone(), account, amount, has_overdraft: false })
     }
 
-    /// Returns `None` unless the pool has recently refused something.
+    /// Returns `None` unless the pool has recently rejected something.
     pub fn get_pressure(&self, now: Instant) -> Option<Pressure> {
         let state = self.state.lock();
-        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now - time <= REFUSAL_HISTORY);
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now - time <= REJECTION_HISTORY);
         let mut accounts = state.accounts.iter();
-        let (account, _) = is_recent(state.last_refusal_time)
+        let (account, _) = is_recent(state.last_rejection_time)
             .then(|| accounts.by_ref().max_by_key(|(_, account)| account.usage))??;
         Some(Pressure { largest_account: *account, has_starved_account: is_recent(state.last_starvation_time) })
     }
@@ -121,8 +121,8 @@ impl FairPool {
         free_amount.is_some_and(|free_amount| other_usage <= free_amount.saturating_mul(self.share_factor))
     }
 
-    fn record_refusal(&self, state: &mut State, now: Instant, other_usage: usize) {
-        state.last_refusal_time = Some(now);
+    fn record_rejection(&self, state: &mut State, now: Instant, other_usage: usize) {
+        state.last_rejection_time = Some(now);
         if self.is_small(other_usage) {
             state.last_starvation_time = Some(now);
         }
@@ -188,7 +188,7 @@ impl Charge {
                 return true;
             }
         }
-        self.pool.record_refusal(&mut state, now, other_usage);
+        self.pool.record_rejection(&mut state, now, other_usage);
         false
     }
 }
@@ -215,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn leave_room_for_small_accounts_beside_greedy_ones() {
+    fn reserve_capacity_for_small_accounts_beside_large_ones() {
         let (pool, now) = (FairPool::new(LIMIT, 1), Instant::default());
         let mut charges = Vec::new();
         for index in 0..30 {

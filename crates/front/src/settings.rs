@@ -40,7 +40,7 @@ pub struct FrontOptions {
     pub overload_target_delay_ms: u64,
     /// The lower target for databases with concurrent requests, which applies beside other databases. 0 disables it.
     pub fairness_target_delay_us: u64,
-    /// A backlog of new transactions is queued instead of refused, if admitting it takes at most this long.
+    /// A backlog of new transactions is queued instead of rejected, if admitting it takes at most this long.
     pub max_burst_wait_ms: u16,
     /// The PBKDF2 iterations for new passwords. At least 4096 are used.
     pub scram_iteration_count: u32,

@@ -43,7 +43,7 @@ impl<K: Ord, V> ShardedMap<K, V> {
         )
     }
 
-    /// Applies `retain` to one partition. Successive calls cover all partitions in turn.
+    /// Applies `retain` to one partition. Successive calls cover all partitions in round-robin order.
     pub fn sweep_next_partition(&self, keep: impl FnMut(&K, &mut V) -> bool) {
         self.update_at_index(self.next_sweep_index.fetch_add(1, Ordering::Relaxed), |entries| entries.retain(keep));
     }

@@ -45,7 +45,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// The `share_factor` of the memory pools: one account gets about half, which leaves room for others' large messages.
+/// The `share_factor` of the memory pools: one account gets about half, which leaves space for others' large messages.
 const MEMORY_SHARE_FACTOR: usize = 1;
 /// The `share_factor` for connections and cursors: one account gets about four fifths.
 const COUNT_SHARE_FACTOR: usize = 15;
@@ -198,7 +198,7 @@ impl FrontWorker {
                         let outcome = CallOutcome {
                             result: completion.result,
                             was_resent: completion.was_resent,
-                            has_unanswered_delivery: completion.has_unanswered_delivery,
+                            has_unacknowledged_delivery: completion.has_unacknowledged_delivery,
                             lost_leader_count: completion.lost_leader_count,
                             was_withheld: completion.was_withheld,
                         };
@@ -242,10 +242,12 @@ impl FrontWorker {
             }
             DirectoryEvent::TopologyChanged(topology) => self.router.update_topology(context, &topology),
             DirectoryEvent::FencedShardsChanged(shards) => self.router.set_fenced_shards(shards),
-            DirectoryEvent::RouteResolved { ticket, .. }
-            | DirectoryEvent::UserResolved { ticket, .. }
-            | DirectoryEvent::SchemaResolved { ticket, .. }
-            | DirectoryEvent::Completed { ticket, .. } => self.resume_ticket(context, ticket, event),
+            DirectoryEvent::RouteResolved { correlation_id, .. }
+            | DirectoryEvent::UserResolved { correlation_id, .. }
+            | DirectoryEvent::SchemaResolved { correlation_id, .. }
+            | DirectoryEvent::Completed { correlation_id, .. } => {
+                self.resume_directory_waiter(context, correlation_id, event)
+            }
         }
     }
 
@@ -276,7 +278,7 @@ impl FrontWorker {
         ) {
             self.close_connection(context, id, reason);
         }
-        self.shared.quarantine.sweep_suspects(now);
+        self.shared.quarantine.sweep_candidates(now);
         self.shared.feed_pacer.sweep_users(now);
         self.cancel_abandoned_operations();
         self.refresh_slow_routes();

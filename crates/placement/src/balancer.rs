@@ -109,7 +109,7 @@ impl Balancer {
     /// in `voters` are receiving a copy.
     pub fn add_shard(&mut self, class: ShardClass, record: &ShardRecord, voters: &[NodeId]) {
         self.count_target(class, &record.target, 1);
-        if !record.is_founding() {
+        if !record.is_bootstrapping() {
             for node in record.target.iter().filter(|node| !voters.contains(node)) {
                 self.get_store_mut(*node).copy_count += 1;
             }

@@ -1,4 +1,4 @@
-//! What the placement shard's leader has heard from the stores during its term. None of it is stored.
+//! What the placement shard's leader has received from the stores during its term. None of it is stored.
 
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::placement::{DiskProblem, ShardReport, WorkerReport};
@@ -81,7 +81,7 @@ impl Liveness {
         }
     }
 
-    /// Returns `None` for a store that is silent or shutting down.
+    /// Returns `None` for a store that is unresponsive or shutting down.
     pub fn get_live_store(&self, node: NodeId) -> Option<&StoreHealth> {
         self.stores.get(&node).filter(|store| !store.is_stopping && self.now - store.report_time < REPORT_LIFETIME)
     }

@@ -35,7 +35,7 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     /// Returns the region's first records, once each of `configured_stores` has registered or is dead.
-    pub fn plan_founding(&self, configured_stores: &[NodeId], founding_id: u64) -> Option<Vec<Record>> {
+    pub fn plan_bootstrap(&self, configured_stores: &[NodeId], bootstrap_id: u64) -> Option<Vec<Record>> {
         let is_accounted_for = |node: &NodeId| self.state.stores.contains_key(node) || self.liveness.is_dead(*node);
         let shard = ShardId::for_placement(self.region);
         let known = self.liveness.get_leader_report(shard)?;
@@ -53,7 +53,7 @@ impl Planner<'_> {
             min_replica_count: replica_count.min(RETAINED_REPLICA_COUNT),
             worker_count: live_stores.map(|store| store.worker_count).min()?,
             min_shard_count: 1,
-            founding_id,
+            bootstrap_id,
         };
         let mut target = voters.clone();
         target.sort_by_key(|node| *node != known.leader);
@@ -72,7 +72,7 @@ impl Planner<'_> {
         let max_count = compute_default_replica_count(stores.count()).max(config.min_replica_count);
         let higher_counts = config.replica_count + 2..=self.settings.get_initial_replica_count(spare_bytes.len());
         let replica_count = (higher_counts.rev().step_by(2))
-            .find(|count| self.has_room_for_replicas(*count, &spare_bytes))
+            .find(|count| self.has_capacity_for_replicas(*count, &spare_bytes))
             .unwrap_or(config.replica_count)
             .min(max_count);
         (replica_count != config.replica_count).then_some(Record::Config(RegionConfig { replica_count, ..config }))
@@ -96,9 +96,9 @@ impl Planner<'_> {
     }
 
     /// Returns whether each store in `spare_bytes` can hold its share of `replica_count` replicas of every shard.
-    fn has_room_for_replicas(&self, replica_count: u32, spare_bytes: &[(NodeId, u64)]) -> bool {
+    fn has_capacity_for_replicas(&self, replica_count: u32, spare_bytes: &[(NodeId, u64)]) -> bool {
         let (mut total_bytes, mut held_bytes) = (0, BTreeMap::<NodeId, u64>::new());
-        for (shard, _) in self.state.iterate_shards().filter(|(_, entry)| !entry.record.is_founding()) {
+        for (shard, _) in self.state.iterate_shards().filter(|(_, entry)| !entry.record.is_bootstrapping()) {
             let Some(LeaderReport { report, .. }) = self.liveness.get_leader_report(shard) else { return false };
             total_bytes += report.size_bytes;
             report.list_voters().into_iter().for_each(|node| *held_bytes.entry(node).or_default() += report.size_bytes);
@@ -143,7 +143,7 @@ impl Planner<'_> {
                 if let Some(position) = known.report.membership_position {
                     (record.voters, record.membership_position) = (known.report.list_voters(), position);
                 }
-                record.founding_disks.clear();
+                record.bootstrap_disks.clear();
                 if balancer.needs_repair(&record.target) {
                     repaired_count += 1;
                     if repaired_count <= MAX_REPAIRED_SHARDS_PER_ROUND {
@@ -158,7 +158,7 @@ impl Planner<'_> {
                         balancer.balance_leader(class, &record.target)
                     };
                 }
-            } else if self.has_lost_founder(shard, &record) {
+            } else if self.has_lost_initial_member(shard, &record) {
                 // A lost entry may have recorded the shard as formed. Listed voters keep their replicas.
                 let voters = if shard.index < self.min_new_shard_index { record.target } else { NodeList::new() };
                 record = ShardRecord { voters, ..ShardRecord::default() };
@@ -168,8 +168,8 @@ impl Planner<'_> {
                 // Its stores can then be decommissioned. Listed voters keep their replicas, in case they do return.
                 record = ShardRecord { voters: record.list_nodes(), ..ShardRecord::default() };
             } else {
-                // A founder that was wiped before the first election may create its replica again.
-                for (node, disk) in record.target.iter().zip(&mut record.founding_disks) {
+                // An initial member that was wiped before the first election may create its replica again.
+                for (node, disk) in record.target.iter().zip(&mut record.bootstrap_disks) {
                     *disk = self.liveness.get_disk(*node, shard.worker).unwrap_or(*disk);
                 }
             }
@@ -202,13 +202,13 @@ impl Planner<'_> {
         Some(changed_indexes.map(build_record).into())
     }
 
-    /// Chooses the leaders and their successors. A founding shard keeps its order, on which its founders must agree. So do
-    /// the shards of a store that has failed, whose successors have already taken over.
+    /// Chooses the leaders and their successors. A bootstrapping shard keeps its order, on which its initial members
+    /// must agree. So do the shards of a store that has failed, whose successors have already taken over.
     fn order_targets(&self, config: RegionConfig, shards: &mut [(ShardId, ShardEntry)]) {
-        let mut unfit_stores = BTreeSet::from_iter(self.state.stores.keys());
-        unfit_stores.retain(|node| self.get_eligibility(**node, config) != Eligibility::Accepting);
+        let mut ineligible_stores = BTreeSet::from_iter(self.state.stores.keys());
+        ineligible_stores.retain(|node| self.get_eligibility(**node, config) != Eligibility::Accepting);
         let is_fit = |record: &ShardRecord| {
-            !record.is_founding() && !record.target.iter().any(|node| unfit_stores.contains(node))
+            !record.is_bootstrapping() && !record.target.iter().any(|node| ineligible_stores.contains(node))
         };
         let mut worker_shards = BTreeMap::<u8, Vec<_>>::new();
         for (shard, ShardEntry { generation, record }) in
@@ -219,7 +219,7 @@ impl Planner<'_> {
         worker_shards
             .retain(|_, shards| self.liveness.is_complete() && shards.iter().all(|(_, record)| is_fit(record)));
         worker_shards.values_mut().for_each(|shards| balance_leaders(shards));
-        plan_successors(shards, |record| !record.is_founding() && !unfit_stores.contains(&record.target[0]));
+        plan_successors(shards, |record| !record.is_bootstrapping() && !ineligible_stores.contains(&record.target[0]));
     }
 
     /// Returns a store that is to receive a copy of the shard, but cannot write it.
@@ -231,10 +231,12 @@ impl Planner<'_> {
     /// Returns a record for each shard that has a leader although a quorum override has lost its creation, or its
     /// stores were declared lost.
     fn plan_adoptions(&self) -> Vec<Record> {
-        let is_forgotten = |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
+        let is_abandoned_after_forming =
+            |entry: &ShardEntry| entry.record.is_abandoned() && !entry.record.voters.is_empty();
         let (reports, is_overridden) = (self.liveness.iterate_leader_reports(), self.min_new_shard_index > 0);
-        let reports =
-            reports.filter(|known| self.state.shards.get(&known.report.shard).map_or(is_overridden, is_forgotten));
+        let reports = reports.filter(|known| {
+            self.state.shards.get(&known.report.shard).map_or(is_overridden, is_abandoned_after_forming)
+        });
         let last_generation = self.state.shards.values().map(|entry| entry.generation).max().unwrap_or(0);
         let build_record = |known: &LeaderReport| {
             let (shard, voters) = (known.report.shard, known.report.list_voters());
@@ -250,10 +252,11 @@ impl Planner<'_> {
         reports.map(build_record).collect()
     }
 
-    /// Returns the data shards that should take new databases, in turn. `is_formed` says whether a shard durably exists.
+    /// Returns the data shards that should take new databases, in round-robin order. `is_formed` says whether a shard
+    /// durably exists.
     pub fn list_open_shards(&self, is_formed: impl Fn(ShardId) -> bool) -> Vec<ShardId> {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
-        // The first shard of a generation to form would otherwise take all databases until the catalog asks again.
+        // The first shard of a generation to form would otherwise take all databases until the catalog retries.
         let incomplete_generations: BTreeSet<_> =
             data_shards.clone().filter(|(shard, _)| !is_formed(*shard)).map(|(_, entry)| entry.generation).collect();
         let mut shards: Vec<_> = data_shards
@@ -293,10 +296,10 @@ impl Planner<'_> {
         }
     }
 
-    /// A group's first election needs all its founders. A data shard that cannot have one is abandoned, which is safe
-    /// because no database is assigned to it before it has formed.
-    fn has_lost_founder(&self, shard: ShardId, record: &ShardRecord) -> bool {
-        shard.is_data() && record.is_founding() && record.target.iter().any(|node| self.liveness.is_dead(*node))
+    /// A group's first election needs all its initial members. A data shard that cannot have one is abandoned, which is
+    /// safe because no database is assigned to it before it has formed.
+    fn has_lost_initial_member(&self, shard: ShardId, record: &ShardRecord) -> bool {
+        shard.is_data() && record.is_bootstrapping() && record.target.iter().any(|node| self.liveness.is_dead(*node))
     }
 
     /// The stores need not be decommissioned: in a cluster of one region, no front serves until it has a directory.
@@ -314,9 +317,9 @@ impl Planner<'_> {
     ) -> Option<ShardRecord> {
         let mut target = balancer.assign_new_shards(&[class]).pop()?;
         target.truncate(1);
-        let founding_disks = vec![self.liveness.get_disk(*target.first()?, class.worker)?];
+        let bootstrap_disks = vec![self.liveness.get_disk(*target.first()?, class.worker)?];
         let membership_position = LogPosition { term: lost.membership_position.term + DIRECTORY_TERM_JUMP, index: 0 };
-        Some(ShardRecord { target, founding_disks, membership_position, voters: NodeList::new() })
+        Some(ShardRecord { target, bootstrap_disks, membership_position, voters: NodeList::new() })
     }
 
     fn has_no_survivor(&self, shard: ShardId, record: &ShardRecord) -> bool {
@@ -373,7 +376,7 @@ impl Planner<'_> {
         (shards.into_iter())
             .map(|(shard, mut entry)| {
                 let disks = entry.record.target.iter().map(|node| self.liveness.get_disk(*node, shard.worker));
-                entry.record.founding_disks = disks.collect::<Option<_>>()?;
+                entry.record.bootstrap_disks = disks.collect::<Option<_>>()?;
                 Some(Record::Shard(shard, entry))
             })
             .collect()

@@ -1,12 +1,13 @@
-//! Decides when databases move between the region's shards. It stores nothing, and only asks the catalog for moves.
+//! Decides when databases move between the region's shards. It stores nothing, and only requests moves from the
+//! catalog.
 //!
-//! It measures the shards' requests in windows. An imbalance that lasts for several of them starts an *episode* of rounds:
+//! It measures the shards' requests in windows. An imbalance that lasts for several of them starts a *cycle* of rounds:
 //! the source shards sample their databases, a job selects moves, these run, and the next window shows their effect.
 //!
 //! # Invariants
 //! - No move is requested until every shard has had the same leader and only healthy replicas for `rebalance_delay_ms`.
 //! - A database that was selected is not selected again for as long.
-//! - Episodes whose moves do not have the predicted effect become exponentially rarer.
+//! - Cycles whose moves do not have the predicted effect become exponentially rarer.
 
 pub(crate) mod distribution;
 mod move_queue;
@@ -33,7 +34,7 @@ const START_WINDOW_COUNT: u32 = 3;
 const MAX_BACKOFF_DELAY_COUNT: u32 = 64;
 /// A round that achieves less than this part of its predicted gain is ineffective.
 const MIN_ACHIEVED_GAIN: f64 = 0.25;
-/// An episode ends once its ineffective rounds outnumber the effective ones after them by this much.
+/// A cycle ends once its ineffective rounds outnumber the effective ones after them by this much.
 const MAX_INEFFECTIVE_ROUND_COUNT: u32 = 3;
 /// A shard's reported size includes a move only after a checkpoint, which follows within half of this.
 const SIZE_REPORT_DELAY: Duration = Duration::from_secs(60);
@@ -56,7 +57,7 @@ impl Phase {
 }
 
 #[derive(Default)]
-struct Episode {
+struct Cycle {
     /// The cost before the latest round, and the predicted gain of that round's finished moves.
     round_cost: f64,
     round_gain: f64,
@@ -75,11 +76,11 @@ pub(crate) struct Rebalancer {
     delay: Duration,
     bytes_per_second: u64,
     phase: Phase,
-    episode: Option<Episode>,
+    cycle: Option<Cycle>,
     /// Changes with every election and every added shard.
     term_sum: u64,
     earliest_start_time: Instant,
-    /// The end of the backoff after an ineffective episode, and its cost. Twice that cost is a new imbalance.
+    /// The end of the backoff after an ineffective cycle, and its cost. Twice that cost is a new imbalance.
     backoff: Option<(Instant, f64)>,
     backoff_delay_count: u32,
     outlier_window_counts: BTreeMap<Outlier, u32>,
@@ -94,7 +95,7 @@ impl Rebalancer {
             delay,
             bytes_per_second: settings.max_rebalance_bytes_per_second,
             phase: Phase::start_window(now),
-            episode: None,
+            cycle: None,
             term_sum: 0,
             earliest_start_time: now + delay,
             backoff: None,
@@ -106,7 +107,7 @@ impl Rebalancer {
     }
 
     pub fn is_active(&self) -> bool {
-        self.episode.is_some()
+        self.cycle.is_some()
     }
 
     pub fn handle_tick(&mut self, context: &mut dyn LeaderContext, planner: &Planner<'_>) {
@@ -116,7 +117,7 @@ impl Rebalancer {
         let now = context.get_time();
         let term_sum = planner.sum_settled_terms();
         if term_sum != Some(std::mem::replace(&mut self.term_sum, term_sum.unwrap_or(0))) {
-            return self.end_episode(now, "a shard has changed its leader or its replicas");
+            return self.end_cycle(now, "a shard has changed its leader or its replicas");
         }
         match &mut self.phase {
             Phase::Measuring { start_time, tick_count, rate_sums } => {
@@ -169,15 +170,15 @@ impl Rebalancer {
         self.selection_times.retain(|_, time| now - *time < self.delay);
         let Some(distribution) = self.build_distribution(planner, rates, now) else { return };
         let cost = distribution.compute_cost();
-        let should_start_round = match self.episode {
-            Some(_) => self.continue_episode(&distribution, now),
-            None => self.should_start_episode(&distribution, now),
+        let should_start_round = match self.cycle {
+            Some(_) => self.continue_cycle(&distribution, now),
+            None => self.should_start_cycle(&distribution, now),
         };
         if !should_start_round {
             return;
         }
-        let episode = self.episode.get_or_insert_default();
-        (episode.round_cost, episode.round_gain) = (cost, 0.0);
+        let cycle = self.cycle.get_or_insert_default();
+        (cycle.round_cost, cycle.round_gain) = (cost, 0.0);
         self.size_estimates.get_or_insert_with(|| {
             let shards = planner.state.iterate_shards();
             let live_bytes = shards.map(|(shard, _)| (shard, planner.liveness.get_shard_live_bytes(shard) as f64));
@@ -196,7 +197,7 @@ impl Rebalancer {
         self.size_estimates.as_ref().is_some_and(|estimates| now - estimates.start_time >= MAX_SIZE_ESTIMATE_AGE)
     }
 
-    fn should_start_episode(&mut self, distribution: &Distribution, now: Instant) -> bool {
+    fn should_start_cycle(&mut self, distribution: &Distribution, now: Instant) -> bool {
         let count_window =
             |outlier| (outlier, self.outlier_window_counts.get(&outlier).map_or(1, |count| count.saturating_add(1)));
         self.outlier_window_counts =
@@ -207,35 +208,34 @@ impl Rebalancer {
             && !self.has_old_size_estimates(now)
     }
 
-    /// Judges the last round, and returns whether another follows.
-    fn continue_episode(&mut self, distribution: &Distribution, now: Instant) -> bool {
-        let (cost, episode) = (distribution.compute_cost(), self.episode.as_mut().expect("an episode is running"));
-        let is_effective =
-            episode.round_gain > 0.0 && episode.round_cost - cost >= episode.round_gain * MIN_ACHIEVED_GAIN;
-        episode.ineffective_round_count = if is_effective {
-            episode.ineffective_round_count.saturating_sub(1)
+    /// Classifies the last round, and returns whether another follows.
+    fn continue_cycle(&mut self, distribution: &Distribution, now: Instant) -> bool {
+        let (cost, cycle) = (distribution.compute_cost(), self.cycle.as_mut().expect("an episode is running"));
+        let is_effective = cycle.round_gain > 0.0 && cycle.round_cost - cost >= cycle.round_gain * MIN_ACHIEVED_GAIN;
+        cycle.ineffective_round_count = if is_effective {
+            cycle.ineffective_round_count.saturating_sub(1)
         } else {
-            episode.ineffective_round_count + 1
+            cycle.ineffective_round_count + 1
         };
         let reason = if distribution.list_outliers(STOP_DEVIATION).is_empty() {
             (self.backoff, self.backoff_delay_count) = (None, 1);
             "the region is balanced"
-        } else if episode.ineffective_round_count >= MAX_INEFFECTIVE_ROUND_COUNT {
+        } else if cycle.ineffective_round_count >= MAX_INEFFECTIVE_ROUND_COUNT {
             self.backoff_delay_count = (2 * self.backoff_delay_count).min(MAX_BACKOFF_DELAY_COUNT);
-            self.backoff = Some((now + self.delay * self.backoff_delay_count, cost.max(episode.round_cost)));
+            self.backoff = Some((now + self.delay * self.backoff_delay_count, cost.max(cycle.round_cost)));
             "its moves have too little effect"
         } else if self.has_old_size_estimates(now) {
             "the shards' sizes must be measured again"
         } else {
             return true;
         };
-        self.end_episode(now, reason);
+        self.end_cycle(now, reason);
         false
     }
 
     /// Moves that the catalog has started finish by themselves.
-    fn end_episode(&mut self, now: Instant, reason: &str) {
-        if let Some(Episode { move_count: move_count @ 1.., .. }) = self.episode.take() {
+    fn end_cycle(&mut self, now: Instant, reason: &str) {
+        if let Some(Cycle { move_count: move_count @ 1.., .. }) = self.cycle.take() {
             tracing::info!(move_count, reason, "rebalancing has ended");
         }
         self.phase = Phase::start_window(now);
@@ -264,7 +264,7 @@ impl Rebalancer {
         }
         let (moves, now) = (*output.downcast::<Vec<PlannedMove>>().expect("the job selects moves"), context.get_time());
         if moves.is_empty() {
-            return self.end_episode(now, "no move helps");
+            return self.end_cycle(now, "no move helps");
         }
         tracing::info!(move_count = moves.len(), "rebalancing databases between shards");
         let mut queue = MoveQueue::new(moves, self.bytes_per_second, now + self.delay / MOVES_DIVISOR);
@@ -296,15 +296,15 @@ impl Rebalancer {
 
     fn record_move(&mut self, planned: &PlannedMove, result: MoveResult, now: Instant) {
         self.selection_times.insert(planned.request.database, now);
-        match (result, &mut self.episode, &mut self.size_estimates) {
-            (MoveResult::Moved, Some(episode), Some(estimates)) => {
-                episode.move_count += 1;
-                episode.round_gain += planned.gain;
+        match (result, &mut self.cycle, &mut self.size_estimates) {
+            (MoveResult::Moved, Some(cycle), Some(estimates)) => {
+                cycle.move_count += 1;
+                cycle.round_gain += planned.gain;
                 estimates.last_move_time = now;
                 *estimates.live_bytes.entry(planned.request.source.shard).or_default() -= planned.stored_bytes as f64;
                 *estimates.live_bytes.entry(planned.request.target).or_default() += planned.stored_bytes as f64;
             }
-            (MoveResult::Unknown, ..) => self.end_episode(now, "the catalog does not answer"),
+            (MoveResult::Unknown, ..) => self.end_cycle(now, "the catalog does not answer"),
             _ => {}
         }
     }

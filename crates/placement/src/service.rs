@@ -1,4 +1,4 @@
-//! Answers placement requests, and replicates and publishes the planner's decisions.
+//! Serves placement requests, and replicates and publishes the planner's decisions.
 //!
 //! # Invariants
 //! - `published_map` holds only applied records, so no store acts on a decision that a later leader does not know.
@@ -52,7 +52,7 @@ pub struct PlacementService {
     last_decision_round_index: usize,
     min_new_shard_index: u32,
     /// What the workers know, in case a quorum override has lost the region's first records.
-    reported_founding_id: Option<u64>,
+    reported_bootstrap_id: Option<u64>,
     reservation_count: u64,
     /// The reservation of the last change in this term.
     executed_reservation: Reservation,
@@ -75,7 +75,7 @@ impl PlacementService {
             round_index: 0,
             last_decision_round_index: 0,
             min_new_shard_index: 0,
-            reported_founding_id: None,
+            reported_bootstrap_id: None,
             reservation_count: 0,
             executed_reservation: (0, 0),
             last_change_time: now,
@@ -111,7 +111,7 @@ impl PlacementService {
         map.version += 1;
         let version = map.version;
         match record {
-            Record::Config(config) => map.founding_id = Some(config.founding_id),
+            Record::Config(config) => map.bootstrap_id = Some(config.bootstrap_id),
             Record::Store(record) => drop(map.stores.insert(record.node.get_id(), Versioned { version, record })),
             Record::Shard(shard, entry) => drop(map.shards.insert(shard, Versioned { version, record: entry.record })),
         }
@@ -124,8 +124,8 @@ impl PlacementService {
         }
         if self.state.config.is_none() {
             let configured_stores = context.list_configured_stores();
-            let founding_id = self.reported_founding_id.unwrap_or_else(|| context.generate_random());
-            for record in self.get_planner().plan_founding(&configured_stores, founding_id).unwrap_or_default() {
+            let bootstrap_id = self.reported_bootstrap_id.unwrap_or_else(|| context.generate_random());
+            for record in self.get_planner().plan_bootstrap(&configured_stores, bootstrap_id).unwrap_or_default() {
                 self.propose_record(context, record);
             }
         }
@@ -245,7 +245,7 @@ impl PlacementService {
             ));
         }
         self.resolve_name_conflict(context, &report.node)?;
-        self.reported_founding_id = self.reported_founding_id.or(report.founding_id);
+        self.reported_bootstrap_id = self.reported_bootstrap_id.or(report.bootstrap_id);
         let known = self.state.stores.get(&report.node.get_id());
         if known.is_none_or(|store| store.node != report.node) {
             let is_decommissioned = known.is_some_and(|store| store.is_decommissioned);
@@ -258,7 +258,7 @@ impl PlacementService {
 
     /// Two running stores with one name receive each other's messages, because a node's id is the hash of its name. If two
     /// regions have registered a name, the later region decommissions its store. A decommissioned store whose name another
-    /// region uses is refused, which makes it exit, but only once no shard needs it.
+    /// region uses is rejected, which makes it exit, but only once no shard needs it.
     fn resolve_name_conflict(&mut self, context: &mut dyn LeaderContext, store: &NodeDescriptor) -> Result<(), String> {
         let (node, name) = (store.get_id(), &store.name);
         let (Some(record), Some(config)) = (self.state.stores.get(&node), self.state.config) else { return Ok(()) };
@@ -289,7 +289,7 @@ impl PlacementService {
     }
 
     fn list_open_shards(&self) -> PlacementResponse {
-        let is_formed = |shard| self.published_map.get_shard(shard).is_some_and(|record| !record.is_founding());
+        let is_formed = |shard| self.published_map.get_shard(shard).is_some_and(|record| !record.is_bootstrapping());
         let mut stores: Vec<_> = self
             .state
             .stores
@@ -326,7 +326,7 @@ impl PlacementService {
 }
 
 fn send_result(context: &mut dyn LeaderContext, caller: Caller, result: Result<PlacementResponse, String>) {
-    let response = result.unwrap_or_else(|reason| PlacementResponse::Refused { reason });
+    let response = result.unwrap_or_else(|reason| PlacementResponse::Rejected { reason });
     context.send_response(caller, Response::Placement(response));
 }
 

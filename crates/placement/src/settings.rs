@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 pub(crate) const MIN_REPLICA_COUNT: u32 = 3;
-/// A region that is founded with at least this many replicas never gets fewer by itself.
+/// A region that is bootstrapped with at least this many replicas never gets fewer by itself.
 pub(crate) const RETAINED_REPLICA_COUNT: u32 = 5;
 pub(crate) const MAX_SHARD_COUNT: u32 = 10_000;
 const REBALANCE_DELAYS_MS: std::ops::RangeInclusive<u64> = 1000..=3_600_000;
@@ -18,7 +18,7 @@ pub struct PlacementSettings {
     pub min_shard_count: u32,
     /// Shards are added once the mean shard is half this size.
     pub max_shard_bytes: u64,
-    /// Other stores take over the replicas of a store that has been silent for this long.
+    /// Other stores take over the replicas of a store that has been unresponsive for this long.
     pub dead_store_timeout_ms: u64,
     /// The new replicas that one store receives at a time.
     pub max_copies_per_store: u32,

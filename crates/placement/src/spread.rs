@@ -20,7 +20,7 @@ const SWAP_ATTEMPTS_PER_SHARD: usize = 2000;
 /// Bounds the time of the round that creates the shards.
 const MAX_SWAP_ATTEMPT_COUNT: usize = 1_000_000;
 /// The shards for which one round searches a partner.
-const MAX_CROWDED_SHARDS_PER_ROUND: usize = 8;
+const MAX_IMBALANCED_SHARDS_PER_ROUND: usize = 8;
 
 /// Counts the shards that each two stores share. Stores are identified by index, and a target lists its leader first.
 pub(crate) struct PeerMatrix {
@@ -149,15 +149,15 @@ pub(crate) fn spread_successors(
         *succession_counts.entry((target[0], *target.get(1)?)).or_default() += 1;
     }
     // Returns whether `successor` would be over the limit with `added_count` more shards of `leader`.
-    let is_crowded = |leader: usize, successor: usize, added_count: usize| {
+    let is_imbalanced = |leader: usize, successor: usize, added_count: usize| {
         let (count, peer_count) = (succession_counts.get(&(leader, successor)).copied().unwrap_or(0), zones.len() - 1);
         (count + added_count) * peer_count > (2 * leader_counts[leader]).max(leader_counts[leader] + peer_count)
     };
-    let crowded_shards =
-        Vec::from_iter((0..targets.len()).filter(|shard| is_crowded(targets[*shard][0], targets[*shard][1], 0)));
+    let imbalanced_shards =
+        Vec::from_iter((0..targets.len()).filter(|shard| is_imbalanced(targets[*shard][0], targets[*shard][1], 0)));
     let mut peers = PeerMatrix::new(zones.len());
     // With more stores the limit would need more than `MAX_PEER_COUNT` peers.
-    if crowded_shards.is_empty()
+    if imbalanced_shards.is_empty()
         || zones.len() > 2 * MAX_PEER_COUNT as usize
         || !targets.iter().all(|target| peers.is_counted(target))
     {
@@ -173,8 +173,8 @@ pub(crate) fn spread_successors(
     };
     let mut best = None;
     let examined_shards =
-        crowded_shards.iter().cycle().skip(round_index * MAX_CROWDED_SHARDS_PER_ROUND % crowded_shards.len());
-    for &shard in examined_shards.take(MAX_CROWDED_SHARDS_PER_ROUND.min(crowded_shards.len())) {
+        imbalanced_shards.iter().cycle().skip(round_index * MAX_IMBALANCED_SHARDS_PER_ROUND % imbalanced_shards.len());
+    for &shard in examined_shards.take(MAX_IMBALANCED_SHARDS_PER_ROUND.min(imbalanced_shards.len())) {
         for other in (0..targets.len()).filter(|other| classes[*other].worker == classes[shard].worker) {
             let other_length = targets[other].len();
             for (index, other_index) in
@@ -185,9 +185,9 @@ pub(crate) fn spread_successors(
                     || (is_less_loaded(shard, other_store, store) && is_less_loaded(other, store, other_store));
                 if zones[store] != zones[other_store]
                     || !keeps_classes_even
-                    || is_crowded(targets[shard][0], other_store, 1)
+                    || is_imbalanced(targets[shard][0], other_store, 1)
                     || targets[shard][0] == targets[other][0]
-                    || (other_index == 1 && is_crowded(targets[other][0], store, 1))
+                    || (other_index == 1 && is_imbalanced(targets[other][0], store, 1))
                     || targets[shard].contains(&other_store)
                     || targets[other].contains(&store)
                 {

@@ -19,12 +19,13 @@ pub(crate) struct RegionConfig {
     /// The store threads over which data shards are spread. It grows once all stores run more.
     pub worker_count: u8,
     pub min_shard_count: u32,
-    pub founding_id: u64,
+    pub bootstrap_id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ShardEntry {
-    /// Shards that were added together share a generation. They receive databases in turn and so carry similar loads.
+    /// Shards that were added together share a generation. They receive databases in round-robin order and so carry
+    /// similar loads.
     pub generation: u32,
     pub record: ShardRecord,
 }
@@ -50,7 +51,7 @@ impl Record {
 /// Includes the changes that are still being replicated.
 #[derive(Debug, Default)]
 pub(crate) struct RegionState {
-    /// `None` until the founding stores have registered.
+    /// `None` until the initial stores have registered.
     pub config: Option<RegionConfig>,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub shards: BTreeMap<ShardId, ShardEntry>,

@@ -61,7 +61,7 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
 fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, liveness: &Liveness) -> ShardStatus {
     let (size_bytes, live_bytes) = (liveness.get_shard_size_bytes(id), liveness.get_shard_live_bytes(id));
     let Some(known) = liveness.get_leader_report(id) else {
-        let nodes = if record.is_founding() { &record.target } else { &record.voters };
+        let nodes = if record.is_bootstrapping() { &record.target } else { &record.voters };
         let replicas = nodes.iter().map(|node| (get_name(state, *node), liveness.get_live_store(*node).is_some()));
         return ShardStatus { size_bytes, live_bytes, ..describe_leaderless_shard(id, replicas) };
     };

@@ -12,7 +12,7 @@ const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
-    /// The replica count follows the stores, and this is its minimum. The founding id is 0.
+    /// The replica count follows the stores, and this is its minimum. The bootstrap id is 0.
     Config {
         replica_count: u32,
         worker_count: u8,
@@ -30,7 +30,7 @@ enum StoredRecord {
         min_replica_count: u32,
         worker_count: u8,
         min_shard_count: u32,
-        founding_id: u64,
+        bootstrap_id: u64,
     },
 }
 
@@ -69,7 +69,7 @@ pub struct StoredShard {
     voters: Vec<u64>,
     membership_term: u64,
     membership_index: u64,
-    founding_disks: Vec<u64>,
+    bootstrap_disks: Vec<u64>,
 }
 
 impl From<NodeDescriptor> for StoredNode {
@@ -119,24 +119,24 @@ impl From<StoredShardId> for ShardId {
 }
 
 impl From<ShardRecord> for StoredShard {
-    fn from(ShardRecord { target, voters, membership_position, founding_disks }: ShardRecord) -> Self {
+    fn from(ShardRecord { target, voters, membership_position, bootstrap_disks }: ShardRecord) -> Self {
         Self {
             target: target.iter().map(|node| node.0).collect(),
             voters: voters.iter().map(|node| node.0).collect(),
             membership_term: membership_position.term,
             membership_index: membership_position.index,
-            founding_disks: founding_disks.iter().map(|disk| disk.0).collect(),
+            bootstrap_disks: bootstrap_disks.iter().map(|disk| disk.0).collect(),
         }
     }
 }
 
 impl From<StoredShard> for ShardRecord {
-    fn from(StoredShard { target, voters, membership_term, membership_index, founding_disks }: StoredShard) -> Self {
+    fn from(StoredShard { target, voters, membership_term, membership_index, bootstrap_disks }: StoredShard) -> Self {
         Self {
             target: target.into_iter().map(NodeId).collect(),
             voters: voters.into_iter().map(NodeId).collect(),
             membership_position: LogPosition { term: membership_term, index: membership_index },
-            founding_disks: founding_disks.into_iter().map(DiskId).collect(),
+            bootstrap_disks: bootstrap_disks.into_iter().map(DiskId).collect(),
         }
     }
 }
@@ -150,9 +150,9 @@ pub(crate) fn encode_record(record: Record) -> Vec<u8> {
             min_replica_count,
             worker_count,
             min_shard_count,
-            founding_id,
+            bootstrap_id,
         }) => {
-            if !is_replica_count_fixed && min_replica_count == replica_count && founding_id == 0 {
+            if !is_replica_count_fixed && min_replica_count == replica_count && bootstrap_id == 0 {
                 StoredRecord::Config { replica_count, worker_count, min_shard_count }
             } else {
                 StoredRecord::ExtendedConfig {
@@ -161,7 +161,7 @@ pub(crate) fn encode_record(record: Record) -> Vec<u8> {
                     min_replica_count,
                     worker_count,
                     min_shard_count,
-                    founding_id,
+                    bootstrap_id,
                 }
             }
         }
@@ -180,14 +180,14 @@ pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
     };
     Ok(match postcard::from_bytes(body).map_err(|error| error.to_string())? {
         StoredRecord::Config { replica_count, worker_count, min_shard_count } => {
-            let (is_replica_count_fixed, min_replica_count, founding_id) = (false, replica_count, 0);
+            let (is_replica_count_fixed, min_replica_count, bootstrap_id) = (false, replica_count, 0);
             Record::Config(RegionConfig {
                 replica_count,
                 is_replica_count_fixed,
                 min_replica_count,
                 worker_count,
                 min_shard_count,
-                founding_id,
+                bootstrap_id,
             })
         }
         StoredRecord::ExtendedConfig {
@@ -196,14 +196,14 @@ pub(crate) fn decode_record(value: &[u8]) -> Result<Record, String> {
             min_replica_count,
             worker_count,
             min_shard_count,
-            founding_id,
+            bootstrap_id,
         } => Record::Config(RegionConfig {
             replica_count,
             is_replica_count_fixed,
             min_replica_count,
             worker_count,
             min_shard_count,
-            founding_id,
+            bootstrap_id,
         }),
         StoredRecord::Store(store) => Record::Store(store.into()),
         StoredRecord::Shard { id, generation, shard } => {
@@ -224,17 +224,17 @@ mod tests {
             target: [NodeId(5), NodeId(300)][..].into(),
             voters: [NodeId(6)][..].into(),
             membership_position: LogPosition { term: 7, index: 8 },
-            founding_disks: vec![DiskId(9)],
+            bootstrap_disks: vec![DiskId(9)],
         };
         let shard = ShardId { region: RegionId(1), index: 3, worker: 200 };
-        let build_config = |replica_count, is_replica_count_fixed, min_replica_count, founding_id| {
+        let build_config = |replica_count, is_replica_count_fixed, min_replica_count, bootstrap_id| {
             Record::Config(RegionConfig {
                 replica_count,
                 is_replica_count_fixed,
                 min_replica_count,
                 worker_count: 200,
                 min_shard_count: 300,
-                founding_id,
+                bootstrap_id,
             })
         };
         [

@@ -23,19 +23,19 @@ const SUCCESSOR_POSITION: usize = 1;
 /// leaders are as even as the current ones, they return, so a failure leaves the region as it was.
 pub(crate) fn balance_leaders(shards: &mut [(ShardClass, &mut ShardRecord)]) {
     let get_leader = |record: &ShardRecord| record.target[LEADER_POSITION];
-    let get_founder = |record: &ShardRecord| {
+    let get_initial_leader = |record: &ShardRecord| {
         record.voters.first().copied().filter(|node| record.target.contains(node)).unwrap_or(get_leader(record))
     };
     let compute_cost = |get_node: &dyn Fn(&ShardRecord) -> NodeId| {
         let leaders = shards.iter().map(|(class, record)| (*class, get_node(record)));
         (sum_squared_counts(leaders.clone()), sum_squared_counts(leaders.map(|(_, node)| node)))
     };
-    let should_restore = compute_cost(&get_founder) <= compute_cost(&get_leader);
+    let should_restore = compute_cost(&get_initial_leader) <= compute_cost(&get_leader);
     let mut generations = BTreeMap::<u32, Vec<&mut NodeList>>::new();
     for (class, record) in shards {
         if should_restore {
-            let founder = get_founder(record);
-            move_store(&mut record.target, founder, LEADER_POSITION);
+            let initial_leader = get_initial_leader(record);
+            move_store(&mut record.target, initial_leader, LEADER_POSITION);
         }
         generations.entry(class.generation).or_default().push(&mut record.target);
     }

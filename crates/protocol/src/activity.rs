@@ -16,13 +16,13 @@ pub enum ActivityRequest {
     /// Lists the operations that wait or run in a job, the oldest first, and with `includes_idle` the open transactions
     /// without such an operation. If `user` is set, lists only that user's.
     ListOperations { user: Option<UserId>, includes_idle: bool, max_count: u32 },
-    /// Ends an operation without effect, and aborts its transaction. Its front receives `DataResponse::Refused` with
+    /// Ends an operation without effect, and aborts its transaction. Its front receives `DataResponse::Rejected` with
     /// `Interrupted` (11601). If `user` is set, the operation must be that user's.
     KillOperation { id: u64, user: Option<UserId> },
     /// Lists the databases that use the most of `resource`, the largest first. `Resource::Disk` visits every database
     /// of the shard, which can take seconds.
     ListUsage { resource: Resource, max_count: u32 },
-    /// Counts the requests of each database for `duration`. Answered with `Sample`.
+    /// Counts the requests of each database for `duration`. Returns  `Sample`.
     SampleDatabases { duration: Duration },
 }
 

@@ -1,6 +1,6 @@
 //! The configuration of continuous backup, and the requests that fronts send to a data shard's archiver.
 
-use crate::catalog::Refusal;
+use crate::catalog::Rejection;
 use hearthdb_base::{CommitTime, DatabaseId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -97,19 +97,19 @@ pub struct RestorePlan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ArchiveRequest {
-    /// Answered with `Status`. Also makes the shard read its configuration again.
+    /// Returns `Status`. Also makes the shard read its configuration again.
     GetStatus,
-    /// Answered with `Status` once the archive has every commit and drop that precedes the request.
+    /// Returns `Status` once the archive has every commit and drop that precedes the request.
     Flush,
-    /// Checks that the store can write to the archive and has its master key. Answered with `Done`.
+    /// Checks that the store can write to the archive and has its master key. Returns  `Done`.
     Prepare(RegionArchive),
-    /// Answered with `Window`.
+    /// Returns `Window`.
     Describe(ArchiveQuery),
-    /// Answered with `Plan`.
+    /// Returns `Plan`.
     Locate(ArchiveQuery, RestorePoint),
-    /// Destroys the keys of all streams, except those that are open in one of `current_logs`. Answered with `Erased`.
+    /// Destroys the keys of all streams, except those that are open in one of `current_logs`. Returns  `Erased`.
     Erase { query: ArchiveQuery, current_logs: Vec<LogId> },
-    /// Fills a staged database of the shard, at most once. Answered with `Pending` or `Done`.
+    /// Fills a staged database of the shard, at most once. Returns  `Pending` or `Done`.
     Restore(DatabaseId, RestorePlan),
 }
 
@@ -125,7 +125,7 @@ pub enum ArchiveResponse {
     Erased {
         key_count: u64,
     },
-    Refused(Refusal),
+    Rejected(Rejection),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

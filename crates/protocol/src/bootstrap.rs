@@ -4,7 +4,7 @@ use crate::region_map::NodeList;
 use crate::topology::{NodeDescriptor, Topology};
 use serde::{Deserialize, Serialize};
 
-/// Asks the first worker of a store or catalog node for its `BootstrapStatus`.
+/// Queries the first worker of a store or catalog node for its `BootstrapStatus`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BootstrapRequest {
     /// Increases with each round of one `hearthdb init`.

@@ -33,7 +33,7 @@ pub struct Route {
 
 impl Route {
     /// Orders the routes that one name has had. A switch to a staged database can break the order of ids, so a front
-    /// that is answered `NotHere` also accepts any other id from the catalog.
+    /// that receives `NotHere` also accepts any other id from the catalog.
     pub fn is_newer_than(&self, other: &Self) -> bool {
         (self.database, self.home.epoch) > (other.database, other.home.epoch)
     }
@@ -66,9 +66,9 @@ pub struct SchemaFailure {
 }
 
 impl SchemaFailure {
-    /// The `failed_version` of a database with a damaged index, which need not have a schema. No report supersedes it,
+    /// The `failed_version` of a database with a corrupt index, which need not have a schema. No report supersedes it,
     /// so it lasts until the database is dropped or replaced.
-    pub const DAMAGED_INDEX_VERSION: u64 = u64::MAX;
+    pub const CORRUPT_INDEX_VERSION: u64 = u64::MAX;
 }
 
 /// Names an entry that the catalog replicates to the directories.
@@ -297,7 +297,7 @@ pub struct DatabaseLocation {
     pub last_ended_move: MoveId,
     /// The source of the last move, which still has its copy, until `home` has confirmed that it serves.
     pub activating_source: Option<Home>,
-    /// The catalog may have lost a rebalancing move, because a shard of the home's region does not answer its scan.
+    /// The catalog may have lost a rebalancing move, because a shard of the home's region does not respond to its scan.
     pub has_unread_shard: bool,
 }
 
@@ -308,7 +308,7 @@ pub struct DatabaseDescription {
     pub region: String,
     /// The target region of the last queued move. Listings leave it empty.
     pub moving_to: Option<String>,
-    /// Set only by `DescribeDatabase`, if the database has a schema and its home answers.
+    /// Set only by `DescribeDatabase`, if the database has a schema and its home responds.
     pub status: Option<DatabaseStatus>,
     /// Those of all regions. Set only by `DescribeDatabase`.
     pub archives: Vec<RegionArchive>,
@@ -358,7 +358,7 @@ pub struct RegionStatus {
 
 /// A MongoDB error code and its message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusal {
+pub struct Rejection {
     pub code: i32,
     pub message: String,
 }
@@ -366,7 +366,7 @@ pub struct Refusal {
 /// Makes a command take effect at most once, however late a duplicate arrives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommandId {
-    /// A period, numbered from 1, whose outcomes the catalog deletes together. 0 asks for the current one.
+    /// A period, numbered from 1, whose outcomes the catalog deletes together. 0 requests the current one.
     pub generation: u64,
     /// Random for each start of a client.
     pub client: u64,
@@ -438,10 +438,10 @@ pub struct RebalancingMove {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogResponse {
-    Completed(Result<Reply, Refusal>),
-    /// Answers `Command`. The catalog has reached `position`, which includes the command.
+    Completed(Result<Reply, Rejection>),
+    /// Responds to `Command`. The catalog has reached `position`, which includes the command.
     CommandCompleted {
-        result: Result<Reply, Refusal>,
+        result: Result<Reply, Rejection>,
         position: u64,
     },
     /// Send the request again.
@@ -520,22 +520,22 @@ pub struct FeedBatch {
     pub changes: Bytes,
 }
 
-/// The catalog also answers `Lookup`, `ReadFeed` and `ReadSnapshot`. `history_number` is that of the sender.
+/// The catalog also responds to `Lookup`, `ReadFeed` and `ReadSnapshot`. `history_number` is that of the sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectoryRequest {
-    /// Answered with `Entries`.
+    /// Returns `Entries`.
     Lookup { history_number: u64, keys: Vec<EntryKey> },
-    /// Answered with `Proof`.
+    /// Returns `Proof`.
     GetProof { history_number: u64, control_sequence: u64 },
-    /// Answered with `Position`.
+    /// Returns `Position`.
     GetPosition { history_number: u64 },
-    /// The catalog's heartbeat, with its newest batches. Answered with `Position` once they are durable.
+    /// The catalog's heartbeat, with its newest batches. Returns  `Position` once they are durable.
     Push(Box<FeedPush>),
-    /// Answered with `Batches`, `FeedTrimmed` or `OtherHistory`.
+    /// Returns `Batches`, `FeedTrimmed` or `OtherHistory`.
     ReadFeed { history_number: u64, feed: Feed, after_sequence: u64 },
-    /// Answered with `SnapshotPage` or `OtherHistory`.
+    /// Returns `SnapshotPage` or `OtherHistory`.
     ReadSnapshot { history_number: u64, feed: Feed, start_key: Bytes },
-    /// Answered with `Claim` once the promise is durable.
+    /// Returns `Claim` once the promise is durable.
     ClaimHistory(HistoryClaim),
 }
 
@@ -568,7 +568,7 @@ pub struct FeedPush {
     pub trim_sequences: FeedSequences,
     pub clock: CatalogClock,
     /// The catalog has merged the lost changes of this history up to these, so the directory may discard them.
-    pub salvaged_position: Option<(u64, FeedSequences)>,
+    pub merged_position: Option<(u64, FeedSequences)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -622,7 +622,7 @@ pub struct ClaimReport {
     pub highest_sequences: FeedSequences,
     /// The changes of users that the directory has only from the control feed.
     pub early_user_changes: Vec<Change>,
-    /// The directory may have lost changes in a quorum override, and no catalog has answered since.
+    /// The directory may have lost changes in a quorum override, and no catalog has responded since.
     pub is_unverified: bool,
 }
 
@@ -633,7 +633,7 @@ pub struct RevocationProof {
     /// Every revocation that was acknowledged this long before the response is at or below `control_sequence`.
     pub age_us: Option<u64>,
     pub update: ControlUpdate,
-    /// The default if the directory has not heard from the catalog recently.
+    /// The default if the directory has had no message from the catalog recently.
     pub clock: CatalogClock,
 }
 

@@ -115,7 +115,7 @@ impl SchemaHint {
 /// was delayed, so it trusts only a time of its own clock that the front has returned.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaConfirmation {
-    /// The leader may ask with `DataResponse::SchemaUnconfirmed`.
+    /// The leader may request a confirmation with `DataResponse::SchemaUnconfirmed`.
     #[default]
     Unrequested,
     /// The front knew no newer version after it had received this time.
@@ -214,7 +214,7 @@ pub enum DataResponse {
         message: String,
     },
     /// The request had no effect, and repeating it would not help. A transaction that it belongs to is aborted.
-    Refused {
+    Rejected {
         code: i32,
         message: String,
     },

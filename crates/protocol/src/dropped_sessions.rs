@@ -27,7 +27,7 @@ pub struct DroppedSessions {
 /// A set of writes without false negatives.
 ///
 /// A `txnNumber` is stored as its prefixes that end with a 1 bit. Every lower number first differs from it at the end of
-/// one of those, and a higher number matches none, so a session that continues is not refused.
+/// one of those, and a higher number matches none, so a session that continues is not rejected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilterBlock {
     pub max_number: u64,

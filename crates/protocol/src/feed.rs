@@ -32,7 +32,7 @@ pub enum FeedStart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedRequest {
     Read(Box<FeedRead>),
-    /// From a new shard. Answered with `Subscribed`.
+    /// From a new shard. Returns  `Subscribed`.
     CheckSubscription,
 }
 

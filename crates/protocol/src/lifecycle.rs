@@ -1,6 +1,6 @@
 //! Requests that create, drop and move a database, sent by the catalog to the leaders of data shards.
 //!
-//! The catalog runs one operation per database at a time, and repeats each step until it is answered. Data shards
+//! The catalog runs one operation per database at a time, and repeats each step until it gets a response. Data shards
 //! call the catalog only after a quorum override.
 //!
 //! - A move: `Move` at the source until `Moved`; `CompleteMove` at the target, and the new home in the catalog; `Release`
@@ -11,7 +11,7 @@
 //! `Release` and `Discard` only free space. They stay safe however late they arrive, so the next operation on the
 //! database need not wait for them.
 
-use crate::catalog::Refusal;
+use crate::catalog::Rejection;
 use crate::data::Home;
 use crate::dropped_sessions::DroppedSessions;
 use crate::transfer::AttemptId;
@@ -36,9 +36,9 @@ pub enum LifecycleOperation {
     Create {
         name: String,
     },
-    /// Answered with `Moved`, and without effect, if the database has left the shard.
+    /// Returns `Moved`, and without effect, if the database has left the shard.
     Drop,
-    /// Answered with `Moved`, or with `Moving` after about a second.
+    /// Returns `Moved`, or with `Moving` after about a second.
     Move {
         move_id: MoveId,
         source_epoch: u64,
@@ -52,15 +52,15 @@ pub enum LifecycleOperation {
     Activate {
         epoch: u64,
     },
-    /// Like `Activate`. A target that has lost its copy in a quorum override answers with `Moved` instead, and names
+    /// Like `Activate`. A target that has lost its copy in a quorum override responds with `Moved` instead, and names
     /// `source` at a later epoch, where the copy that has not been released serves again.
     CompleteMove {
         epoch: u64,
         source: Home,
     },
     /// From a source that may have lost its decision in a quorum override. The target activates a copy that one of
-    /// `attempts` has prepared. It answers with `Moved` if it has served an epoch after `source_epoch`. Otherwise it
-    /// rejects the attempts before the end of `attempts` from then on, and answers with `Done`.
+    /// `attempts` has prepared. It responds with `Moved` if it has served an epoch after `source_epoch`. Otherwise it
+    /// rejects the attempts before the end of `attempts` from then on, and responds with `Done`.
     ///
     /// The catalog relays each `attempt_bound` as an empty range, which deletes the copy of an abandoned attempt.
     ResolveMove {
@@ -79,9 +79,9 @@ pub enum LifecycleOperation {
         epoch: u64,
     },
     /// Lists the unused copies in one page of the shard's records, which starts at the request's database id.
-    /// Answered with `UnusedCopies`.
+    /// Returns `UnusedCopies`.
     ListUnusedCopies,
-    /// Answered with `Done` if the shard still has the copy that served `epoch` before a move, or else with `NotHere`.
+    /// Returns `Done` if the shard still has the copy that served `epoch` before a move, or else with `NotHere`.
     FindRetiredCopy {
         epoch: u64,
     },
@@ -90,7 +90,7 @@ pub enum LifecycleOperation {
         name: String,
         sessions: Arc<DroppedSessions>,
     },
-    /// Makes the database answer a retry of the writes in `sessions` with an unknown outcome.
+    /// Makes the database respond to a retry of the writes in `sessions` with an unknown outcome.
     InheritSessions {
         sessions: Arc<DroppedSessions>,
     },
@@ -108,7 +108,7 @@ pub enum LifecycleResponse {
         attempt_bound: AttemptId,
     },
     /// Like `Moving`, but the attempts have failed for so long that a client should not wait for more of them.
-    MoveBlocked(Refusal),
+    MoveBlocked(Rejection),
     Moved(Home),
     NotHere,
     Described(DatabaseStatus),
@@ -117,7 +117,7 @@ pub enum LifecycleResponse {
         /// The start of the next page. `None` on the last page.
         next_database: Option<DatabaseId>,
     },
-    /// Answers `Drop` in place of `Done` if the database had unexpired outcome records.
+    /// Responds to `Drop` in place of `Done` if the database had unexpired outcome records.
     Dropped(Arc<DroppedSessions>),
 }
 

@@ -53,7 +53,7 @@ pub enum Message {
     },
     Replication(ReplicationMessage),
     Store(StoreMessage),
-    /// Asks any store of `region` for the changes to its copy of the region's map.
+    /// Queries any store of `region` for the changes to its copy of the region's map.
     MapQuery {
         region: RegionId,
         known_version: u64,
@@ -75,11 +75,11 @@ pub enum Request {
     Catalog(CatalogRequest),
     Directory(DirectoryRequest),
     Placement(PlacementRequest),
-    /// Asks a data shard for its databases with the most recent conflicts.
+    /// Queries a data shard for its databases with the most recent conflicts.
     ListContention,
     /// For a data shard.
     Activity(ActivityRequest),
-    /// For any shard. Answered with `Nodes`.
+    /// For any shard. Returns  `Nodes`.
     DescribeNodes,
     /// For a data shard.
     Feed(crate::feed::FeedRequest),

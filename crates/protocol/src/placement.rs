@@ -8,27 +8,27 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PlacementRequest {
-    /// Registers a store's worker and shows that it is alive. Answered with `Map`.
+    /// Registers a store's worker and shows that it is alive. Returns  `Map`.
     Heartbeat(Box<WorkerReport>),
-    /// Answered with `OpenShards`.
+    /// Returns `OpenShards`.
     ListOpenShards,
-    /// Answered with `Described`; while the placement shard has no leader, from the knowledge of one store.
-    /// The catalog's leader answers it with its own group.
+    /// Returns `Described`; while the placement shard has no leader, from the knowledge of one store.
+    /// The catalog's leader responds to it with its own group.
     Describe,
-    /// Starts or cancels moving every replica off a store. Answered with `Done` once recorded, or with `Refused`.
+    /// Starts or cancels moving every replica off a store. Returns  `Done` once recorded, or with `Rejected`.
     SetDecommissioned { store: String, is_decommissioned: bool },
-    /// Sets the replicas per shard. Answered with `Done` once recorded, or with `Refused`.
+    /// Sets the replicas per shard. Returns  `Done` once recorded, or with `Rejected`.
     SetReplicaCount { replica_count: u32 },
-    /// Adds data shards until the region has `shard_count`. Answered with `Done` once recorded, or with `Refused`.
+    /// Adds data shards until the region has `shard_count`. Returns  `Done` once recorded, or with `Rejected`.
     SetMinShardCount { shard_count: u32 },
-    /// Answered with `Reserved`.
+    /// Returns `Reserved`.
     ReserveChange,
     /// Makes `change` like a request of its own, unless a change with a later reservation has been made or the leader
-    /// has changed. Then it is answered with `Outdated`, so that a delayed change never undoes a later one.
-    /// It is answered with `Late` if the leader was elected or made a change after `earliest_send_time_us`, on its clock.
+    /// has changed. Then it receives `Outdated`, so that a delayed change never undoes a later one.
+    /// It receives `Late` if the leader was elected or made a change after `earliest_send_time_us`, on its clock.
     ChangeInOrder { reservation: Reservation, earliest_send_time_us: u64, change: Box<PlacementRequest> },
-    /// Like `Describe`, but only the current leader answers. The answer to `Describe` may lack shards: it can come from a
-    /// replaced leader, or from any store while there is no quorum.
+    /// Like `Describe`, but only the current leader responds. The response to `Describe` may lack shards: it can come
+    /// from a replaced leader, or from any store while there is no quorum.
     DescribeConfirmed,
 }
 
@@ -39,8 +39,8 @@ pub type Reservation = (u64, u64);
 pub enum PlacementResponse {
     Map(Box<RegionMapDelta>),
     OpenShards {
-        /// The data shards that should take new databases, in turn. One that should take more appears several times.
-        /// Empty until the region's first shards have formed.
+        /// The data shards that should take new databases, in round-robin order. One that should take more appears
+        /// several times. Empty until the region's first shards have formed.
         shards: Vec<ShardId>,
         /// The current value for `RegionDescriptor::stores`, sorted by name.
         stores: Vec<NodeDescriptor>,
@@ -57,7 +57,7 @@ pub enum PlacementResponse {
     /// This delivery had no effect. The change needs a new reservation.
     Outdated,
     /// The request had no effect; `reason` is for the operator.
-    Refused {
+    Rejected {
         reason: String,
     },
 }
@@ -67,9 +67,9 @@ pub struct WorkerReport {
     pub node: NodeDescriptor,
     pub disk: DiskId,
     pub worker_count: u8,
-    /// The sender's `RegionMap::founding_id`.
-    pub founding_id: Option<u64>,
-    /// The response has the records after this version. `u64::MAX` asks only for the map's version.
+    /// The sender's `RegionMap::bootstrap_id`.
+    pub bootstrap_id: Option<u64>,
+    /// The response has the records after this version. `u64::MAX` requests only the map's version.
     pub map_version: u64,
     pub topology_version: u64,
     pub disk_problem: Option<DiskProblem>,
@@ -140,9 +140,9 @@ pub enum ReplicaState {
 #[serde(rename_all = "lowercase")]
 pub enum StoreState {
     Up,
-    /// Silent or shutting down. It keeps its replicas.
+    /// Unresponsive or shutting down. It keeps its replicas.
     Down,
-    /// Silent for so long that other stores take over its replicas.
+    /// Unresponsive for so long that other stores take over its replicas.
     Dead,
     Decommissioning,
     /// Holds no replica and can be switched off.
@@ -154,7 +154,7 @@ pub enum StoreState {
 #[serde(rename_all = "camelCase")]
 pub struct RegionStatus {
     pub replica_count: u32,
-    /// Otherwise it follows the number of stores. `None` unless the placement shard's leader has answered.
+    /// Otherwise it follows the number of stores. `None` unless the placement shard's leader has responded.
     pub is_replica_count_fixed: Option<bool>,
     /// Databases are moving between the region's shards.
     pub is_rebalancing: bool,

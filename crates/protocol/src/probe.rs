@@ -2,13 +2,13 @@
 //!
 //! A caller sends probes after it has received its own client's request, in parallel with its request to the leader.
 //! If a quorum reports no term above the leader's, no later leader existed when the client's request arrived, so the
-//! leader's answer reflects every commit acknowledged before then.
+//! leader's response reflects every commit acknowledged before then.
 //!
 //! # Invariants
 //! - A claim names the leader's newest membership at the time of the response, and is used for that response only. The
 //!   first later leader was elected by that membership or the one before it, whose quorums intersect its quorums.
-//! - A replica that was removed, wiped or restarted answers `None` or `is_recovered: false` until it holds an entry
-//!   that was committed afterwards, and therefore knows a term at least as high as any that it helped to elect.
+//! - A replica that was removed, wiped or restarted responds with `None` or `is_recovered: false` until it holds an
+//!   entry that was committed afterwards, and therefore knows a term at least as high as any that it helped to elect.
 //! - A recovered replica counts only if the claim names its incarnation. A paused process that was replaced under its
 //!   name knows nothing of the terms that its replacement helped to elect.
 //! - Only a majority of active, recovered voters confirms a claim. A unanimous quorum is not needed here, because the
@@ -30,21 +30,21 @@ pub struct Probe {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeReply {
     pub id: u64,
-    /// One answer per probed shard, in order. `None` if the node holds no replica of that shard.
-    pub answers: Vec<Option<ProbeAnswer>>,
+    /// One result per probed shard, in order. `None` if the node holds no replica of that shard.
+    pub results: Vec<Option<ProbeResult>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ProbeAnswer {
+pub struct ProbeResult {
     pub term: u64,
     pub is_recovered: bool,
-    /// Whether the replica knows of a committed entry, which shows that the group has been founded.
+    /// Whether the replica knows of a committed entry, which shows that the group has been bootstrapped.
     pub has_commits: bool,
     pub incarnation: Incarnation,
     pub leader: Option<NodeId>,
 }
 
-/// A responder's statement that it leads its shard in `term`. The response counts as its own probe answer, which
+/// A responder's statement that it leads its shard in `term`. The response counts as its own probe result, which
 /// is that of a recovered replica, because a leader serves only after it has committed its registration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermClaim {
@@ -54,11 +54,11 @@ pub struct TermClaim {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ClaimVerdict {
+pub enum ClaimDecision {
     Confirmed,
     /// No quorum has confirmed the claim, and a voter knows a later term.
     Superseded,
-    /// More answers are needed.
+    /// More responses are needed.
     Undecided,
 }
 
@@ -67,25 +67,25 @@ impl TermClaim {
         self.voters.iter().map(|(node, _)| *node)
     }
 
-    /// Checks the claim of `leader`. `get_answer` returns a node's answer to a probe that was sent after the request
+    /// Checks the claim of `leader`. `get_result` returns a node's response to a probe that was sent after the request
     /// arrived at the caller.
-    pub fn check_answers(
+    pub fn check_probe_results(
         &self,
         leader: NodeId,
-        mut get_answer: impl FnMut(NodeId) -> Option<ProbeAnswer>,
-    ) -> ClaimVerdict {
-        let (mut agreeing_count, mut verdict) = (0, ClaimVerdict::Undecided);
+        mut get_result: impl FnMut(NodeId) -> Option<ProbeResult>,
+    ) -> ClaimDecision {
+        let (mut agreeing_count, mut decision) = (0, ClaimDecision::Undecided);
         for &(voter, incarnation) in &self.voters {
             if voter == leader {
                 agreeing_count += usize::from(incarnation != Incarnation::default());
-            } else if let Some(answer) = get_answer(voter) {
-                if answer.term > self.term {
-                    verdict = ClaimVerdict::Superseded;
-                } else if answer.is_recovered && incarnation.matches(answer.incarnation) {
+            } else if let Some(probe_result) = get_result(voter) {
+                if probe_result.term > self.term {
+                    decision = ClaimDecision::Superseded;
+                } else if probe_result.is_recovered && incarnation.matches(probe_result.incarnation) {
                     agreeing_count += 1;
                 }
             }
         }
-        if agreeing_count > self.voters.len() / 2 { ClaimVerdict::Confirmed } else { verdict }
+        if agreeing_count > self.voters.len() / 2 { ClaimDecision::Confirmed } else { decision }
     }
 }

@@ -19,7 +19,7 @@ pub struct DiskId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreRecord {
     pub node: NodeDescriptor,
-    /// The store gives up its replicas and receives no new ones.
+    /// The store's replicas move to other stores, and it receives no new ones.
     pub is_decommissioned: bool,
 }
 
@@ -29,18 +29,18 @@ pub struct ShardRecord {
     pub target: NodeList,
     /// The last committed membership without learners that the shard's leader reported.
     pub voters: NodeList,
-    /// In the founding of a directory that had no survivor, the position at which the new group starts.
+    /// In the bootstrap of a directory that had no survivor, the position at which the new group starts.
     pub membership_position: LogPosition,
     /// Until the group has had a leader: the disks on which `target` may create it.
-    pub founding_disks: Vec<DiskId>,
+    pub bootstrap_disks: Vec<DiskId>,
 }
 
 impl ShardRecord {
-    pub fn is_founding(&self) -> bool {
-        !self.founding_disks.is_empty()
+    pub fn is_bootstrapping(&self) -> bool {
+        !self.bootstrap_disks.is_empty()
     }
 
-    /// Returns whether the shard was given up before it formed. It holds no database, unless it lists `voters`:
+    /// Returns whether the shard was abandoned before it formed. It holds no database, unless it lists `voters`:
     /// then a quorum override of the placement shard may have lost the record of its forming.
     pub fn is_abandoned(&self) -> bool {
         self.target.is_empty()
@@ -67,7 +67,7 @@ pub const MAP_VERSION_TERM_SHIFT: u32 = 32;
 pub struct RegionMap {
     /// Drawn at random when the region is created, so it differs between two copies of a region that was created twice.
     /// It is 0 in a region of an earlier release, and `None` while it is unknown.
-    pub founding_id: Option<u64>,
+    pub bootstrap_id: Option<u64>,
     pub version: u64,
     pub stores: BTreeMap<NodeId, Versioned<StoreRecord>>,
     pub shards: BTreeMap<ShardId, Versioned<ShardRecord>>,
@@ -90,7 +90,7 @@ impl RegionMap {
     }
 
     pub fn compute_delta(&self, base_version: u64) -> RegionMapDelta {
-        let mut changes = Self { founding_id: self.founding_id, version: self.version, ..Self::default() };
+        let mut changes = Self { bootstrap_id: self.bootstrap_id, version: self.version, ..Self::default() };
         if self.version > base_version {
             changes.stores = select_newer(&self.stores, base_version);
             changes.shards = select_newer(&self.shards, base_version);
@@ -106,7 +106,7 @@ impl RegionMap {
     /// Ignores a `delta` for which `is_advanced_by` is false.
     pub fn apply_delta(&mut self, delta: RegionMapDelta) {
         if self.is_advanced_by(&delta) {
-            (self.founding_id, self.version) = (delta.changes.founding_id, delta.changes.version);
+            (self.bootstrap_id, self.version) = (delta.changes.bootstrap_id, delta.changes.version);
             self.stores.extend(delta.changes.stores);
             self.shards.extend(delta.changes.shards);
             // Each leader publishes every record again, so one from an earlier term was lost.
@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn forget_a_shard_that_a_later_leader_does_not_publish() {
+    fn remove_a_shard_that_a_later_leader_does_not_publish() {
         let build_version = |term: u64, serial: u64| term << MAP_VERSION_TERM_SHIFT | serial;
         let mut map = build_map(build_version(1, 1), &[2, 3]);
         for (changes, expected_indexes) in

@@ -43,10 +43,10 @@ pub enum VoterStatus {
     Suspended,
 }
 
-/// One voter's answer in an election or a commit.
+/// One voter's response in an election or a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Agreement {
-    /// The voter refused or did not answer.
+    /// The voter rejected the request or did not respond.
     None,
     /// The voter agrees, but its disk may have lost data.
     Recovering,
@@ -64,7 +64,7 @@ impl Agreement {
     }
 }
 
-/// The quorum rule for elections and commits. `answers` has one item per voter. A quorum is one of these:
+/// The quorum rule for elections and commits. `responses` has one item per voter. A quorum is one of these:
 ///
 /// 1. More than half of the voters, each active and recovered. This is Raft's rule, limited to trusted disks.
 /// 2. All voters. They include every replica of every earlier quorum, so at least one whose disk is intact.
@@ -73,12 +73,12 @@ impl Agreement {
 ///    declared lost in a quorum override from forming a second group when they restart.
 ///
 /// Rules 2 and 3 rely on the limit on faulty disks, which holds at each instant but not over time: the voters could
-/// lose their disks in turn, and each answer while it is the only faulty one. So the caller passes `Recovering` only for
-/// an incarnation that was known to be running before the campaign or the entry was created.
-pub fn is_quorum(answers: impl IntoIterator<Item = (VoterStatus, Agreement)>) -> bool {
+/// lose their disks in turn, and each response while it is the only faulty one. So the caller passes `Recovering` only
+/// for an incarnation that was known to be running before the campaign or the entry was created.
+pub fn is_quorum(responses: impl IntoIterator<Item = (VoterStatus, Agreement)>) -> bool {
     let (mut voter_count, mut trusted_count) = (0, 0);
     let (mut do_all_agree, mut do_unsuspended_agree) = (true, true);
-    for (status, agreement) in answers {
+    for (status, agreement) in responses {
         voter_count += 1;
         trusted_count += usize::from(status == VoterStatus::Active && agreement == Agreement::Recovered);
         do_all_agree &= agreement != Agreement::None;
@@ -196,8 +196,8 @@ pub enum ReplicaState {
 /// Everything that one worker sends to one peer on one channel in one flush.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicationMessage {
-    /// The sender's `RegionMap::founding_id`.
-    pub founding_id: Option<u64>,
+    /// The sender's `RegionMap::bootstrap_id`.
+    pub bootstrap_id: Option<u64>,
     /// Whether this is catch-up traffic, which belongs on the bulk channel.
     pub is_bulk: bool,
     /// The sender's wall clock when it sent the batch.
@@ -234,7 +234,7 @@ pub enum MessageBody {
         successor: Option<NodeId>,
         last: LogPosition,
     },
-    /// Sent by a learner without a leader. Answered only with `Removal`.
+    /// Sent by a learner without a leader. Returns only  `Removal`.
     MembershipQuery,
     /// The membership at the committed entry `position` excludes the receiver.
     Removal {
@@ -252,7 +252,7 @@ pub enum MessageBody {
         position: LogPosition,
         leader_term: u64,
     },
-    /// Measures the bandwidth to the receiver, which answers at once in any state and term.
+    /// Measures the bandwidth to the receiver, which responds at once in any state and term.
     LinkProbe {
         id: u64,
         padding: Bytes,
@@ -331,7 +331,7 @@ pub enum AppendResult {
     Accepted { index: u64 },
     /// The follower's log ends before `previous_index`, at `last`.
     Rejected { previous_index: u64, last: LogPosition, commit_index: u64 },
-    /// The answer to a heartbeat.
+    /// The response to a heartbeat.
     Unchanged,
 }
 
@@ -339,7 +339,7 @@ pub enum AppendResult {
 pub struct VoteRequest {
     /// Random. A rolled-back candidate may campaign twice in one term, and must not count the earlier replies.
     pub campaign_id: u64,
-    /// A pre-vote asks about the term after the sender's, and changes no stored state.
+    /// A pre-vote refers to the term after the sender's, and changes no stored state.
     pub is_pre_vote: bool,
     pub last: LogPosition,
     pub membership_position: LogPosition,

@@ -1,6 +1,6 @@
 //! Looks up routes at any worker of any store that has a replica of its region's directory.
 //!
-//! An answer is as good as a cached route: it was committed, and may be stale. It never shows that a name is unknown.
+//! A response is as good as a cached route: it was committed, and may be stale. It never shows that a name is unknown.
 
 use crate::catalog::{FeedSequences, HistoryTag, Route};
 use hearthdb_base::RegionId;

@@ -122,7 +122,7 @@ pub trait LeaderContext: Environment {
         None
     }
 
-    /// Returns whether placement has answered this worker since its start, and knows no later term of the shard.
+    /// Returns whether placement has responded to this worker since its start, and knows no later term of the shard.
     fn is_confirmed_by_placement(&self) -> bool {
         true
     }

@@ -36,7 +36,7 @@ pub struct ClaimOwner {
 pub enum SessionAction {
     /// With `tracks_region`, also reports and updates the region that has last used the session.
     Claim { tracks_region: bool },
-    /// Asks whether a granted claim still holds. It delays the claim's expiry, but never creates one.
+    /// Checks whether a granted claim still holds. It delays the claim's expiry, but never creates one.
     Verify,
     /// Makes every later `Claim` and `Verify` of the transaction fail.
     Abort,
@@ -45,7 +45,7 @@ pub enum SessionAction {
     Notify { is_complete: bool },
     /// Records a commit without writes, which leaves no outcome record.
     RecordCommit,
-    /// Asks for that record.
+    /// Requests that record.
     FindCommit,
 }
 
@@ -87,7 +87,8 @@ pub struct SessionResult {
     pub status: ClaimStatus,
     /// The consecutive transactions of the session, up to this one, that have reached two fronts.
     pub split_count: u8,
-    /// The store has lost no request about the session that it, or a voter that it replaces, has answered in this time.
+    /// The store has lost no request about the session that it, or a voter that it replaces, has responded in this
+    /// time.
     pub coverage_ms: u32,
     /// The store is copying the partition's records, so `status` and `coverage_ms` may still improve.
     pub is_recovering: bool,
@@ -116,9 +117,9 @@ pub struct CopyRequest {
     /// Random. The source makes a new snapshot for each value.
     pub recovery_id: u64,
     pub source: ShardId,
-    /// The source answers only once its map has this version.
+    /// The source responds only once its map has this version.
     pub map_version: u64,
-    /// A new voter answers before it has the records of the former voters.
+    /// A new voter responds before it has the records of the former voters.
     pub accepts_partial_copy: bool,
     pub position: CopyPosition,
 }

@@ -16,7 +16,7 @@ pub enum StoreMessage {
         transfer_id: u64,
         progress: SnapshotProgress,
     },
-    /// Shows that the transfer continues while a large chunk is on its way. Answered with `SnapshotReply`.
+    /// Shows that the transfer continues while a large chunk is on its way. Returns  `SnapshotReply`.
     SnapshotKeepalive {
         shard: ShardId,
         transfer_id: u64,
@@ -30,10 +30,11 @@ pub enum StoreMessage {
         shard: ShardId,
         message: SegmentMessage,
     },
-    /// The sender asks the leader for permission to discard its replica.
+    /// The sender requests the leader's permission to discard its replica.
     RebuildRequest {
         shard: ShardId,
-        /// `None` if the replica is damaged. Otherwise its disk is full, and a rebuild helps only below this shard size.
+        /// `None` if the replica is corrupt. Otherwise its disk is full, and a rebuild helps only below this shard
+        /// size.
         max_size_bytes: Option<u64>,
     },
     /// A majority of the voters, without the receiver, holds the log of the leader of `term` up to `index`.
@@ -43,7 +44,7 @@ pub enum StoreMessage {
         index: u64,
     },
     /// The sender should not be handed leadership in the next seconds.
-    LeadershipRefusal {
+    LeadershipRejection {
         is_stopping: bool,
     },
     /// From a leader of the catalog that reaches no majority of the regions. Only a follower that reaches one replies.
@@ -63,13 +64,13 @@ pub enum StoreMessage {
         shard: ShardId,
         position: Option<LogPosition>,
     },
-    /// A receiver that knows a newer topology answers with it.
+    /// A receiver that knows a newer topology responds with it.
     Topology(Box<Topology>),
     BootstrapRequest(BootstrapRequest),
     BootstrapStatus(Box<BootstrapStatus>),
     /// A store that holds replicas tells a catalog node of itself.
     StoreAnnouncement(Box<NodeDescriptor>),
-    /// A catalog node answers an announcement with the region's other stores that have announced a new address.
+    /// A catalog node responds to an announcement with the region's other stores that have announced a new address.
     AddressNotice(Vec<NodeDescriptor>),
 }
 

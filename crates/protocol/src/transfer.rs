@@ -67,6 +67,6 @@ pub enum TransferResponse {
     Stored,
     /// The target has no disk space, or has held the part for long; send the part again later.
     Busy,
-    /// The attempt is superseded, cancelled or damaged.
+    /// The attempt is superseded, cancelled or corrupt.
     Rejected,
 }

@@ -28,7 +28,7 @@ pub enum Event<'a> {
         job: JobId,
         output: JobOutput,
     },
-    /// A connection to the node was reset or refused: a hint that its process has ended, and that messages were lost.
+    /// A connection to the node was reset or rejected: a hint that its process has ended, and that messages were lost.
     PeerDisconnected(NodeId),
     ClientConnected(ConnectionId),
     ClientData {
@@ -72,7 +72,7 @@ pub trait Environment {
     /// Reads the monotonic clock.
     fn get_time(&self) -> Instant;
 
-    /// Reads the wall clock, which may jump. No answer's correctness may depend on it.
+    /// Reads the wall clock, which may jump. No result's correctness may depend on it.
     fn get_unix_time_ms(&self) -> i64;
 
     /// Cryptographically secure in the runtime, seeded in the simulator.
@@ -93,7 +93,7 @@ pub trait Context: Environment {
         None
     }
 
-    /// Makes `node` a valid destination. A worker that has sent a message can be answered without registration.
+    /// Makes `node` a valid destination. A worker that has sent a message can get a response without registration.
     fn register_peer(&mut self, node: &NodeDescriptor);
 
     /// Returns the address that `node` gave for itself in its latest handshake with this node.

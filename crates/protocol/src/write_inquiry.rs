@@ -1,4 +1,4 @@
-//! The messages through which a front asks other fronts about the attempts of a retryable write.
+//! The messages through which a front queries other fronts about the attempts of a retryable write.
 //!
 //! Some drivers give concurrent writes of a session one `txnNumber`. An outcome record names the attempt that has run,
 //! but only that attempt's front knows whether its client had a reason to retry. Fronts accept no connections, so the
@@ -46,19 +46,19 @@ impl Numbering {
 /// An attempt only advances to later variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum AttemptState {
-    /// The attempt's front is silent, and may have failed before its reply.
+    /// The attempt's front is unresponsive, and may have failed before its reply.
     Unknown,
     /// The connection is open, so the client has the reply or still waits for it.
     Open,
     /// The connection has carried a later request, so the client has the reply.
-    Answered,
+    Replied,
     /// The connection was closed after the reply, which the client may not have received.
     Disconnected,
     /// The reply was an error, or the connection was closed before it.
     Rejected,
 }
 
-/// Subscribes a worker to a relay, and stands in for its answers if it falls silent.
+/// Subscribes a worker to a relay, and substitutes for its responses if it becomes unresponsive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerHeartbeat {
     pub worker: u64,
@@ -92,7 +92,7 @@ pub struct Inquiry {
     pub user: UserId,
     /// The driver's `lsid`.
     pub session_id: u128,
-    /// Also asks all other fronts of the relay's region which numbers they have received.
+    /// Also queries all other fronts of the relay's region which numbers they have received.
     pub is_broadcast: bool,
 }
 
@@ -106,7 +106,7 @@ pub struct NumberUse {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InquiryAnswer {
+pub struct InquiryResponse {
     pub inquirer: WriteAttempt,
     pub worker: u64,
     pub states: Vec<(WriteAttempt, AttemptState)>,
@@ -136,15 +136,15 @@ pub enum InquiryMessage {
     /// From the inquirer to a relay, which responds with `Report`.
     Inquiry(Inquiry),
     Report(RelayReport),
-    /// From the relay to a front, which responds with `Answer`.
+    /// From the relay to a front, which responds with `Response`.
     Forwarded {
         sender: Address,
         inquiry: Inquiry,
         attempts: Vec<WriteAttempt>,
     },
     /// The relay passes it on to `recipient`.
-    Answer {
+    Response {
         recipient: Address,
-        answer: InquiryAnswer,
+        response: InquiryResponse,
     },
 }

@@ -193,7 +193,7 @@ pub struct MaintenanceReport {
     /// The result of `read_stored_size`, after `Maintenance::StartStatistics` only.
     pub size_bytes: Option<u64>,
     /// Names an index that lacks an entry because of an earlier release, and the remedy. It quotes no document.
-    pub index_damage: Option<String>,
+    pub index_corruption: Option<String>,
 }
 
 /// A request for work that no client waits for. Of several requests, only the greatest needs to run.

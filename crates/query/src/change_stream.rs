@@ -1,9 +1,9 @@
 //! The change history of a database, and the change streams that read it.
 //!
 //! The history is a set of `rows` in the database's own keyspace, so it replicates, fails over and moves with the
-//! documents. A statement `capture`s its events as ordinary writes, which savepoints, repairs and staging therefore
-//! cover. Their keys name a batch, not a time. The leader adds the row that orders the batch when it proposes the commit.
-//! A `reader` keeps no state: its position is a resume `token`.
+//! documents. A statement `capture`s its events as ordinary writes, which savepoints, repairs and multipart commits
+//! therefore cover. Their keys name a batch, not a time. The leader adds the row that orders the batch when it proposes
+//! the commit. A `reader` keeps no state: its position is a resume `token`.
 //!
 //! # Invariants
 //! - In `HistoryState::Recording`, each change of a document or a definition has an event in its commit.

@@ -140,15 +140,15 @@ pub(crate) fn bypasses_validation(command: Document<'_>) -> bool {
 }
 
 #[cold]
-fn refuse_option(command: Document<'_>, name: &[u8]) -> Result<()> {
+fn reject_option(command: Document<'_>, name: &[u8]) -> Result<()> {
     fail!(40415, "field '{}' of '{}' is unknown or not supported", to_text(name), to_text(get_command_name(command)))
 }
 
-/// Refuses the first option that is not among `names`.
+/// Rejects the first option that is not among `names`.
 fn check_option_names(command: Document<'_>, names: &[&str]) -> Result<()> {
     iter_options(command)
         .filter(|option| !names.contains(&to_text(option.0)))
-        .try_for_each(|(name, _)| refuse_option(command, name))
+        .try_for_each(|(name, _)| reject_option(command, name))
 }
 
 impl<'a> Query<'a> {
@@ -157,13 +157,13 @@ impl<'a> Query<'a> {
         Ok(Self { collection_name: parse_collection_name(command)?, ..Self::default() })
     }
 
-    /// Accepts the options that all commands with a filter have, and refuses any other.
+    /// Accepts the options that all commands with a filter have, and rejects any other.
     fn set_common_option(&mut self, command: Document<'_>, name: &[u8], value: Value<'a>) -> Result<()> {
         match name {
             b"hint" => self.hint = value,
             b"collation" => self.collation = value.require_document(name)?,
             b"let" => self.variables = value.require_document(name)?,
-            _ => refuse_option(command, name)?,
+            _ => reject_option(command, name)?,
         }
         Ok(())
     }

@@ -103,23 +103,23 @@ fn write_escaped(output: &mut String, text: &[u8], max_bytes: usize) {
 
 /// Starts item `index` of a container. Returns false if the shape is full.
 fn start_item(shape: &mut String, index: usize) -> bool {
-    let has_room = shape.len() < MAX_TEXT_BYTES;
+    let has_capacity = shape.len() < MAX_TEXT_BYTES;
     if index > 0 {
         shape.push_str(", ");
     }
-    if !has_room {
+    if !has_capacity {
         shape.push_str("...");
     }
-    has_room
+    has_capacity
 }
 
 fn write_field_name(shape: &mut String, name: &[u8], index: usize) -> bool {
-    let has_room = start_item(shape, index);
-    if has_room {
+    let has_capacity = start_item(shape, index);
+    if has_capacity {
         write_escaped(shape, name, MAX_NAME_BYTES);
         shape.push_str(": ");
     }
-    has_room
+    has_capacity
 }
 
 fn write_shape(shape: &mut String, value: Value<'_>) {

@@ -43,7 +43,7 @@ impl Statement<'_> {
             Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
         }
         self.advance_statistics()?;
-        let index_damage = self.advance_index_check()?;
+        let index_corruption = self.advance_index_check()?;
         let (time_ms, expiry_forecast) = (self.get_expiry_time_ms(), self.delete_obsolete_rows()?);
         if self.trim_change_history(false)? || self.has_expiry_backlog(&expiry_forecast) {
             self.maintenance.set(Some(Maintenance::Continue));
@@ -51,7 +51,7 @@ impl Statement<'_> {
         // Reading the size conflicts with every concurrent write, so other steps do without it.
         let size_bytes = if maintenance == Maintenance::StartStatistics { self.read_stored_size()? } else { None };
         let maintenance_report =
-            Some(Box::new(MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_damage }));
+            Some(Box::new(MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_corruption }));
         Ok(StatementOutput { maintenance_report, ..StatementOutput::from_reply(Writer::default()) })
     }
 
@@ -85,7 +85,7 @@ impl Statement<'_> {
         self.change_definitions(|definitions| (definitions.progress, definitions.index_check) = (progress, index_check))
     }
 
-    /// Drops the abandoned builds of the collection in which `command` stores documents, so that they refuse none.
+    /// Drops the abandoned builds of the collection in which `command` stores documents, so that they reject none.
     /// Only skipping their checks would let a later command resume a build that lacks entries.
     #[inline]
     pub fn drop_abandoned_builds(&self, command: Document<'_>) -> Result<()> {

@@ -214,9 +214,9 @@ impl<'a> Planner<'a, '_> {
         let mut chosen: Vec<&Candidate<'_>> = Vec::new();
         for candidate in &candidates {
             // A full list still takes the first index that provides the order.
-            let has_room = chosen.len() < MAX_ALTERNATIVE_COUNT
+            let has_capacity = chosen.len() < MAX_ALTERNATIVE_COUNT
                 || (candidate.order != Order::Unsorted && chosen.iter().all(|other| other.order == Order::Unsorted));
-            if has_room && chosen.iter().all(|other| candidate.may_outperform(other)) {
+            if has_capacity && chosen.iter().all(|other| candidate.may_outperform(other)) {
                 plans.push((candidate.cost, candidate.build_plan(conditions, self.scope)?));
                 chosen.push(candidate);
             }

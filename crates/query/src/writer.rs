@@ -356,7 +356,7 @@ fn has_same_entries(
         && index.build_entry_header(primary, previous) == index.build_entry_header(primary, document)
 }
 
-/// Refuses an `_id` that a filter would mistake for an operator.
+/// Rejects an `_id` that a filter would mistake for an operator.
 fn check_id_names(id: Value<'_>) -> Result<()> {
     id.as_container().unwrap_or_default().iter().try_for_each(|(name, value)| match name {
         [b'$', ..] if !hearthdb_document::path::is_reference_field(name) => {

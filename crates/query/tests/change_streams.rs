@@ -256,7 +256,7 @@ fn move_the_end_of_the_history_when_recording_stops() {
 }
 
 #[test]
-fn refuse_a_current_token_after_an_unrecorded_period() {
+fn reject_a_current_token_after_an_unrecorded_period() {
     let (mut database, mut position) = (Database::default(), None);
     read_events(&mut database, &mut position).unwrap();
     run_sweep(&mut database, 76 * MINUTE_MS);

@@ -180,7 +180,7 @@ fn keep_the_collation_of_indexes_that_a_later_version_repeats() {
 }
 
 #[test]
-fn refuse_a_version_that_omits_a_collation() {
+fn reject_a_version_that_omits_a_collation() {
     let both = format!("{{{UNIQUE_INDEX}}}, {{key: {{code: 1}}, {COLLATION}}}");
     let build_index = |options| format!("{{{UNIQUE_INDEX}, {options}}}");
     for (previous, indexes, is_accepted) in [

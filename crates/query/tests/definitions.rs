@@ -75,7 +75,7 @@ fn replace_previous_schema_version_and_keep_own_indexes() {
 }
 
 #[test]
-fn refuse_invalid_schemas() {
+fn reject_invalid_schemas() {
     for (collections, expected_text) in [
         ("{entries: {index: []}}", "'index'"),
         ("{entries: {indexes: [{key: {body: 'hashed'}}]}}", "\"hashed\""),

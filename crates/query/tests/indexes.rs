@@ -1,4 +1,4 @@
-//! Checks that indexes are maintained, never change an answer, and are really used.
+//! Checks that indexes are maintained, never change a result, and are really used.
 
 mod support;
 

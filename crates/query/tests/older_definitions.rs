@@ -31,7 +31,7 @@ fn count_after_expiry(database: &mut Database) -> i32 {
 
 #[test]
 fn keep_a_suspended_ttl_inactive_until_a_version_changes_it() {
-    // After the empty progress: holds, restored versions, timed-out holds, origins, suspensions and refusals.
+    // After the empty progress: holds, restored versions, timed-out holds, origins, suspensions and rejections.
     let cases: [(&[u8], i32); 7] = [
         (&[1, 2, 8, 0, 0], 1),
         (&[0, 0, 0, 1, 2, 1, 1], 1),
@@ -74,7 +74,7 @@ fn create_indexed_database() -> Database {
     database
 }
 
-/// Runs the steps of a sweep. Returns their number, and the damage that the last one reports.
+/// Runs the steps of a sweep. Returns their number, and the corruption that the last one reports.
 fn run_sweep(database: &mut Database) -> (usize, Option<String>) {
     let Database { keyspace, cache, context, .. } = database;
     let run_step = || {
@@ -83,7 +83,7 @@ fn run_sweep(database: &mut Database) -> (usize, Option<String>) {
     };
     let (output, step_count) =
         std::iter::repeat_with(run_step).zip(1..).find(|(output, _)| output.maintenance.is_none()).unwrap();
-    (step_count, output.maintenance_report.unwrap().index_damage)
+    (step_count, output.maintenance_report.unwrap().index_corruption)
 }
 
 #[test]
@@ -112,9 +112,9 @@ fn report_each_missing_entry_in_every_later_sweep() {
         (database.keyspace.rows, database.context.limits.max_step_bytes) = (rows.clone(), 2000);
         database.keyspace.rows.remove(key);
         downgrade_definitions(&mut database, 1, &[]);
-        let damage = run_sweep(&mut database).1.unwrap();
-        assert!(damage.contains("lacks a document") && damage.contains("hearthdb restore"), "{damage}");
-        assert_eq!(run_sweep(&mut database), (1, Some(damage)));
+        let corruption = run_sweep(&mut database).1.unwrap();
+        assert!(corruption.contains("lacks a document") && corruption.contains("hearthdb restore"), "{corruption}");
+        assert_eq!(run_sweep(&mut database), (1, Some(corruption)));
     }
 }
 
@@ -131,8 +131,8 @@ fn create_database_with_duplicate() -> Database {
 
 #[test]
 fn report_a_document_whose_unique_entry_a_duplicate_has_taken() {
-    let damage = run_sweep(&mut create_database_with_duplicate()).1.unwrap();
-    assert!(damage.starts_with("index \"code_1\" of collection \"b\""));
+    let corruption = run_sweep(&mut create_database_with_duplicate()).1.unwrap();
+    assert!(corruption.starts_with("index \"code_1\" of collection \"b\""));
 }
 
 #[test]

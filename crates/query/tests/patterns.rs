@@ -1,4 +1,4 @@
-//! Checks that the shortcuts for literal text in regular expressions change no answer.
+//! Checks that the shortcuts for literal text in regular expressions change no result.
 
 mod support;
 

@@ -1,4 +1,4 @@
-//! Checks that no plan changes an answer or misses a phantom, and that ordinary queries read few rows.
+//! Checks that no plan changes a result or misses a phantom, and that ordinary queries read few rows.
 
 mod support;
 

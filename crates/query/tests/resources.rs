@@ -251,7 +251,7 @@ fn report_work_and_reserve_memory_in_time() {
             ALLOCATIONS.set(NO_ALLOCATIONS);
             let output = hearthdb_query::execute_statement(&mut observer, &mut cache, &context, &command);
             _ = observer.observe_report(0);
-            // A case that is refused for its syntax would test nothing.
+            // A case that is rejected for its syntax would test nothing.
             if let Some(output) = output.ok().filter(|output| !output.keeps_writes) {
                 let reply = Document::from_reader(&output.reply[..]).unwrap();
                 assert!(
@@ -275,7 +275,7 @@ fn report_work_and_reserve_memory_in_time() {
 #[test]
 fn run_ordinary_statements_without_blocking_calls() {
     let mut database = load_database(200);
-    database.keyspace.refuses_blocking_calls = true;
+    database.keyspace.rejects_blocking_calls = true;
     let pattern = r"^[\\w.+-]+@[a-zа-я0-9-]+(\\.[a-z]{2,})+$";
     database.run_command(&format!("{{create: 'users', validator: {{email: {{$regex: '{pattern}', $options: 'i'}}}}}}"));
     database.run_command("{insert: 'users', documents: [{email: 'Ann@example.org'}]}");

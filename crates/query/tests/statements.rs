@@ -52,7 +52,7 @@ fn apply_the_rules_of_transactions_and_retryable_writes() {
 }
 
 #[test]
-fn refuse_unsupported_features_by_name() {
+fn reject_unsupported_features_by_name() {
     let mut database = create_items(1, 0);
     database.check_error("{find: 'items', tailable: true}", 40415, "tailable");
     database.check_error("{find: 'items', filter: {$where: 'true'}}", 238, "$where");
@@ -169,7 +169,7 @@ fn replace_random_value(value: &mut Bson, replacement: &Bson, random: &mut StdRn
 }
 
 #[test]
-fn answer_mutated_commands_without_panicking() {
+fn execute_mutated_commands_without_panicking() {
     let dates = [i64::MIN, i64::MAX, 253_402_300_799_999, -377_705_000_000_000].map(bson::DateTime::from_millis);
     let replacements = bson!([
         null, Bson::Undefined, Bson::MaxKey, true, 0, -1, i32::MIN, i32::MAX, i64::MIN, i64::MAX, f64::NAN, -1e300, 0.5,

@@ -136,7 +136,7 @@ fn accept_duplicates_once_a_unique_build_is_abandoned() {
 }
 
 #[test]
-fn refuse_a_rename_until_the_build_is_finished_or_abandoned() {
+fn reject_a_rename_until_the_build_is_finished_or_abandoned() {
     let rename = "{renameCollection: 'test.numbers', to: 'test.renamed', dropTarget: true}";
     for is_finished in [true, false] {
         let database = &mut start_unique_build();

@@ -197,7 +197,7 @@ fn rebuild_the_index_for_a_schema_with_other_weights() {
 }
 
 #[test]
-fn refuse_an_index_of_another_tokenizer_version() {
+fn reject_an_index_of_another_tokenizer_version() {
     let mut database = create_entries();
     let definitions = database.keyspace.rows.get_mut(hearthdb_query::METADATA_KEY).unwrap();
     let (mut bytes, name) = (definitions.to_vec(), b"tokenizerVersion\0");

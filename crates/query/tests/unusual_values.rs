@@ -25,7 +25,7 @@ fn build_insert(name: &str) -> String {
 }
 
 #[test]
-fn refuse_to_collate_long_runs_of_combining_marks() {
+fn reject_the_collation_of_long_runs_of_combining_marks() {
     let mut database = create_collated_index();
     for name in ["\u{F71}".repeat(9000), "\u{F73}".repeat(9000), format!("a{}", "\u{301}".repeat(3000)).repeat(8)] {
         database.check_error(&build_insert(&name), 2, "combining marks");
@@ -37,7 +37,7 @@ fn refuse_to_collate_long_runs_of_combining_marks() {
 #[test]
 fn announce_collation_of_short_text_with_many_marks_as_blocking() {
     let mut database = create_collated_index();
-    database.keyspace.refuses_blocking_calls = true;
+    database.keyspace.rejects_blocking_calls = true;
     assert!(database.execute_command(&parse_document(&build_insert(&"\u{F71}".repeat(800)))).is_err());
     database.run_command(&build_insert(&"\u{F40}\u{F71}".repeat(400)));
 }

@@ -59,7 +59,7 @@ pub enum WaitReason {
     Snapshot,
     /// A quorum may be reachable, but has not elected a leader yet.
     Election,
-    /// The active and recovered voters are no majority, so every voter that is not suspended must answer and most must
+    /// The active and recovered voters are no majority, so every voter that is not suspended must respond and most must
     /// have data. `suspended` includes the voters that are only excluded.
     Quorum { unreachable: Vec<NodeId>, recovering: Vec<NodeId>, empty: Vec<NodeId>, suspended: Vec<NodeId> },
 }
@@ -87,7 +87,7 @@ impl WaitReason {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FollowerStatus {
     pub node: NodeId,
-    /// `None` if the replica has not answered recently.
+    /// `None` if the replica has not responded recently.
     pub state: Option<ReplicaState>,
     pub match_index: u64,
     pub disk: DiskHealth,

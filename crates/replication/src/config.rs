@@ -22,12 +22,12 @@ pub struct ReplicationConfig {
     /// The applied entries that all groups together keep in memory for lagging replicas, whichever replica leads next.
     /// Each group keeps at least a quarter of `max_in_flight_bytes`.
     pub max_cached_bytes: u64,
-    /// The bytes of unapplied entries per group at which a leader reports overload and a follower refuses appends.
+    /// The bytes of unapplied entries per group at which a leader reports overload and a follower rejects appends.
     pub max_backlog_bytes: u64,
     /// The size of the first segment. Each later one is four times larger, up to `max_segment_bytes`.
     pub min_segment_bytes: u64,
     pub max_segment_bytes: u64,
-    /// Groups are asked for a checkpoint once this much log follows their oldest entry that none covers.
+    /// Groups get a checkpoint request once this much log follows their oldest entry that none covers.
     pub checkpoint_log_bytes: u64,
     /// The log size up to which entries are retained for lagging replicas. Beyond it, those replicas get a snapshot.
     pub max_retained_log_bytes: u64,

@@ -26,8 +26,8 @@ pub use entry_log::EntryLog;
 pub use quorum_override::is_separated_by_override;
 pub use sender::CatchUpState;
 
-use crate::host::Host;
 use crate::log::{FrameNumber, Record, StateRecord};
+use crate::shared_state::SharedGroupState;
 use crate::{CommittedEntry, ReplicationEvent};
 use election::Campaign;
 use hearthdb_base::{Instant, NodeId, ShardId};
@@ -91,13 +91,13 @@ pub struct Group {
 
 impl Group {
     /// Returns a replica without data.
-    pub fn new(host: &mut Host, shard: ShardId) -> Self {
+    pub fn new(shared: &mut SharedGroupState, shard: ShardId) -> Self {
         Self {
             shard,
             term: 0,
             has_voted: false,
             state: ReplicaState::Empty,
-            incarnation: host.incarnation,
+            incarnation: shared.incarnation,
             removal: None,
             discarded_position: None,
             is_self_election_blocked: false,
@@ -112,12 +112,12 @@ impl Group {
             has_discarded_entries: false,
             last_frame: 0,
             state_frame: 0,
-            campaign_time: host.now,
+            campaign_time: shared.now,
             successor_order: NodeList::new(),
             pre_vote_count: 0,
             vote_count: 0,
             override_permission: None,
-            next_checkpoint_request_time: host.now,
+            next_checkpoint_request_time: shared.now,
             is_commit_announced: false,
             is_send_scheduled: false,
         }
@@ -145,45 +145,45 @@ impl Group {
         );
     }
 
-    pub fn handle_message(&mut self, host: &mut Host, from: NodeId, term: u64, body: MessageBody) {
+    pub fn handle_message(&mut self, shared: &mut SharedGroupState, from: NodeId, term: u64, body: MessageBody) {
         match body {
-            MessageBody::VoteRequest(request) => self.handle_vote_request(host, from, term, request),
-            MessageBody::VoteReply(reply) => self.handle_vote_reply(host, from, term, reply),
-            MessageBody::MembershipQuery => self.handle_membership_query(host, from),
-            MessageBody::Removal { position } => self.handle_removal(host, position),
+            MessageBody::VoteRequest(request) => self.handle_vote_request(shared, from, term, request),
+            MessageBody::VoteReply(reply) => self.handle_vote_reply(shared, from, term, reply),
+            MessageBody::MembershipQuery => self.handle_membership_query(shared, from),
+            MessageBody::Removal { position } => self.handle_removal(shared, position),
             MessageBody::Supersession { incarnation, position } => {
-                self.handle_supersession(host, incarnation, position)
+                self.handle_supersession(shared, incarnation, position)
             }
             MessageBody::MembershipConflict { position, leader_term } => {
-                self.handle_membership_conflict(host, position, leader_term)
+                self.handle_membership_conflict(shared, position, leader_term)
             }
-            MessageBody::StaleTerm => self.observe_term(host, term),
-            MessageBody::LinkProbe { id, .. } => self.send_message(host, from, MessageBody::LinkProbeReply { id }),
+            MessageBody::StaleTerm => self.observe_term(shared, term),
+            MessageBody::LinkProbe { id, .. } => self.send_message(shared, from, MessageBody::LinkProbeReply { id }),
             MessageBody::LinkProbeReply { id } => {
-                host.config.link_meter.handle_probe_reply(from, id, host.get_node_time())
+                shared.config.link_meter.handle_probe_reply(from, id, shared.get_node_time())
             }
-            MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(host, from, reply),
+            MessageBody::FollowerReply(reply) if term == self.term => self.handle_follower_reply(shared, from, reply),
             MessageBody::FollowerReply(_) => {}
-            _ if term < self.term => self.send_message(host, from, MessageBody::StaleTerm),
+            _ if term < self.term => self.send_message(shared, from, MessageBody::StaleTerm),
             MessageBody::Append(append) => {
-                self.follow_leader(host, from, term);
-                self.handle_append(host, from, append);
-                self.check_own_registration(host);
+                self.follow_leader(shared, from, term);
+                self.handle_append(shared, from, append);
+                self.check_own_registration(shared);
             }
             MessageBody::Heartbeat(heartbeat) => {
-                self.follow_leader(host, from, term);
-                self.handle_heartbeat(host, from, heartbeat);
-                self.check_own_registration(host);
+                self.follow_leader(shared, from, term);
+                self.handle_heartbeat(shared, from, heartbeat);
+                self.check_own_registration(shared);
             }
             MessageBody::Resignation { successor, last } => {
-                self.follow_leader(host, from, term);
-                self.handle_resignation(host, from, successor, last);
+                self.follow_leader(shared, from, term);
+                self.handle_resignation(shared, from, successor, last);
             }
         }
     }
 
-    pub fn handle_peer_disconnected(&mut self, host: &mut Host, node: NodeId) {
-        host.config.link_meter.handle_disconnection(node);
+    pub fn handle_peer_disconnected(&mut self, shared: &mut SharedGroupState, node: NodeId) {
+        shared.config.link_meter.handle_disconnection(node);
         match &mut self.role {
             Role::Leader(leadership) => {
                 if let Some(progress) = leadership.find_follower(node) {
@@ -191,30 +191,30 @@ impl Group {
                 }
             }
             Role::Follower { leader, .. } if *leader == Some(node) => {
-                self.become_follower(host, None);
-                self.schedule_failover(host, Some(node));
+                self.become_follower(shared, None);
+                self.schedule_failover(shared, Some(node));
             }
             _ => {}
         }
     }
 
     /// Called after a frame with records of this group has become durable.
-    pub fn handle_sync(&mut self, host: &mut Host) {
-        host.count_slow_write();
-        let durable_frame = host.log.get_durable_frame();
+    pub fn handle_sync(&mut self, shared: &mut SharedGroupState) {
+        shared.count_slow_write();
+        let durable_frame = shared.log.get_durable_frame();
         while self.entries.get_frame(self.durable_index + 1).is_some_and(|frame| frame <= durable_frame) {
             self.durable_index += 1;
         }
-        self.count_own_vote(host);
-        self.advance_leader_commit(host);
-        self.announce_commit(host);
+        self.count_own_vote(shared);
+        self.advance_leader_commit(shared);
+        self.announce_commit(shared);
         self.assert_invariants();
     }
 
-    pub fn take_committed_entry(&mut self, host: &mut Host) -> Option<CommittedEntry> {
+    pub fn take_committed_entry(&mut self, shared: &mut SharedGroupState) -> Option<CommittedEntry> {
         if !self.has_committed_entry() {
             self.is_commit_announced = false;
-            self.evict_entries(host);
+            self.evict_entries(shared);
             return None;
         }
         self.applied_index += 1;
@@ -222,7 +222,7 @@ impl Group {
         if let Role::Leader(leadership) = &self.role
             && leadership.first_index == self.applied_index
         {
-            host.events.push_back(ReplicationEvent::LeadershipStarted { shard: self.shard, term: self.term });
+            shared.events.push_back(ReplicationEvent::LeadershipStarted { shard: self.shard, term: self.term });
         }
         Some(CommittedEntry { index: self.applied_index, term: entry.term, data: entry.data.clone() })
     }
@@ -231,45 +231,45 @@ impl Group {
         self.applied_index < self.commit_index.min(self.durable_index)
     }
 
-    fn announce_commit(&mut self, host: &mut Host) {
+    fn announce_commit(&mut self, shared: &mut SharedGroupState) {
         if !self.is_commit_announced && self.has_committed_entry() {
             self.is_commit_announced = true;
-            host.events.push_back(ReplicationEvent::EntriesCommitted { shard: self.shard });
+            shared.events.push_back(ReplicationEvent::EntriesCommitted { shard: self.shard });
         }
     }
 
-    fn evict_entries(&mut self, host: &Host) {
-        let followers = self.get_followers().iter().filter(|progress| self.may_be_reachable(host, progress));
+    fn evict_entries(&mut self, shared: &SharedGroupState) {
+        let followers = self.get_followers().iter().filter(|progress| self.may_be_reachable(shared, progress));
         let replicated_index = match self.role {
             Role::Leader(_) => followers.map(|progress| progress.match_index).min().unwrap_or(u64::MAX),
             _ => self.replicated_index,
         };
-        self.entries.evict_entries(self.applied_index, replicated_index, host.group_cache_bytes);
+        self.entries.evict_entries(self.applied_index, replicated_index, shared.group_cache_bytes);
     }
 
     /// Adopts `term` if it is later than the current one.
-    fn observe_term(&mut self, host: &mut Host, term: u64) {
+    fn observe_term(&mut self, shared: &mut SharedGroupState, term: u64) {
         if term > self.term {
-            self.become_follower(host, None);
-            self.adopt_term(host, term, false);
-            self.write_state(host);
+            self.become_follower(shared, None);
+            self.adopt_term(shared, term, false);
+            self.write_state(shared);
         }
     }
 
-    fn become_follower(&mut self, host: &mut Host, leader: Option<NodeId>) {
+    fn become_follower(&mut self, shared: &mut SharedGroupState, leader: Option<NodeId>) {
         if let Role::Leader(leadership) =
             std::mem::replace(&mut self.role, Role::Follower { leader, contact_time: None })
         {
             tracing::info!(shard = %self.shard, term = self.term, "leadership ended");
             if leadership.first_index <= self.applied_index {
-                host.events.push_back(ReplicationEvent::LeadershipEnded { shard: self.shard });
+                shared.events.push_back(ReplicationEvent::LeadershipEnded { shard: self.shard });
             }
-            self.schedule_campaign(host, host.config.election_timeout);
+            self.schedule_campaign(shared, shared.config.election_timeout);
         }
     }
 
     /// `commit_index` is stored with the entry, so that a restarted replica can apply without a leader.
-    fn append_entry(&mut self, host: &mut Host, entry: Entry, commit_index: u64) -> u64 {
+    fn append_entry(&mut self, shared: &mut SharedGroupState, entry: Entry, commit_index: u64) -> u64 {
         let last = self.entries.get_last_position();
         assert!(
             (last.term..=self.term).contains(&entry.term),
@@ -281,14 +281,14 @@ impl Group {
         let index = last.index + 1;
         let record =
             Record::Entry { shard: self.shard, index, commit_index: commit_index.min(index), entry: entry.clone() };
-        let frame = self.write_record(host, record);
+        let frame = self.write_record(shared, record);
         self.entries.push_entry(entry, frame);
         index
     }
 
-    pub fn write_state(&mut self, host: &mut Host) {
+    pub fn write_state(&mut self, shared: &mut SharedGroupState) {
         // A restart does not find the entries of detached segments.
-        let base_index = self.entries.find_last_index(host.log.get_first_attached_frame() - 1);
+        let base_index = self.entries.find_last_index(shared.log.get_first_attached_frame() - 1);
         let mut base = self.entries.get_metadata(base_index);
         base.position = self.discarded_position.unwrap_or(base.position);
         let state = StateRecord {
@@ -300,27 +300,27 @@ impl Group {
             base,
             last_index: self.entries.get_last_index(),
         };
-        self.state_frame = self.write_record(host, Record::State(Box::new(state)));
+        self.state_frame = self.write_record(shared, Record::State(Box::new(state)));
     }
 
-    fn write_record(&mut self, host: &mut Host, record: Record) -> FrameNumber {
-        let frame = host.log.append_record(record);
+    fn write_record(&mut self, shared: &mut SharedGroupState, record: Record) -> FrameNumber {
+        let frame = shared.log.append_record(record);
         if frame != self.last_frame {
             self.last_frame = frame;
-            host.unsynced_shards.push_back((frame, self.shard));
+            shared.unsynced_shards.push_back((frame, self.shard));
         }
         frame
     }
 
-    fn send_message(&self, host: &mut Host, to: NodeId, body: MessageBody) {
-        host.outbox.push_message(to, false, GroupMessage { shard: self.shard, term: self.term, body });
+    fn send_message(&self, shared: &mut SharedGroupState, to: NodeId, body: MessageBody) {
+        shared.outbox.push_message(to, false, GroupMessage { shard: self.shard, term: self.term, body });
     }
 
-    fn send_after_sync(&self, host: &mut Host, to: NodeId, body: MessageBody) {
-        if self.last_frame <= host.log.get_durable_frame() {
-            self.send_message(host, to, body);
+    fn send_after_sync(&self, shared: &mut SharedGroupState, to: NodeId, body: MessageBody) {
+        if self.last_frame <= shared.log.get_durable_frame() {
+            self.send_message(shared, to, body);
         } else {
-            host.outbox.defer_message(self.last_frame, to, GroupMessage { shard: self.shard, term: self.term, body });
+            shared.outbox.defer_message(self.last_frame, to, GroupMessage { shard: self.shard, term: self.term, body });
         }
     }
 }

@@ -118,7 +118,7 @@ pub struct SharedLog {
     pending_frame: FrameNumber,
     durable_frame: FrameNumber,
     /// A read up to this frame has failed, so it should be truncated soon.
-    damaged_frame: FrameNumber,
+    corrupt_frame: FrameNumber,
     write_state: WriteState,
     write_start_time: Instant,
     last_write_duration: Duration,
@@ -173,7 +173,7 @@ impl SharedLog {
             appended_bytes: 0,
             pending_frame: active.get_end_frame(),
             durable_frame: active.get_end_frame() - 1,
-            damaged_frame: 0,
+            corrupt_frame: 0,
             write_state: WriteState::Idle,
             write_start_time: Instant::default(),
             last_write_duration: Duration::ZERO,
@@ -297,7 +297,7 @@ impl SharedLog {
         }
         let active = self.get_active_segment();
         let is_half_full = active.get_used_bytes() >= active.file.capacity_bytes / 2;
-        let is_spare_required = is_half_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now);
+        let is_spare_required = is_half_full || active.first_frame <= self.corrupt_frame || self.is_rotation_due(now);
         let base_bytes = if is_half_full { active.file.capacity_bytes } else { active.get_used_bytes() };
         let next_bytes = (base_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
         self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes), is_space_low);
@@ -326,7 +326,7 @@ impl SharedLog {
     /// Takes the pending records, selects their segment and schedules the following write.
     fn close_frame(&mut self, context: &dyn Context, config: &ReplicationConfig, now: Instant) -> Vec<Record> {
         let (active, is_full) = (self.get_active_segment(), !self.has_capacity_for(0, 0));
-        if (is_full || active.first_frame <= self.damaged_frame || self.is_rotation_due(now))
+        if (is_full || active.first_frame <= self.corrupt_frame || self.is_rotation_due(now))
             && !active.frame_ends.is_empty()
             && let Some(file) = self.pool.take_spare()
         {
@@ -364,7 +364,8 @@ impl SharedLog {
         let active = self.get_active_segment();
         let (file, offset, frame) = (active.file.clone(), active.get_used_bytes(), active.get_end_frame());
         let directory = self.directory.clone();
-        // The background job that prepares the spare can be late, and a frame that finds the disk full cannot be refused.
+        // The background job that prepares the spare can be late, and a frame that finds the disk full cannot be
+        // rejected.
         let needs_headroom = !self.pool.has_spare() && !self.pool.is_disk_full;
         // At most half, so that `lacks_headroom` implies a request for the spare that clears it.
         let max_headroom_bytes = (4 * config.min_segment_bytes).min(file.capacity_bytes / 2);
@@ -439,15 +440,15 @@ impl SharedLog {
         (Job::new(JobClass::Read, move || file.read_records(start..end)), end_frame - 1)
     }
 
-    pub fn mark_damaged(&mut self, frame: FrameNumber) {
-        self.damaged_frame = self.damaged_frame.max(frame);
+    pub fn mark_corrupt(&mut self, frame: FrameNumber) {
+        self.corrupt_frame = self.corrupt_frame.max(frame);
     }
 
-    /// Returns the last frame of the newest closed segment that is damaged or followed by at least `bytes`, or 0.
+    /// Returns the last frame of the newest closed segment that is corrupt or followed by at least `bytes`, or 0.
     pub fn find_expired_frame(&self, bytes: u64) -> FrameNumber {
         let mut newer_bytes = self.get_active_segment().get_used_bytes();
         for segment in self.segments.iter().rev().skip(1) {
-            if newer_bytes >= bytes || segment.first_frame <= self.damaged_frame {
+            if newer_bytes >= bytes || segment.first_frame <= self.corrupt_frame {
                 return segment.get_end_frame() - 1;
             }
             newer_bytes += segment.get_used_bytes();

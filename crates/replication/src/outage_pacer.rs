@@ -45,10 +45,10 @@ const OUTAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 struct Measurement {
     /// The fastest empty probe. It is subtracted from the others, so that distance does not count as a lack of bandwidth.
     min_round_trip: Option<Duration>,
-    /// A full probe follows each answered empty one.
+    /// A full probe follows each empty one that got a response.
     is_probe_full: bool,
     next_probe_time: Instant,
-    /// The id and the send time of the unanswered probe.
+    /// The id and the send time of the outstanding probe.
     pending_probe: Option<(u64, Instant)>,
     /// Replaces `PROBE_BYTES` after a sample above `MAX_SAMPLE_DURATION`.
     reduced_probe_bytes: Option<usize>,
@@ -255,7 +255,7 @@ impl OutagePacer {
 impl Replication {
     /// Returns whether this worker should lead no data shard, because the outage of any peer would slow that down.
     pub fn has_slow_interface(&self) -> bool {
-        let pacer = &self.host.outage_pacer;
+        let pacer = &self.shared.outage_pacer;
         pacer.links.keys().any(|node| pacer.is_slower_than(*node))
     }
 }
@@ -269,7 +269,7 @@ mod tests {
 
     const PEER: NodeId = NodeId(1);
 
-    /// Answers each probe of the period `seconds` after `get_delay_s(size_bytes)`, and returns the result.
+    /// Responds to each probe of the period `seconds` after `get_delay_s(size_bytes)`, and returns the result.
     fn measure_link(meter: &LinkMeter, seconds: Range<u64>, get_delay_s: impl Fn(f64) -> f64) -> Bandwidth {
         let (mut now, mut random) = (Instant::from_micros(seconds.start * 1_000_000), SmallRng::seed_from_u64(1));
         while now < Instant::from_micros(seconds.end * 1_000_000) {

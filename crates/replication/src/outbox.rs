@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 #[derive(Default)]
 pub struct Outbox {
-    pub founding_id: Option<u64>,
+    pub bootstrap_id: Option<u64>,
     batches: Vec<(NodeId, ReplicationMessage)>,
     /// Empty vectors whose capacity later batches reuse.
     spare_vectors: Vec<Vec<GroupMessage>>,
@@ -22,7 +22,7 @@ impl Outbox {
         let index = self.batches.iter().position(|(node, batch)| *node == to && batch.is_bulk == is_bulk);
         let index = index.unwrap_or_else(|| {
             let messages = self.spare_vectors.pop().unwrap_or_default();
-            let batch = ReplicationMessage { founding_id: self.founding_id, is_bulk, unix_time_ms: 0, messages };
+            let batch = ReplicationMessage { bootstrap_id: self.bootstrap_id, is_bulk, unix_time_ms: 0, messages };
             self.batches.push((to, batch));
             self.batches.len() - 1
         });

@@ -57,7 +57,7 @@ impl PeerClock {
 pub struct LocalTime {
     pub unix_time_ms: i64,
     pub monotonic_us: i64,
-    /// `Host::now`.
+    /// `SharedGroupState::now`.
     pub running_time: Instant,
 }
 
@@ -74,7 +74,8 @@ pub struct PeerClocks {
 }
 
 impl PeerClocks {
-    /// Records that `node` has read `unix_time_ms` before this worker's `arrival_time`. `now` is `Host::now`.
+    /// Records that `node` has read `unix_time_ms` before this worker's `arrival_time`. `now` is
+    /// `SharedGroupState::now`.
     pub fn add_reading(&mut self, node: NodeId, unix_time_ms: i64, arrival_time: Instant, now: Instant) {
         // The reading was rounded down. Rounding it up leaves the message's delay as the only lag of the estimate.
         let offset_us = unix_time_ms.saturating_mul(1000).saturating_add(999 - arrival_time.as_micros() as i64);
@@ -187,7 +188,7 @@ mod tests {
     }
 
     #[test]
-    fn expire_nothing_by_the_clock_of_a_silent_voter() {
+    fn expire_nothing_by_the_clock_of_an_unresponsive_voter() {
         let mut clocks = PeerClocks::default();
         add_reading(&mut clocks, 1, 0, YEAR_MS);
         add_reading(&mut clocks, 2, 5000, 0);

@@ -1,4 +1,4 @@
-//! Tells a peer whose process has exited from one that is only silent. The result affects timeouts, never safety.
+//! Tells a peer whose process has exited from one that is only unresponsive. The result affects timeouts, never safety.
 
 use hearthdb_base::{Instant, NodeId};
 use rustc_hash::FxHashMap;
@@ -15,10 +15,11 @@ impl PeerMonitor {
         self.message_times.insert(node, Some(now));
     }
 
-    /// The transport also closes a connection that has stalled, but only after much longer than `max_silence`.
-    pub fn record_disconnection(&mut self, node: NodeId, now: Instant, max_silence: Duration) {
+    /// The transport also closes a connection that has stalled, but only after much longer than
+    /// `max_unresponsive_duration`.
+    pub fn record_disconnection(&mut self, node: NodeId, now: Instant, max_unresponsive_duration: Duration) {
         if let Some(message_time) = self.message_times.get_mut(&node) {
-            message_time.take_if(|time| now - *time < max_silence);
+            message_time.take_if(|time| now - *time < max_unresponsive_duration);
         }
     }
 

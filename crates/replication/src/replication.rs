@@ -2,15 +2,15 @@
 
 use crate::catch_up::CatchUpReader;
 use crate::group::{Group, Groups};
-use crate::host::Host;
 use crate::peer_clocks::{LocalTime, PeerClocks};
 use crate::restore::restore_groups;
+use crate::shared_state::SharedGroupState;
 use crate::truncation::truncate_log;
 use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
-use hearthdb_protocol::probe::{ProbeAnswer, TermClaim};
+use hearthdb_protocol::probe::{ProbeResult, TermClaim};
 use hearthdb_protocol::replication::{
     DiskHealth, DiskLatency, DiskSpace, LogPosition, ReplicationMessage, ShardTime, SnapshotMetadata,
 };
@@ -24,7 +24,7 @@ use std::sync::Arc;
 /// The worker passes in its events, drains `poll_event` and applies committed entries, proposes, calls `flush`, and
 /// drains `poll_event` again. Nothing is sent or written before `flush`.
 pub struct Replication {
-    pub(crate) host: Host,
+    pub(crate) shared: SharedGroupState,
     /// Includes replicas without data and tombstones.
     pub(crate) groups: Groups,
     catch_up_reader: CatchUpReader,
@@ -46,12 +46,12 @@ impl Replication {
         file_system: Arc<dyn FileSystem>,
         checkpoints: &[(ShardId, SnapshotMetadata)],
     ) -> io::Result<Self> {
-        let (host, groups) = restore_groups(context, config, file_system, checkpoints)?;
+        let (shared, groups) = restore_groups(context, config, file_system, checkpoints)?;
         let (catch_up_reader, previous_space) = Default::default();
         Ok(Self {
-            heartbeat_time: host.now,
-            last_proposal_time: host.now,
-            host,
+            heartbeat_time: shared.now,
+            last_proposal_time: shared.now,
+            shared,
             groups,
             catch_up_reader,
             peer_clocks: PeerClocks::default(),
@@ -60,121 +60,121 @@ impl Replication {
     }
 
     pub fn handle_message(&mut self, context: &mut dyn Context, from: NodeId, batch: ReplicationMessage) {
-        self.host.update_time(context.get_time());
-        self.host.peers.record_message(from, self.host.now);
+        self.shared.update_time(context.get_time());
+        self.shared.peers.record_message(from, self.shared.now);
         // On a slow link, a bulk batch can wait so long that its reading would look like a step of the clock.
         if !batch.is_bulk {
-            self.peer_clocks.add_reading(from, batch.unix_time_ms, self.host.get_node_time(), self.host.now);
+            self.peer_clocks.add_reading(from, batch.unix_time_ms, self.shared.get_node_time(), self.shared.now);
         }
         for message in batch.messages {
-            self.update_group(message.shard, |group, host| {
-                group.handle_message(host, from, message.term, message.body)
+            self.update_group(message.shard, |group, shared| {
+                group.handle_message(shared, from, message.term, message.body)
             });
         }
     }
 
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
-        self.host.update_time(context.get_time());
-        self.host.peers.record_disconnection(node, self.host.now, self.host.config.election_timeout);
-        self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.host, node));
+        self.shared.update_time(context.get_time());
+        self.shared.peers.record_disconnection(node, self.shared.now, self.shared.config.election_timeout);
+        self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.shared, node));
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        self.host.log.owns_job(job) || self.catch_up_reader.owns_job(job)
+        self.shared.log.owns_job(job) || self.catch_up_reader.owns_job(job)
     }
 
     pub fn handle_job(&mut self, context: &mut dyn Context, job: JobId, output: JobOutput) {
-        let host = &mut self.host;
-        host.update_time(context.get_time());
-        if !host.log.owns_job(job) {
-            return self.catch_up_reader.handle_job(host, &mut self.groups, job, output);
+        let shared = &mut self.shared;
+        shared.update_time(context.get_time());
+        if !shared.log.owns_job(job) {
+            return self.catch_up_reader.handle_job(shared, &mut self.groups, job, output);
         }
-        host.log.handle_job(context, host.now, job, output);
-        let durable_frame = host.log.get_durable_frame();
-        host.outbox.release_messages(durable_frame, host.get_disk_health().space);
-        while let Some((_, shard)) = host.unsynced_shards.pop_front_if(|(frame, _)| *frame <= durable_frame) {
-            self.groups.get_mut(&shard).expect("a stored group is never dropped").handle_sync(host);
+        shared.log.handle_job(context, shared.now, job, output);
+        let durable_frame = shared.log.get_durable_frame();
+        shared.outbox.release_messages(durable_frame, shared.get_disk_health().space);
+        while let Some((_, shard)) = shared.unsynced_shards.pop_front_if(|(frame, _)| *frame <= durable_frame) {
+            self.groups.get_mut(&shard).expect("a stored group is never dropped").handle_sync(shared);
         }
     }
 
     /// Handles expired timers, starts disk jobs and sends messages. Returns the time by which it must be called again.
     pub fn flush(&mut self, context: &mut dyn Context) -> Instant {
-        self.host.update_time(context.get_time());
-        if self.host.now >= self.host.timer_deadline {
+        self.shared.update_time(context.get_time());
+        if self.shared.now >= self.shared.timer_deadline {
             self.handle_timers();
         }
-        let host = &mut self.host;
-        host.log.start_jobs(context, &host.config, host.now, host.is_space_low || host.move_limit_bytes == 0);
-        let space = host.get_disk_health().space;
+        let shared = &mut self.shared;
+        shared.log.start_jobs(context, &shared.config, shared.now, shared.is_space_low || shared.move_limit_bytes == 0);
+        let space = shared.get_disk_health().space;
         if std::mem::replace(&mut self.previous_space, space) > space.max(DiskSpace::Low) {
-            // A leader that refuses writes for lack of space sends no append, whose reply would correct it.
-            self.groups.values().for_each(|group| group.report_disk_health(host));
+            // A leader that rejects writes for lack of space sends no append, whose reply would correct it.
+            self.groups.values().for_each(|group| group.report_disk_health(shared));
         }
-        while let Some(shard) = host.sending_shards.pop() {
-            self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(host);
+        while let Some(shard) = shared.sending_shards.pop() {
+            self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(shared);
         }
-        let mut deadline = host.timer_deadline;
-        if host.is_catch_up_requested
-            && let Some(read_time) = self.catch_up_reader.start_reads(context, host, &self.groups)
+        let mut deadline = shared.timer_deadline;
+        if shared.is_catch_up_requested
+            && let Some(read_time) = self.catch_up_reader.start_reads(context, shared, &self.groups)
         {
             deadline = deadline.min(read_time);
         }
-        host.outbox.send_batches(context);
-        if !host.log.is_write_running() && host.log.get_next_write_time() > host.now {
-            deadline = deadline.min(host.log.get_next_write_time());
+        shared.outbox.send_batches(context);
+        if !shared.log.is_write_running() && shared.log.get_next_write_time() > shared.now {
+            deadline = deadline.min(shared.log.get_next_write_time());
         }
-        deadline + host.stalled_duration
+        deadline + shared.stalled_duration
     }
 
     fn handle_timers(&mut self) {
-        let host = &mut self.host;
-        if host.now >= self.heartbeat_time {
-            self.heartbeat_time = host.now + host.config.heartbeat_interval;
-            if host.get_disk_health().latency == DiskLatency::Stalled {
-                host.last_stall_time = Some(host.now);
+        let shared = &mut self.shared;
+        if shared.now >= self.heartbeat_time {
+            self.heartbeat_time = shared.now + shared.config.heartbeat_interval;
+            if shared.get_disk_health().latency == DiskLatency::Stalled {
+                shared.last_stall_time = Some(shared.now);
             }
-            host.group_cache_bytes = (host.config.max_cached_bytes / self.groups.len().max(1) as u64)
-                .max(host.config.max_in_flight_bytes / 4);
-            self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(host));
-            truncate_log(host, &mut self.groups);
-            host.is_catch_up_requested = true;
+            shared.group_cache_bytes = (shared.config.max_cached_bytes / self.groups.len().max(1) as u64)
+                .max(shared.config.max_in_flight_bytes / 4);
+            self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(shared));
+            truncate_log(shared, &mut self.groups);
+            shared.is_catch_up_requested = true;
         }
-        let campaign_times = self.groups.values_mut().filter_map(|group| group.handle_election_timer(host));
-        host.timer_deadline = campaign_times.fold(self.heartbeat_time, Instant::min);
+        let campaign_times = self.groups.values_mut().filter_map(|group| group.handle_election_timer(shared));
+        shared.timer_deadline = campaign_times.fold(self.heartbeat_time, Instant::min);
     }
 
     pub fn poll_event(&mut self) -> Option<ReplicationEvent> {
-        self.host.events.pop_front()
+        self.shared.events.pop_front()
     }
 
     /// Returns why the process must exit: the log can no longer be written, another instance of the node has
     /// superseded this one, or a leader lacks an entry that is committed here.
     pub fn get_failure(&self) -> Option<&str> {
-        self.host.failure.as_deref().or(self.host.log.get_failure())
+        self.shared.failure.as_deref().or(self.shared.log.get_failure())
     }
 
     /// Returns whether another instance of the node has superseded this one. A restart would supersede that one in turn.
     pub fn is_superseded(&self) -> bool {
-        self.host.is_superseded
+        self.shared.is_superseded
     }
 
-    /// Sets the `ReplicationMessage::founding_id` of later messages. The caller checks that of received ones.
-    pub fn set_founding_id(&mut self, founding_id: Option<u64>) {
-        self.host.outbox.founding_id = founding_id;
+    /// Sets the `ReplicationMessage::bootstrap_id` of later messages. The caller checks that of received ones.
+    pub fn set_bootstrap_id(&mut self, bootstrap_id: Option<u64>) {
+        self.shared.outbox.bootstrap_id = bootstrap_id;
     }
 
     pub fn get_disk_health(&self) -> DiskHealth {
-        self.host.get_disk_health()
+        self.shared.get_disk_health()
     }
 
-    /// Records whether the disk has only its reserve left. The leaders learn of it, and the log gives up its spares.
+    /// Records whether the disk has only its reserve left. The leaders learn of it, and the log releases its spares.
     pub fn set_space_low(&mut self, is_space_low: bool) {
-        self.host.is_space_low = is_space_low;
+        self.shared.is_space_low = is_space_low;
     }
 
     /// Returns the entry data that the log has received since it was opened, including `record_segment`.
     pub fn get_appended_bytes(&self) -> u64 {
-        self.host.log.get_appended_bytes()
+        self.shared.log.get_appended_bytes()
     }
 
     /// Limits what moves may add until the next measurement of free space, so that `margin_bytes` of the `spare_bytes`
@@ -182,29 +182,29 @@ impl Replication {
     pub fn limit_moves(&mut self, spare_bytes: u64, appended_bytes: u64, margin_bytes: u64) {
         /// An entry occupies the log, a table, and the table that replaces that one. The rest is for estimation errors.
         const MAX_SPACE_AMPLIFICATION: u64 = 4;
-        let worker_count = u64::from(self.host.config.worker_count);
+        let worker_count = u64::from(self.shared.config.worker_count);
         // Each worker's log can grow by a whole segment at any time, which may take half of the margin.
-        let margin_bytes = margin_bytes.max(self.host.config.max_segment_bytes.saturating_mul(2 * worker_count));
-        self.host.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
+        let margin_bytes = margin_bytes.max(self.shared.config.max_segment_bytes.saturating_mul(2 * worker_count));
+        self.shared.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
     }
 
     /// Returns whether a move into the led `shard` would fill no replica's disk. A follower whose disk is already full
     /// counts as failed, like an unreachable one.
-    pub fn has_room_for_moves(&self, shard: ShardId) -> bool {
-        self.host.get_disk_health().space == DiskSpace::Available
-            && self.groups.get(&shard).is_some_and(|group| !group.has_follower_with_low_space(&self.host))
+    pub fn has_capacity_for_moves(&self, shard: ShardId) -> bool {
+        self.shared.get_disk_health().space == DiskSpace::Available
+            && self.groups.get(&shard).is_some_and(|group| !group.has_follower_with_low_space(&self.shared))
     }
 
     /// Returns whether a commit of the led `shard` needs a log that cannot grow.
     pub fn is_log_exhausted(&self, shard: ShardId) -> bool {
-        self.host.log.is_disk_full()
-            || self.groups.get(&shard).is_some_and(|group| group.lacks_quorum_space(&self.host, DiskSpace::Exhausted))
+        self.shared.log.is_disk_full()
+            || self.groups.get(&shard).is_some_and(|group| group.lacks_quorum_space(&self.shared, DiskSpace::Exhausted))
     }
 
     /// Returns the disk space that the log can release once all groups have checkpoints.
     pub fn get_releasable_bytes(&self) -> u64 {
-        self.host.log.get_closed_bytes()
+        self.shared.log.get_closed_bytes()
     }
 
     pub fn get_unapplied_bytes(&self, shard: ShardId) -> u64 {
@@ -212,9 +212,9 @@ impl Replication {
     }
 
     /// Runs `update` on the group, which is a temporary one without data if this node knows nothing about the shard.
-    fn update_group<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Group, &mut Host) -> T) -> T {
-        let group = self.groups.entry(shard).or_insert_with(|| Group::new(&mut self.host, shard));
-        let result = update(group, &mut self.host);
+    fn update_group<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Group, &mut SharedGroupState) -> T) -> T {
+        let group = self.groups.entry(shard).or_insert_with(|| Group::new(&mut self.shared, shard));
+        let result = update(group, &mut self.shared);
         group.assert_invariants();
         if !group.is_stored() {
             self.groups.remove(&shard);
@@ -240,42 +240,42 @@ impl Replication {
     /// election needs all of them, so a repeated call on a wiped disk cannot start the group again while any other
     /// initial voter holds entries or a tombstone.
     pub fn create_group(&mut self, shard: ShardId, voters: &[NodeId]) -> bool {
-        self.update_group(shard, |group, host| group.create_replica(host, voters))
+        self.update_group(shard, |group, shared| group.create_replica(shared, voters))
     }
 
     /// Appends `data` if this replica still leads in `term`, and returns the entry's index.
     pub fn propose(&mut self, shard: ShardId, term: u64, data: Bytes) -> Result<u64, LeaderError> {
-        self.last_proposal_time = self.host.now;
+        self.last_proposal_time = self.shared.now;
         let group = self.groups.get_mut(&shard).filter(|group| group.get_serving_term() == Some(term));
-        Ok(group.ok_or(LeaderError::NotLeader)?.append_proposal(&mut self.host, data))
+        Ok(group.ok_or(LeaderError::NotLeader)?.append_proposal(&mut self.shared, data))
     }
 
     /// Returns whether the caller should `propose` now instead of adding to its proposal. If not, a job's completion or
     /// the deadline from `flush` ends that period at the latest.
     pub fn is_proposal_due(&self, now: Instant) -> bool {
-        let (log, now) = (&self.host.log, self.host.convert_time(now));
+        let (log, now) = (&self.shared.log, self.shared.convert_time(now));
         log.is_write_due(now)
             || log.get_proposal_interval(now).is_some_and(|interval| now >= self.last_proposal_time + interval)
     }
 
     /// Returns the next committed entry, which from then on counts as applied.
     pub fn take_committed_entry(&mut self, shard: ShardId) -> Option<CommittedEntry> {
-        self.groups.get_mut(&shard)?.take_committed_entry(&mut self.host)
+        self.groups.get_mut(&shard)?.take_committed_entry(&mut self.shared)
     }
 
     /// Records that the applied state up to `index` survives a crash without the log.
     pub fn record_checkpoint(&mut self, shard: ShardId, index: u64) {
-        self.update_group(shard, |group, host| group.record_checkpoint(host, index));
+        self.update_group(shard, |group, shared| group.record_checkpoint(shared, index));
     }
 
     pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
-        self.groups.get(&shard).map_or(WritePressure::None, |group| group.get_write_pressure(&self.host))
+        self.groups.get(&shard).map_or(WritePressure::None, |group| group.get_write_pressure(&self.shared))
     }
 
     /// Returns the time of the led `shard`.
     pub fn compute_shard_time(&self, context: &dyn Context, shard: ShardId) -> ShardTime {
         let voters = self.groups.get(&shard).map_or(&[][..], |group| &group.entries.get_membership().voters);
-        self.peer_clocks.compute_shard_time(self.host.node, voters, LocalTime::read_clocks(context, self.host.now))
+        self.peer_clocks.compute_shard_time(self.shared.node, voters, LocalTime::read_clocks(context, self.shared.now))
     }
 
     /// Returns the claim for one response, if this replica still leads in `term`.
@@ -283,28 +283,28 @@ impl Replication {
         self.groups.get(&shard).filter(|group| group.get_serving_term() == Some(term)).map(Group::get_term_claim)
     }
 
-    pub fn get_probe_answer(&self, shard: ShardId) -> Option<ProbeAnswer> {
-        self.find_replica(shard).map(|group| group.get_probe_answer(&self.host))
+    pub fn get_probe_result(&self, shard: ShardId) -> Option<ProbeResult> {
+        self.find_replica(shard).map(|group| group.get_probe_result(&self.shared))
     }
 
     /// Returns the node that probably leads the shard or is about to.
     pub fn get_leader(&self, shard: ShardId) -> Option<NodeId> {
-        self.groups.get(&shard)?.get_leader(&self.host)
+        self.groups.get(&shard)?.get_leader(&self.shared)
     }
 
     /// Returns `None` for an unknown shard and for a tombstone.
     pub fn get_status(&self, shard: ShardId) -> Option<GroupStatus> {
-        self.groups.get(&shard).filter(|group| !group.is_tombstone()).map(|group| group.get_status(&self.host))
+        self.groups.get(&shard).filter(|group| !group.is_tombstone()).map(|group| group.get_status(&self.shared))
     }
 
     /// Succeeds once the change is in the leader's log. `GroupStatus::is_membership_committed` shows when it is final.
     pub fn change_membership(&mut self, shard: ShardId, change: MembershipChange) -> Result<(), LeaderError> {
-        self.update_group(shard, |group, host| group.change_membership(host, change))
+        self.update_group(shard, |group, shared| group.change_membership(shared, change))
     }
 
     /// Steps down, and makes `target` campaign as soon as it has received the entries proposed so far.
     pub fn transfer_leadership(&mut self, shard: ShardId, target: NodeId) -> Result<(), LeaderError> {
-        self.update_group(shard, |group, host| group.transfer_leadership(host, target))
+        self.update_group(shard, |group, shared| group.transfer_leadership(shared, target))
     }
 
     /// Sets the order in which the shard's voters campaign when its leader fails. All of them should get the same order.
@@ -314,7 +314,7 @@ impl Replication {
 
     /// Removes a replica that missed its removal. `position` is a committed entry whose membership excludes this node.
     pub fn remove_replica(&mut self, shard: ShardId, position: LogPosition) {
-        self.update_group(shard, |group, host| group.handle_removal(host, position));
+        self.update_group(shard, |group, shared| group.handle_removal(shared, position));
     }
 
     /// Removes the replica of a group that placement abandoned before it formed. No membership adds it again.
@@ -329,16 +329,17 @@ impl Replication {
         }
     }
 
-    /// Forgets a replica's entries, except where they ended. It stays a member, and the leader rebuilds it from a snapshot.
+    /// Discards a replica's entries, except where they ended. It stays a member, and the leader rebuilds it from a
+    /// snapshot.
     pub fn discard_replica(&mut self, shard: ShardId) {
         self.update_group(shard, Group::discard_data);
     }
 
     /// For one minute, lets this replica win an election with the votes of all voters except `lost_nodes`, which it
     /// then removes. Commits that only those nodes held are lost. Returns `false` if the group has a leader, or if this
-    /// replica has no data. It has no effect while a lost node still answers with data.
+    /// replica has no data. It has no effect while a lost node still responds with data.
     pub fn override_quorum(&mut self, shard: ShardId, lost_nodes: &[NodeId]) -> bool {
-        self.update_group(shard, |group, host| group.override_quorum(host, lost_nodes))
+        self.update_group(shard, |group, shared| group.override_quorum(shared, lost_nodes))
     }
 
     /// Withdraws the permission of `override_quorum`, also from an election in progress.
@@ -348,7 +349,7 @@ impl Replication {
 
     /// While `is_blocked`, a replica that is its shard's only voter becomes the leader only through `override_quorum`.
     pub fn set_self_election_blocked(&mut self, shard: ShardId, is_blocked: bool) {
-        self.update_group(shard, |group, host| group.set_self_election_blocked(host, is_blocked));
+        self.update_group(shard, |group, shared| group.set_self_election_blocked(shared, is_blocked));
     }
 
     /// Returns the last entry of the replica, if it has data.
@@ -367,9 +368,9 @@ impl Replication {
     }
 
     pub fn can_install_snapshot(&self, shard: ShardId, metadata: &SnapshotMetadata) -> bool {
-        let node = self.host.node;
+        let node = self.shared.node;
         match self.groups.get(&shard) {
-            Some(group) => group.get_leader(&self.host) != Some(node) && group.can_install_snapshot(node, metadata),
+            Some(group) => group.get_leader(&self.shared) != Some(node) && group.can_install_snapshot(node, metadata),
             None => metadata.membership.contains_node(node),
         }
     }
@@ -377,6 +378,6 @@ impl Replication {
     /// Records that the shard's durable data is now the snapshot. After `false`, the caller deletes that data and calls
     /// `discard_replica`.
     pub fn install_snapshot(&mut self, shard: ShardId, metadata: SnapshotMetadata) -> bool {
-        self.update_group(shard, |group, host| group.install_snapshot(host, metadata))
+        self.update_group(shard, |group, shared| group.install_snapshot(shared, metadata))
     }
 }

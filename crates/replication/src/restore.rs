@@ -2,8 +2,8 @@
 
 use crate::ReplicationConfig;
 use crate::group::{EntryLog, Group, Groups, is_separated_by_override};
-use crate::host::Host;
 use crate::log::{FrameNumber, LogDirectory, Record, ReplayedLog, SharedLog, StateRecord, replay_log};
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::{LogPosition, Membership, SnapshotMetadata};
@@ -58,7 +58,7 @@ impl StoredGroup {
         if self.is_complete() { self.entries.get_membership() } else { &self.checkpoint.membership }
     }
 
-    /// Makes the replica empty, and refuse every snapshot without a later membership, its own checkpoint included.
+    /// Makes the replica empty, and reject every snapshot without a later membership, its own checkpoint included.
     fn replace_with_tombstone(&mut self, shard: ShardId, term: u64) {
         let removal = Some(self.get_restored_membership().position);
         let state = StateRecord {
@@ -120,7 +120,7 @@ impl StoredGroup {
 
 /// What the checkpoint and all intact frames show about a group, including the frames that cannot be replayed.
 #[derive(Default)]
-struct GroupEvidence {
+struct GroupSummary {
     newest_membership: Membership,
     term: u64,
     commit_index: u64,
@@ -128,13 +128,13 @@ struct GroupEvidence {
     is_membership_unknown: bool,
 }
 
-impl GroupEvidence {
+impl GroupSummary {
     fn new(stored: &StoredGroup) -> Self {
         let term = stored.entries.get_last_position().term.max(stored.checkpoint.position.term);
-        let mut evidence = Self { term, commit_index: stored.commit_index, ..Self::default() };
-        evidence.add_membership(&stored.checkpoint.membership);
-        evidence.add_membership(stored.entries.get_membership());
-        evidence
+        let mut summary = Self { term, commit_index: stored.commit_index, ..Self::default() };
+        summary.add_membership(&stored.checkpoint.membership);
+        summary.add_membership(stored.entries.get_membership());
+        summary
     }
 
     fn add_membership(&mut self, membership: &Membership) {
@@ -176,14 +176,14 @@ fn check_sole_voters(
         let Membership { voters, position, .. } = stored.get_restored_membership();
         if **voters == [node] && directory.has_gained_peers(shard, *position)? {
             let stored_term = stored.state.as_ref().map_or(0, |(_, state)| state.term);
-            stored.replace_with_tombstone(shard, stored_term.max(GroupEvidence::new(stored).term));
+            stored.replace_with_tombstone(shard, stored_term.max(GroupSummary::new(stored).term));
             emptied_shards.push(shard);
         }
     }
     let is_corrupt = replayed.corruption.is_some();
     let mut groups: FxHashMap<_, _> = (stored_groups.iter())
         .filter(|(_, stored)| is_corrupt || (replayed.is_truncated() && stored.lacks_oldest_records()))
-        .map(|(shard, stored)| (*shard, GroupEvidence::new(stored)))
+        .map(|(shard, stored)| (*shard, GroupSummary::new(stored)))
         .collect();
     if is_corrupt {
         replayed.visit_later_records(directory, |record| {
@@ -192,21 +192,21 @@ fn check_sole_voters(
             }
         })?;
     }
-    for (shard, evidence) in groups.into_iter().filter(|(shard, _)| !emptied_shards.contains(shard)) {
-        if evidence.is_membership_unknown || *evidence.newest_membership.voters == [node] {
+    for (shard, summary) in groups.into_iter().filter(|(shard, _)| !emptied_shards.contains(shard)) {
+        if summary.is_membership_unknown || *summary.newest_membership.voters == [node] {
             return Ok(Some(shard));
         }
         if let Some(stored) =
             stored_groups.get_mut(&shard).filter(|stored| *stored.get_restored_membership().voters == [node])
         {
             // Voters are added one at a time, so a third shows that the addition of the second is committed.
-            let Membership { position, voters, .. } = &evidence.newest_membership;
-            if voters.len() < 3 && position.index > evidence.commit_index {
+            let Membership { position, voters, .. } = &summary.newest_membership;
+            if voters.len() < 3 && position.index > summary.commit_index {
                 return Ok(Some(shard));
             }
             // The frames that show the peers are removed before the tombstone is durable.
             directory.mark_gained_peers(shard, stored.get_restored_membership().position)?;
-            stored.replace_with_tombstone(shard, evidence.term);
+            stored.replace_with_tombstone(shard, summary.term);
         }
     }
     Ok(None)
@@ -225,7 +225,7 @@ pub fn restore_groups(
     config: ReplicationConfig,
     file_system: Arc<dyn FileSystem>,
     checkpoints: &[(ShardId, SnapshotMetadata)],
-) -> io::Result<(Host, Groups)> {
+) -> io::Result<(SharedGroupState, Groups)> {
     let mut stored_groups = FxHashMap::<ShardId, StoredGroup>::default();
     for (shard, checkpoint) in checkpoints {
         stored_groups.entry(*shard).or_default().checkpoint = checkpoint.clone();
@@ -259,10 +259,10 @@ pub fn restore_groups(
         metrics::counter!("hearthdb_log_corruptions_total").increment(1);
     }
     let log = SharedLog::open(context, &config, directory, replayed)?;
-    let mut host = Host::new(context, config, log);
+    let mut shared = SharedGroupState::new(context, config, log);
     let groups = stored_groups
         .into_iter()
-        .filter_map(|(shard, stored)| Some((shard, Group::restore_from_log(&mut host, stored)?)))
+        .filter_map(|(shard, stored)| Some((shard, Group::restore_from_log(&mut shared, stored)?)))
         .collect();
-    Ok((host, groups))
+    Ok((shared, groups))
 }

@@ -8,7 +8,7 @@
 
 use crate::Replication;
 use crate::group::Groups;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::ShardId;
 
 /// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
@@ -19,49 +19,51 @@ impl Replication {
     /// never succeed. Call it about ten times per second while the snapshot is being sent.
     pub fn hold_log(&mut self, shard: ShardId, snapshot_index: u64) {
         if let Some(frame) = self.groups.get(&shard).and_then(|group| group.entries.get_frame(snapshot_index + 1)) {
-            self.host.log.hold_frame(frame, self.host.now);
+            self.shared.log.hold_frame(frame, self.shared.now);
         }
     }
 }
 
-pub fn truncate_log(host: &mut Host, groups: &mut Groups) {
+pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
     // A limit per call spreads the checkpoints over time.
     let mut remaining_request_count = groups.len().div_ceil(16);
-    let aged_frame = host.log.find_aged_frame(host.now);
+    let aged_frame = shared.log.find_aged_frame(shared.now);
     // Moves that wait for space write nothing, so without a checkpoint the log would keep that space until `max_log_age`.
-    let blocks_moves = host.move_limit_bytes == 0 && !host.is_space_low;
-    let checkpoint_log_bytes = if blocks_moves { 0 } else { host.config.checkpoint_log_bytes };
-    let checkpoint_frame = host.log.find_expired_frame(checkpoint_log_bytes).max(aged_frame);
+    let blocks_moves = shared.move_limit_bytes == 0 && !shared.is_space_low;
+    let checkpoint_log_bytes = if blocks_moves { 0 } else { shared.config.checkpoint_log_bytes };
+    let checkpoint_frame = shared.log.find_expired_frame(checkpoint_log_bytes).max(aged_frame);
     for group in groups.values_mut() {
-        if remaining_request_count > 0 && group.request_checkpoint(host, checkpoint_frame) {
+        if remaining_request_count > 0 && group.request_checkpoint(shared, checkpoint_frame) {
             remaining_request_count -= 1;
         }
-        group.rewrite_unapplied_entries(host, aged_frame);
+        group.rewrite_unapplied_entries(shared, aged_frame);
     }
 
-    let retained_bytes = if host.log.is_disk_full() { 0 } else { host.config.max_retained_log_bytes };
-    let lagging_frame = host.log.find_expired_frame(retained_bytes);
-    let rebuilding_frame = host.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
-    let unheld_frame =
-        host.log.find_first_held_frame(&host.config, host.now).map_or(aged_frame, |held| aged_frame.min(held - 1));
-    while let Some(frame) = host.log.get_truncation_frame() {
+    let retained_bytes = if shared.log.is_disk_full() { 0 } else { shared.config.max_retained_log_bytes };
+    let lagging_frame = shared.log.find_expired_frame(retained_bytes);
+    let rebuilding_frame = shared.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
+    let unheld_frame = shared
+        .log
+        .find_first_held_frame(&shared.config, shared.now)
+        .map_or(aged_frame, |held| aged_frame.min(held - 1));
+    while let Some(frame) = shared.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
-            let expired_frame = if group.is_rebuilding_follower(host) { rebuilding_frame } else { lagging_frame };
+            let expired_frame = if group.is_rebuilding_follower(shared) { rebuilding_frame } else { lagging_frame };
             group.is_checkpointed(frame) && (frame <= expired_frame.max(unheld_frame) || group.is_replicated(frame))
         });
         if !is_obsolete {
             break;
         }
-        groups.values_mut().for_each(|group| group.release_frames(host, frame));
-        host.log.retire_oldest_segment();
+        groups.values_mut().for_each(|group| group.release_frames(shared, frame));
+        shared.log.retire_oldest_segment();
     }
 
-    while let Some(frame) = host.log.get_detachment_frame()
+    while let Some(frame) = shared.log.get_detachment_frame()
         && frame <= aged_frame
         && groups.values().all(|group| group.is_checkpointed(frame))
     {
-        let file = host.log.detach_segment();
-        groups.values_mut().for_each(|group| group.write_state(host));
-        host.log.release_file(file);
+        let file = shared.log.detach_segment();
+        groups.values_mut().for_each(|group| group.write_state(shared));
+        shared.log.release_file(file);
     }
 }

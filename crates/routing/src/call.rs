@@ -16,10 +16,11 @@ const FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 /// A part of a move can take seconds on a slow link or in its target's queue, and its duplicate would delay the next one.
 const BULK_RESEND_INTERVAL: Duration = Duration::from_secs(14);
-/// How long a replaced leader that has not crashed gets to answer `NotLeader`, before it counts as lost.
+/// How long a replaced leader that has not crashed gets to respond with `NotLeader`, before it counts as lost.
 const REDIRECT_TIMEOUT: Duration = Duration::from_millis(250);
 /// An exiting process closes its sockets one by one, so its followers can elect a leader before the caller's connection
-/// is reset. A reset within this time of the resend counts as a crash. A later one is the timeout of a silent peer.
+/// is reset. A reset within this time of the resend counts as a crash. A later one is the timeout of an unresponsive
+/// peer.
 const LATE_RESET_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +42,8 @@ pub struct Completion<T> {
     pub result: Result<Response, CallError>,
     /// The request was sent more than once.
     pub was_resent: bool,
-    /// A leader may have accepted a delivery other than the answered one.
-    pub has_unanswered_delivery: bool,
+    /// A leader may have accepted a delivery other than the acknowledged one.
+    pub has_unacknowledged_delivery: bool,
     /// The leaders that crashed while they held the request, or were replaced while they ran it for long.
     pub lost_leader_count: u8,
     /// The call failed because `lost_leader_count` reached the value of `Router::limit_leader_losses`.
@@ -68,21 +69,22 @@ pub(crate) struct Call<T> {
     pub unconfirmed: Option<UnconfirmedClaim>,
     /// `NotLeader` hints followed since the last tick.
     pub redirect_count: u8,
-    /// The term in which the last recipient is known to have led, until it answers.
+    /// The term in which the last recipient is known to have led, until it responds.
     pub holder_term: Option<u64>,
-    /// That recipient has crashed or reported a long run. A leader that merely falls silent proves nothing: most of the
-    /// requests that it seems to hold were sent after it had failed.
-    pub is_suspect: bool,
+    /// That recipient has crashed or reported a long run. A leader that merely becomes unresponsive proves nothing:
+    /// most of the requests that it seems to hold were sent after it had failed.
+    pub is_quarantine_candidate: bool,
     pub max_lost_leader_count: Option<u8>,
     pub is_withheld: bool,
     /// A leader may have accepted the last delivery.
     pub is_accepted: bool,
     /// The same for an earlier delivery.
     was_accepted: bool,
-    /// When the call first found its suspect recipient replaced.
+    /// When the call first found its recipient replaced while `is_quarantine_candidate` was set.
     replacement_time: Option<Instant>,
-    /// The last leader that was replaced without an answer or a reset while it held the request, and the time of the resend.
-    pub silent_holder: Option<(NodeId, Instant)>,
+    /// The last leader that was replaced without a response or a reset while it held the request, and the time of the
+    /// resend.
+    pub unresponsive_holder: Option<(NodeId, Instant)>,
     lost_leader_count: u8,
     send_count: u32,
     last_send_time: Instant,
@@ -101,13 +103,13 @@ impl<T> Call<T> {
             unconfirmed: None,
             redirect_count: 0,
             holder_term: None,
-            is_suspect: false,
+            is_quarantine_candidate: false,
             max_lost_leader_count: None,
             is_withheld: false,
             is_accepted: false,
             was_accepted: false,
             replacement_time: None,
-            silent_holder: None,
+            unresponsive_holder: None,
             lost_leader_count: 0,
             send_count: 0,
             last_send_time: now,
@@ -122,7 +124,7 @@ impl<T> Call<T> {
         }
         context.send_message(route.get_address(node), &self.message);
         self.recipient = Some(node);
-        self.silent_holder.take_if(|(holder, _)| *holder == node);
+        self.unresponsive_holder.take_if(|(holder, _)| *holder == node);
         (self.result, self.unconfirmed, self.replacement_time) = (Err(CallError::OutcomeUnknown), None, None);
         self.send_count += 1;
         self.was_accepted |= std::mem::replace(&mut self.is_accepted, true);
@@ -131,7 +133,7 @@ impl<T> Call<T> {
     }
 
     pub fn await_confirmation(&mut self, claim: UnconfirmedClaim) {
-        (self.unconfirmed, self.holder_term, self.silent_holder) = (Some(claim), None, None);
+        (self.unconfirmed, self.holder_term, self.unresponsive_holder) = (Some(claim), None, None);
     }
 
     /// The first recipient is a guess, which a probe may show to be the leader only after the request was sent.
@@ -146,10 +148,10 @@ impl<T> Call<T> {
     }
 
     /// Returns whether a resend must wait, because a probe can show a planned transfer before the old leader's
-    /// `NotLeader` arrives and clears the suspicion.
+    /// `NotLeader` arrives and clears `is_quarantine_candidate`.
     pub fn should_await_redirect(&mut self, route: &Route, now: Instant) -> bool {
         let known_term = route.last_known_leadership.map_or(0, |(term, _)| term);
-        self.is_suspect
+        self.is_quarantine_candidate
             && self.holder_term.is_some_and(|term| route.crashed_term < term && term < known_term)
             && now - *self.replacement_time.get_or_insert(now) < REDIRECT_TIMEOUT
     }
@@ -160,10 +162,10 @@ impl<T> Call<T> {
         if self.holder_term.take_if(|term| *term < known_term).is_none() {
             return;
         }
-        if std::mem::take(&mut self.is_suspect) {
+        if std::mem::take(&mut self.is_quarantine_candidate) {
             self.add_lost_leader();
         } else {
-            self.silent_holder = self.recipient.map(|holder| (holder, now));
+            self.unresponsive_holder = self.recipient.map(|holder| (holder, now));
         }
     }
 
@@ -171,8 +173,8 @@ impl<T> Call<T> {
     pub fn record_reset(&mut self, route: &Route, node: NodeId, now: Instant) {
         if self.recipient == Some(node) {
             self.update_holder_term(route);
-            self.is_suspect |= self.holder_term.is_some();
-        } else if let Some((_, resend_time)) = self.silent_holder.take_if(|(holder, _)| *holder == node)
+            self.is_quarantine_candidate |= self.holder_term.is_some();
+        } else if let Some((_, resend_time)) = self.unresponsive_holder.take_if(|(holder, _)| *holder == node)
             && now - resend_time < LATE_RESET_TIMEOUT
         {
             self.add_lost_leader();
@@ -202,8 +204,8 @@ impl<T> Call<T> {
         now - self.last_send_time >= interval
     }
 
-    /// Returns whether a replica that knows no leader answers the request itself.
-    pub fn is_answerable_without_leader(&self) -> bool {
+    /// Returns whether a replica that knows no leader responds to the request itself.
+    pub fn is_servable_without_leader(&self) -> bool {
         matches!(self.message, Message::Request { request: Request::Placement(PlacementRequest::Describe), .. })
     }
 
@@ -218,7 +220,7 @@ impl<T> Call<T> {
         Completion {
             call,
             token: self.token,
-            has_unanswered_delivery: self.was_accepted || (self.is_accepted && self.result.is_err()),
+            has_unacknowledged_delivery: self.was_accepted || (self.is_accepted && self.result.is_err()),
             result: self.result,
             was_resent: self.send_count > 1,
             lost_leader_count: self.lost_leader_count,

@@ -1,4 +1,4 @@
-//! What a router knows about one region: its map, and whether it answers. The catalog's nodes count as region 0.
+//! What a router knows about one region: its map, and whether it responds. The catalog's nodes count as region 0.
 
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::Message;
@@ -8,15 +8,15 @@ use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
-/// A region that has answered is not asked again for this long, however slow its calls are.
-const ANSWERED_QUERY_INTERVAL: Duration = Duration::from_millis(300);
+/// A region that has responded is not queried again for this long, however slow its calls are.
+const RESPONSIVE_QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Rounds are counted instead of time, so that a pause of this process does not make a region look unreachable.
-const MAX_UNANSWERED_ROUND_COUNT: u32 = 16;
-/// Within this many unanswered rounds, about 5 s, a supervisor can restart all stores of a region.
+const MAX_FAILED_ROUND_COUNT: u32 = 16;
+/// Within this many rounds without a response, about 5 s, a supervisor can restart all stores of a region.
 const MAX_RESTART_ROUND_COUNT: u32 = 50;
 /// Longer than an attempt to connect.
 const ROUNDS_PER_ADDRESS_SOURCE: u32 = 24;
-/// The nodes tried at once for a shard that the map does not list, and in a region that does not answer.
+/// The nodes tried at once for a shard that the map does not list, and in a region that does not respond.
 const SAMPLE_SIZE: usize = 5;
 
 pub(crate) struct Region {
@@ -27,10 +27,10 @@ pub(crate) struct Region {
     /// The registered nodes of the region, from the topology and from `map`.
     nodes: Vec<NodeId>,
     sample_offset: usize,
-    unanswered_round_count: u32,
+    failed_round_count: u32,
     last_query_time: Option<Instant>,
-    /// No map has arrived since the last query. Answers to calls do not show that its recipient is alive.
-    is_query_unanswered: bool,
+    /// No map has arrived since the last query. Responses to calls do not show that its recipient is alive.
+    is_query_outstanding: bool,
     /// The stores that `map` lists are registered with their addresses in the topology.
     uses_topology_addresses: bool,
 }
@@ -44,9 +44,9 @@ impl Region {
             is_map_supplied: false,
             nodes: Vec::new(),
             sample_offset: 0,
-            unanswered_round_count: 0,
+            failed_round_count: 0,
             last_query_time: None,
-            is_query_unanswered: false,
+            is_query_outstanding: false,
             uses_topology_addresses: false,
         }
     }
@@ -61,7 +61,7 @@ impl Region {
         }
     }
 
-    pub fn forget_nodes(&mut self) {
+    pub fn clear_nodes(&mut self) {
         *self = Self::new(self.id);
     }
 
@@ -76,28 +76,29 @@ impl Region {
     }
 
     pub fn is_reachable(&self) -> bool {
-        self.unanswered_round_count <= MAX_UNANSWERED_ROUND_COUNT
+        self.failed_round_count <= MAX_FAILED_ROUND_COUNT
     }
 
     pub fn may_be_restarting(&self) -> bool {
-        !self.is_reachable() && self.unanswered_round_count <= MAX_RESTART_ROUND_COUNT
+        !self.is_reachable() && self.failed_round_count <= MAX_RESTART_ROUND_COUNT
     }
 
-    pub fn record_answer(&mut self) {
+    pub fn record_probe_result(&mut self) {
         if !self.is_reachable() {
             tracing::info!(region = self.id.0, "region is reachable again");
         }
-        self.unanswered_round_count = 0;
+        self.failed_round_count = 0;
     }
 
     pub fn record_map_reply(&mut self) {
-        self.is_query_unanswered = false;
-        self.record_answer();
+        self.is_query_outstanding = false;
+        self.record_probe_result();
     }
 
-    /// Tries the stores' addresses from the topology and from the map in turn, while none answers. Either can be newer.
+    /// Tries the stores' addresses from the topology and from the map alternately, while none responds. Either can be
+    /// newer.
     pub fn alternate_addresses(&mut self, context: &mut dyn Context, topology: &Topology) {
-        if self.unanswered_round_count / ROUNDS_PER_ADDRESS_SOURCE % 2 == 1 {
+        if self.failed_round_count / ROUNDS_PER_ADDRESS_SOURCE % 2 == 1 {
             self.uses_topology_addresses = true;
             let stores = topology.get_region(self.id).into_iter().flat_map(|region| &region.stores);
             stores.for_each(|store| context.register_peer(store));
@@ -116,32 +117,32 @@ impl Region {
         }
     }
 
-    /// Tests reachability without a call. Keeps asking the node that answers, so that it needs only one connection.
+    /// Tests reachability without a call. Keeps querying the node that responds, so that it needs only one connection.
     pub fn check_reachability(&mut self, context: &mut dyn Context, now: Instant) {
-        let answering_offset = (self.unanswered_round_count == 0).then_some(self.sample_offset);
+        let responder_offset = (self.failed_round_count == 0).then_some(self.sample_offset);
         self.query_map(context, now);
-        self.sample_offset = answering_offset.unwrap_or(self.sample_offset);
+        self.sample_offset = responder_offset.unwrap_or(self.sample_offset);
     }
 
-    /// Asks for changes to the map, at a bounded rate. The query doubles as the test of reachability.
+    /// Requests changes to the map, at a bounded rate. The query doubles as the test of reachability.
     pub fn query_map(&mut self, context: &mut dyn Context, now: Instant) {
-        let has_answered = self.unanswered_round_count == 0;
-        let interval = if has_answered && self.map.version > 0 { ANSWERED_QUERY_INTERVAL } else { QUERY_INTERVAL };
+        let has_responded = self.failed_round_count == 0;
+        let interval = if has_responded && self.map.version > 0 { RESPONSIVE_QUERY_INTERVAL } else { QUERY_INTERVAL };
         if self.last_query_time.is_some_and(|time| now - time < interval) {
             return;
         }
         self.last_query_time = Some(now);
         let known_version = if self.is_map_supplied { u64::MAX } else { self.map.version };
         let query = Message::MapQuery { region: self.id, known_version };
-        let was_query_unanswered = std::mem::replace(&mut self.is_query_unanswered, true);
-        for node in self.sample_nodes(if has_answered && !was_query_unanswered { 1 } else { SAMPLE_SIZE }) {
+        let was_query_outstanding = std::mem::replace(&mut self.is_query_outstanding, true);
+        for node in self.sample_nodes(if has_responded && !was_query_outstanding { 1 } else { SAMPLE_SIZE }) {
             context.send_message(Address { node, worker: 0 }, &query);
             self.sample_offset = (self.sample_offset + 1) % self.nodes.len();
         }
-        if self.unanswered_round_count == MAX_UNANSWERED_ROUND_COUNT {
+        if self.failed_round_count == MAX_FAILED_ROUND_COUNT {
             tracing::warn!(region = self.id.0, "region is unreachable; calls to it fail until it answers");
         }
-        self.unanswered_round_count = self.unanswered_round_count.saturating_add(1);
+        self.failed_round_count = self.failed_round_count.saturating_add(1);
     }
 
     pub fn select_node(&self, random: u64) -> Option<NodeId> {

@@ -1,9 +1,9 @@
-//! What a router knows about one shard: its leader, and the newest probe answer of each replica.
+//! What a router knows about one shard: its leader, and the newest probe result of each replica.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Address, Instant, NodeId, ShardId};
 use hearthdb_protocol::message::CallId;
-use hearthdb_protocol::probe::{ClaimVerdict, ProbeAnswer, TermClaim};
+use hearthdb_protocol::probe::{ClaimDecision, ProbeResult, TermClaim};
 use hearthdb_protocol::region_map::NodeList;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ pub(crate) enum ProbeScope {
     None,
     /// Confirms the leader's term with as few further writes as possible.
     Quorum,
-    /// Confirms it with whichever followers answer first.
+    /// Confirms it with whichever followers respond first.
     Followers,
     /// Searches for the leader.
     AllCandidates,
@@ -26,7 +26,7 @@ pub(crate) enum ProbeScope {
 struct Observation {
     node: NodeId,
     probe_id: u64,
-    answer: ProbeAnswer,
+    probe_result: ProbeResult,
 }
 
 pub(crate) struct Route {
@@ -48,7 +48,7 @@ pub(crate) struct Route {
     max_observed_term: u64,
     /// The highest term whose leader any replica has named, and that leader.
     pub last_known_leadership: Option<(u64, NodeId)>,
-    /// The highest term whose leader's connection was reset, unless that leader has answered since. A request that is
+    /// The highest term whose leader's connection was reset, unless that leader has responded since. A request that is
     /// sent later did not cause the reset.
     pub crashed_term: u64,
     observations: SmallVec<[Observation; 5]>,
@@ -78,15 +78,18 @@ impl Route {
         Address { node, worker: self.shard.worker }
     }
 
-    /// Returns the replica that answered the newest probe.
+    /// Returns the replica that responded to the newest probe.
     pub fn find_responsive_replica(&self) -> Option<NodeId> {
         self.observations.iter().max_by_key(|observation| observation.probe_id).map(|observation| observation.node)
     }
 
     /// Returns the leader that the replicas name for the highest term. No map or claim may list it yet.
     pub fn find_reported_leader(&self) -> Option<NodeId> {
-        let reports = self.observations.iter().map(|observation| observation.answer);
-        reports.filter(|answer| answer.leader.is_some()).max_by_key(|answer| answer.term)?.leader
+        let reports = self.observations.iter().map(|observation| observation.probe_result);
+        reports
+            .filter(|probe_result| probe_result.leader.is_some())
+            .max_by_key(|probe_result| probe_result.term)?
+            .leader
     }
 
     pub fn record_probe(&mut self, probe_id: u64, nodes: NodeList) {
@@ -94,10 +97,10 @@ impl Route {
     }
 
     /// Removes the `followers` that a quorum does not need, except those that `is_free` to probe. It keeps those that have
-    /// answered most recently, and all unless enough of them are known to be recovered.
+    /// responded most recently, and all unless enough of them are known to be recovered.
     pub fn select_quorum(&self, followers: &mut NodeList, is_free: impl Fn(NodeId) -> bool) {
         let is_usable =
-            |observation: &&Observation| observation.answer.is_recovered && followers.contains(&observation.node);
+            |observation: &&Observation| observation.probe_result.is_recovered && followers.contains(&observation.node);
         let mut candidates = SmallVec::<[_; 5]>::from_iter(self.observations.iter().filter(is_usable));
         candidates.sort_by_key(|observation| Reverse((is_free(observation.node), observation.probe_id)));
         if let Some(quorum) = candidates.get(..self.voters.len() / 2) {
@@ -133,43 +136,43 @@ impl Route {
         }
     }
 
-    pub fn record_answer(&mut self, node: NodeId, probe_id: u64, answer: Option<ProbeAnswer>) {
-        let Some(answer) = answer else {
+    pub fn record_probe_result(&mut self, node: NodeId, probe_id: u64, probe_result: Option<ProbeResult>) {
+        let Some(probe_result) = probe_result else {
             self.leader.take_if(|leader| *leader == node);
             return;
         };
         match self.observations.iter_mut().find(|observation| observation.node == node) {
             Some(observation) if observation.probe_id >= probe_id => return,
-            Some(observation) => *observation = Observation { node, probe_id, answer },
+            Some(observation) => *observation = Observation { node, probe_id, probe_result },
             None => {
                 if self.observations.len() == MAX_OBSERVATION_COUNT {
                     self.observations.remove(0);
                 }
-                self.observations.push(Observation { node, probe_id, answer });
+                self.observations.push(Observation { node, probe_id, probe_result });
             }
         }
-        // Within a known term only the leader's own answer counts, because followers keep naming a failed leader.
-        if answer.leader == Some(node) {
-            self.crashed_term = self.crashed_term.min(answer.term.saturating_sub(1));
-            if self.leader.is_none() || answer.term > self.leader_term {
-                (self.leader, self.leader_term) = (Some(node), answer.term);
+        // Within a known term only the leader's own response counts, because followers keep naming a failed leader.
+        if probe_result.leader == Some(node) {
+            self.crashed_term = self.crashed_term.min(probe_result.term.saturating_sub(1));
+            if self.leader.is_none() || probe_result.term > self.leader_term {
+                (self.leader, self.leader_term) = (Some(node), probe_result.term);
             }
-        } else if answer.term > self.max_observed_term || self.leader == Some(node) {
-            self.leader = answer.leader;
+        } else if probe_result.term > self.max_observed_term || self.leader == Some(node) {
+            self.leader = probe_result.leader;
         }
-        self.max_observed_term = self.max_observed_term.max(answer.term);
-        if let Some(leader) = answer.leader {
-            self.record_leadership(answer.term, leader);
+        self.max_observed_term = self.max_observed_term.max(probe_result.term);
+        if let Some(leader) = probe_result.leader {
+            self.record_leadership(probe_result.term, leader);
         }
     }
 
     /// Returns whether a quorum of `claim.voters` had no higher term at some time after `call` began. Calls and probes
     /// take their ids from one counter, so a probe with a higher id was sent later.
     pub fn is_confirmed(&self, call: CallId, responder: NodeId, claim: &TermClaim) -> bool {
-        let verdict = claim.check_answers(responder, |node| {
+        let decision = claim.check_probe_results(responder, |node| {
             let observation = self.observations.iter().find(|observation| observation.node == node)?;
-            (observation.probe_id > call.0).then_some(observation.answer)
+            (observation.probe_id > call.0).then_some(observation.probe_result)
         });
-        verdict == ClaimVerdict::Confirmed || is_planted(PlantedBug::NoTermProbe)
+        decision == ClaimDecision::Confirmed || is_planted(PlantedBug::NoTermProbe)
     }
 }

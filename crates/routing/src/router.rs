@@ -13,7 +13,7 @@
 use crate::call::{Call, CallOptions, Completion, UnconfirmedClaim};
 use crate::region::Region;
 use crate::route::{ProbeScope, Route};
-use crate::topology::{TopologyVerdict, judge_topology};
+use crate::topology::{TopologyDecision, classify_topology};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
@@ -38,7 +38,7 @@ const TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
 const URGENT_TOPOLOGY_EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this age on, every tick probes the call's shard for a new leader.
 const SLOW_CALL_AGE: Duration = Duration::from_millis(200);
-/// How long a response waits for a quorum's answers before the other followers are probed too.
+/// How long a response waits for a quorum's responses before the other followers are probed too.
 const HEDGE_DELAY: Duration = Duration::from_millis(1);
 /// After that, every probe of the shard goes to all its followers for this long.
 const FULL_PROBE_DURATION: Duration = Duration::from_secs(1);
@@ -177,7 +177,9 @@ impl<T> Router<T> {
 
     /// Fails `call` instead of sending it to another leader, however its present one is lost.
     pub fn record_long_run(&mut self, call: CallId) {
-        self.calls.entry(call).and_modify(|call| (call.is_suspect, call.max_lost_leader_count) = (true, Some(1)));
+        self.calls
+            .entry(call)
+            .and_modify(|call| (call.is_quarantine_candidate, call.max_lost_leader_count) = (true, Some(1)));
     }
 
     /// Sends a request that has no response, once, to the presumed leader of `shard`. It may be lost.
@@ -190,7 +192,7 @@ impl<T> Router<T> {
         }
     }
 
-    /// Forgets every call in flight whose token satisfies `is_cancelled`.
+    /// Discards every call in flight whose token satisfies `is_cancelled`.
     pub fn cancel_matching_calls(&mut self, is_cancelled: impl Fn(&T) -> bool) {
         self.calls.retain(|_, call| !is_cancelled(&call.token));
     }
@@ -217,7 +219,7 @@ impl<T> Router<T> {
         self.completions.pop_front().map(|call| call.into_completion())
     }
 
-    /// Consumes the messages that answer a router, and returns any other.
+    /// Consumes the messages that respond to a router, and returns any other.
     pub fn handle_message(&mut self, context: &mut dyn Context, from: Address, message: Message) -> Option<Message> {
         match message {
             Message::Response { call, response, claim } => {
@@ -330,14 +332,14 @@ impl<T> Router<T> {
 
     fn adopt_topology(&mut self, context: &mut dyn Context, topology: &Topology, checks_store_name: bool) {
         self.initialize(context);
-        match judge_topology(&self.topology, self.own_region, topology) {
-            TopologyVerdict::Ignore => return,
-            TopologyVerdict::Fail(reason) => return self.failure = Some(reason),
-            TopologyVerdict::Replace => self.forget_regions(topology),
-            TopologyVerdict::Adopt if topology.removed_regions != self.topology.removed_regions => {
-                self.forget_regions(topology)
+        match classify_topology(&self.topology, self.own_region, topology) {
+            TopologyDecision::Ignore => return,
+            TopologyDecision::Fail(reason) => return self.failure = Some(reason),
+            TopologyDecision::Replace => self.remove_region_states(topology),
+            TopologyDecision::Adopt if topology.removed_regions != self.topology.removed_regions => {
+                self.remove_region_states(topology)
             }
-            TopologyVerdict::Adopt => {}
+            TopologyDecision::Adopt => {}
         }
         let get_own_name = |topology: &Topology| Some(topology.get_region(self.own_region?)?.name.clone());
         assert_eq!(get_own_name(topology), get_own_name(&self.topology), "the id of the node's region has changed");
@@ -363,7 +365,7 @@ impl<T> Router<T> {
         })
     }
 
-    /// Returns false from the detection of an outage until `region` answers again. The catalog is region 0.
+    /// Returns false from the detection of an outage until `region` responds again. The catalog is region 0.
     pub fn is_region_reachable(&self, region: RegionId) -> bool {
         self.regions.iter().find(|known| known.id == region).is_none_or(Region::is_reachable)
     }
@@ -397,7 +399,7 @@ impl<T> Router<T> {
         }
     }
 
-    /// Stops asking peers for the records of `region`, which the caller passes to `update_region_map` instead.
+    /// Stops querying peers for the records of `region`, which the caller passes to `update_region_map` instead.
     pub fn set_map_supplied(&mut self, region: RegionId) {
         let region_index = self.resolve_region(region);
         self.regions[region_index].is_map_supplied = true;
@@ -417,11 +419,11 @@ impl<T> Router<T> {
         }
     }
 
-    /// Forgets the nodes of each configured region whose id belongs to another region, or to none, in `topology`.
-    fn forget_regions(&mut self, topology: &Topology) {
+    /// Discards the nodes of each configured region whose id belongs to another region, or to none, in `topology`.
+    fn remove_region_states(&mut self, topology: &Topology) {
         for configured in &self.topology.regions {
             if topology.get_region(configured.id).is_none_or(|region| region.name != configured.name) {
-                self.regions.iter_mut().filter(|region| region.id == configured.id).for_each(Region::forget_nodes);
+                self.regions.iter_mut().filter(|region| region.id == configured.id).for_each(Region::clear_nodes);
                 for route in self.routes.iter_mut().filter(|route| route.shard.region == configured.id) {
                     *route = Route::new(route.shard, route.region_index, NodeList::new());
                 }
@@ -445,7 +447,7 @@ impl<T> Router<T> {
         }
     }
 
-    /// Offers the topology to one node of the catalog and of each region, which answers if it knows a newer one. That
+    /// Offers the topology to one node of the catalog and of each region, which responds if it knows a newer one. That
     /// finds a region whose known stores have all been replaced.
     fn exchange_topology(&mut self, context: &mut dyn Context, now: Instant) {
         let mut data_regions = self.regions.iter().filter(|region| self.topology.get_region(region.id).is_some());
@@ -515,11 +517,11 @@ impl<T> Router<T> {
         self.complete_call(id).result = Err(error);
     }
 
-    /// Applies `update` to a route from whose region an answer has arrived, and reacts to a change of its leader.
+    /// Applies `update` to a route from whose region a response has arrived, and reacts to a change of its leader.
     fn update_route(&mut self, context: &mut dyn Context, route_index: usize, update: impl FnOnce(&mut Route)) {
         let route = &mut self.routes[route_index];
         let region = &mut self.regions[route.region_index];
-        region.record_answer();
+        region.record_probe_result();
         let previous = (route.leader, route.leader_term);
         update(route);
         if (route.leader, route.leader_term) != previous {
@@ -579,11 +581,11 @@ impl<T> Router<T> {
 
     fn handle_not_leader(&mut self, context: &mut dyn Context, node: NodeId, id: CallId, hint: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        call.silent_holder.take_if(|(holder, _)| *holder == node);
+        call.unresponsive_holder.take_if(|(holder, _)| *holder == node);
         if call.recipient != Some(node) {
             return;
         }
-        (call.recipient, call.holder_term, call.is_suspect) = (None, None, false);
+        (call.recipient, call.holder_term, call.is_quarantine_candidate) = (None, None, false);
         call.redirect_count = call.redirect_count.saturating_add(1);
         let route_index = call.route_index;
         self.update_route(context, route_index, |route| {
@@ -596,13 +598,13 @@ impl<T> Router<T> {
     }
 
     fn handle_probe_reply(&mut self, context: &mut dyn Context, node: NodeId, shards: &[ShardId], reply: ProbeReply) {
-        // This also keeps an answer to an earlier start of the process from confirming a call.
+        // This also keeps a response to an earlier start of the process from confirming a call.
         if !(self.first_id..self.next_id).contains(&reply.id) {
             return;
         }
-        for (shard, answer) in shards.iter().zip(reply.answers) {
+        for (shard, probe_result) in shards.iter().zip(reply.results) {
             let Some(&route_index) = self.route_indexes.get(shard) else { continue };
-            self.update_route(context, route_index, |route| route.record_answer(node, reply.id, answer));
+            self.update_route(context, route_index, |route| route.record_probe_result(node, reply.id, probe_result));
             let mut unconfirmed_calls = std::mem::take(&mut self.routes[route_index].unconfirmed_calls);
             unconfirmed_calls.retain(|&id| {
                 let Some(call) = self.calls.get_mut(&id) else { return false };
@@ -662,7 +664,7 @@ impl<T> Router<T> {
         for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.redirect_count <= MAX_REDIRECTS_PER_TICK) {
             let route = &self.routes[call.route_index];
             call.update_holder_term(route);
-            let accepts_follower = call.is_answerable_without_leader() && now - call.start_time >= SLOW_CALL_AGE;
+            let accepts_follower = call.is_servable_without_leader() && now - call.start_time >= SLOW_CALL_AGE;
             let Some(node) = route.leader.or_else(|| route.find_responsive_replica().filter(|_| accepts_follower))
             else {
                 continue;

@@ -76,7 +76,7 @@ fn prefer_a_live_store_to_a_decommissioned_one_of_its_name() {
 }
 
 #[test]
-fn try_the_addresses_of_the_map_and_of_the_topology_in_turn() {
+fn alternate_between_the_addresses_of_the_map_and_of_the_topology() {
     let regions = vec![RegionDescriptor { id: REGION, name: "region".into(), stores: vec![build_store("topology:1")] }];
     let (mut router, mut context) =
         (Router::<()>::new(Topology { regions, ..Topology::default() }), AddressContext::default());

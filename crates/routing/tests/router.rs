@@ -3,7 +3,7 @@
 use hearthdb_base::{Address, DatabaseId, Instant, Job, JobId, NodeId, RegionId, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
-use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply, TermClaim};
+use hearthdb_protocol::probe::{ProbeReply, ProbeResult, TermClaim};
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta, ShardRecord, Versioned};
 use hearthdb_protocol::replication::Incarnation;
 use hearthdb_protocol::service::CallError;
@@ -126,30 +126,30 @@ impl Fixture {
         );
     }
 
-    fn deliver_answer(&mut self, from: &str, id: u64, term: u64, leader: &str, is_recovered: bool) {
-        let answers = vec![Some(ProbeAnswer {
+    fn deliver_probe_result(&mut self, from: &str, id: u64, term: u64, leader: &str, is_recovered: bool) {
+        let results = vec![Some(ProbeResult {
             term,
             is_recovered,
             has_commits: true,
             incarnation: INCARNATION,
             leader: Some(NodeId::from_name(leader)),
         })];
-        self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
+        self.deliver_message(from, Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, results } });
     }
 
-    /// Returns a router of the shard's own region. Both followers have answered a probe, and the leader is `a`.
+    /// Returns a router of the shard's own region. Both followers have responded to a probe, and the leader is `a`.
     fn start_in_own_region() -> Self {
         let mut fixture = Self::new();
         fixture.router.set_own_region(SHARD.region);
         let call = fixture.start_call(true);
         let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
-        ["b", "c"].into_iter().for_each(|name| fixture.deliver_answer(name, probe_id, 1, "a", true));
+        ["b", "c"].into_iter().for_each(|name| fixture.deliver_probe_result(name, probe_id, 1, "a", true));
         fixture.deliver_claim("a", call, 1);
         assert!(fixture.router.poll_completion().is_some());
         fixture
     }
 
-    /// Flushes, checks and forgets the recipients of the recorded probes, and returns the id of the newest one.
+    /// Flushes, checks and discards the recipients of the recorded probes, and returns the id of the newest one.
     fn assert_probed_nodes(&mut self, expected_names: &[&str]) -> u64 {
         let probe_id = self.flush_probes();
         let nodes = BTreeSet::from_iter(self.context.probes.drain(..).map(|(node, _)| node));
@@ -187,7 +187,7 @@ fn confirm_many_calls_with_one_probe_of_one_follower() {
     let probe_id = fixture.flush_probes();
     calls[..5].iter().for_each(|call| fixture.deliver_claim("a", *call, 1));
     assert!(fixture.router.poll_completion().is_none());
-    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("c", probe_id, 1, "a", true);
     calls[5..].iter().for_each(|call| fixture.deliver_claim("a", *call, 1));
     for call in calls {
         let completion = fixture.router.poll_completion().unwrap();
@@ -203,14 +203,14 @@ fn probe_one_follower_in_the_own_region() {
     let probe_id = fixture.assert_probed_nodes(&["b"]);
     fixture.deliver_claim("a", call, 1);
     assert!(fixture.router.poll_completion().is_none());
-    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("b", probe_id, 1, "a", true);
     assert!(fixture.router.poll_completion().unwrap().result.is_ok());
     fixture.advance_time(10);
     assert_eq!(fixture.context.probes, []);
 }
 
 #[test]
-fn probe_all_followers_while_the_selected_one_is_silent() {
+fn probe_all_followers_while_the_selected_one_is_unresponsive() {
     let mut fixture = Fixture::start_in_own_region();
     let call = fixture.start_call(true);
     fixture.assert_probed_nodes(&["b"]);
@@ -219,13 +219,13 @@ fn probe_all_followers_while_the_selected_one_is_silent() {
     fixture.advance_time(1);
     let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
     assert!(fixture.router.poll_completion().is_none());
-    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("c", probe_id, 1, "a", true);
     assert!(fixture.router.poll_completion().unwrap().result.is_ok());
 
     let call = fixture.start_call(true);
     let probe_id = fixture.assert_probed_nodes(&["b", "c"]);
     fixture.deliver_claim("a", call, 1);
-    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("c", probe_id, 1, "a", true);
     fixture.advance_time(1000);
     fixture.start_call(true);
     fixture.assert_probed_nodes(&["c"]);
@@ -253,11 +253,11 @@ fn ignore_probes_from_before_the_call_and_from_another_start() {
     let earlier_probe_id = fixture.flush_probes();
     let call = fixture.start_call(false);
     fixture.deliver_claim("a", call, 1);
-    fixture.deliver_answer("b", earlier_probe_id, 1, "a", true);
-    fixture.deliver_answer("b", u64::MAX, 1, "a", true);
+    fixture.deliver_probe_result("b", earlier_probe_id, 1, "a", true);
+    fixture.deliver_probe_result("b", u64::MAX, 1, "a", true);
     assert!(fixture.router.poll_completion().is_none());
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("b", probe_id, 1, "a", true);
     assert_eq!(fixture.router.poll_completion().unwrap().call, call);
 }
 
@@ -267,13 +267,13 @@ fn wait_until_a_recovering_follower_has_recovered() {
     let call = fixture.start_call(true);
     let probe_id = fixture.flush_probes();
     fixture.deliver_claim("a", call, 1);
-    fixture.deliver_answer("b", probe_id, 1, "a", false);
+    fixture.deliver_probe_result("b", probe_id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none());
-    fixture.deliver_answer("c", probe_id, 1, "a", false);
+    fixture.deliver_probe_result("c", probe_id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none());
     fixture.advance_time(300);
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("c", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("c", probe_id, 1, "a", true);
     assert!(fixture.router.poll_completion().is_some());
 }
 
@@ -283,7 +283,7 @@ fn discard_the_response_of_a_replaced_leader() {
     let call = fixture.start_call(true);
     let probe_id = fixture.flush_probes();
     fixture.deliver_claim("a", call, 1);
-    fixture.deliver_answer("b", probe_id, 2, "c", true);
+    fixture.deliver_probe_result("b", probe_id, 2, "c", true);
     assert!(fixture.router.poll_completion().is_none());
     fixture.assert_recipients(call, &["a", "c"]);
     fixture.deliver_claim("c", call, 2);
@@ -295,14 +295,14 @@ fn search_for_the_leader_after_a_disconnection() {
     let mut fixture = Fixture::new();
     let call = fixture.start_call(true);
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("b", probe_id, 1, "a", true);
     fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name("a"));
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("b", probe_id, 1, "a", true);
+    fixture.deliver_probe_result("b", probe_id, 1, "a", true);
     fixture.assert_recipients(call, &["a"]);
     fixture.advance_time(10);
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("b", probe_id, 2, "b", true);
+    fixture.deliver_probe_result("b", probe_id, 2, "b", true);
     fixture.assert_recipients(call, &["a", "b"]);
 }
 
@@ -337,7 +337,7 @@ fn resend_rarely_to_a_live_leader_until_the_timeout() {
         assert!(fixture.router.poll_completion().is_none());
         fixture.advance_time(490);
         let probe_id = fixture.flush_probes();
-        fixture.deliver_answer("a", probe_id, 1, "a", true);
+        fixture.deliver_probe_result("a", probe_id, 1, "a", true);
     }
     fixture.assert_recipients(call, &["a"; 4]);
     assert_eq!(fixture.router.poll_completion().unwrap().result.unwrap_err(), CallError::OutcomeUnknown);
@@ -352,7 +352,7 @@ fn detect_an_outage_before_the_first_call() {
 }
 
 #[test]
-fn fail_calls_at_once_until_an_unreachable_region_answers() {
+fn fail_calls_at_once_until_an_unreachable_region_responds() {
     let mut fixture = Fixture::new();
     fixture.start_call(true);
     fixture.advance_time(2500);
@@ -384,14 +384,14 @@ fn probe_a_reported_leader_that_becomes_known_later() {
     let leader = NodeId::from_name("newest");
     fixture.start_call(true);
     let id = fixture.flush_probes();
-    let answers = vec![Some(ProbeAnswer {
+    let results = vec![Some(ProbeResult {
         term: 6,
         is_recovered: true,
         has_commits: true,
         incarnation: INCARNATION,
         leader: Some(leader),
     })];
-    let reply = ProbeReply { id, answers };
+    let reply = ProbeReply { id, results };
     fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply });
     fixture.router.add_connected_store(SHARD.region, leader);
     fixture.advance_time(300);
@@ -407,7 +407,7 @@ fn withhold_a_request_after_the_allowed_number_of_lost_leaders() {
         assert!(fixture.router.poll_completion().is_none());
         fixture.advance_time(300);
         let probe_id = fixture.flush_probes();
-        fixture.deliver_answer(leader, probe_id, term, leader, true);
+        fixture.deliver_probe_result(leader, probe_id, term, leader, true);
         fixture.router.handle_peer_disconnected(&mut fixture.context, NodeId::from_name(leader));
     }
     fixture.assert_recipients(call, &["a", "b"]);
@@ -428,7 +428,7 @@ fn count_a_crash_whose_reset_arrives_after_the_election() {
         for (term, leader, previous_leader) in [(1, "a", None), (2, "b", Some("a")), (3, "c", Some("b"))] {
             fixture.advance_time(300);
             let probe_id = fixture.flush_probes();
-            fixture.deliver_answer(leader, probe_id, term, leader, true);
+            fixture.deliver_probe_result(leader, probe_id, term, leader, true);
             let Some(previous_leader) = previous_leader else { continue };
             if has_redirected {
                 fixture.deliver_message(previous_leader, Message::NotLeader { call, leader: None });
@@ -444,7 +444,7 @@ fn count_a_crash_whose_reset_arrives_after_the_election() {
 }
 
 #[test]
-fn count_a_silent_leader_only_for_a_request_that_it_ran_for_long() {
+fn count_an_unresponsive_leader_only_for_a_request_that_it_ran_for_long() {
     for (is_long_running, expected_recipients) in [(false, &["a", "b", "c"][..]), (true, &["a"])] {
         let mut fixture = Fixture::new();
         let call = fixture.start_call(false);
@@ -455,7 +455,7 @@ fn count_a_silent_leader_only_for_a_request_that_it_ran_for_long() {
         for (term, leader) in [(1, "a"), (2, "b"), (3, "c")].into_iter().take(expected_recipients.len() + 1) {
             fixture.advance_time(300);
             let probe_id = fixture.flush_probes();
-            fixture.deliver_answer(leader, probe_id, term, leader, true);
+            fixture.deliver_probe_result(leader, probe_id, term, leader, true);
         }
         fixture.assert_recipients(call, expected_recipients);
         fixture.advance_time(300);
@@ -471,7 +471,7 @@ fn resend_a_long_running_request_after_a_planned_transfer() {
     for (term, leader) in [(1, "a"), (2, "b")] {
         fixture.advance_time(300);
         let probe_id = fixture.flush_probes();
-        fixture.deliver_answer(leader, probe_id, term, leader, true);
+        fixture.deliver_probe_result(leader, probe_id, term, leader, true);
     }
     fixture.deliver_message("a", Message::NotLeader { call, leader: None });
     fixture.advance_time(300);
@@ -487,7 +487,7 @@ fn count_a_leader_that_crashes_after_it_has_survived_a_reset() {
     for (round, (term, leader)) in [(1, "a"), (1, "a"), (2, "b")].into_iter().enumerate() {
         fixture.advance_time(300);
         let probe_id = fixture.flush_probes();
-        fixture.deliver_answer(leader, probe_id, term, leader, true);
+        fixture.deliver_probe_result(leader, probe_id, term, leader, true);
         if round == 1 {
             let id = *call.insert(fixture.start_call(false));
             fixture.router.limit_leader_losses(id, 1);
@@ -505,11 +505,11 @@ fn count_no_loss_for_a_wrong_guess_or_a_leader_that_redirects() {
     fixture.router.limit_leader_losses(call, 1);
     fixture.advance_time(300);
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("b", probe_id, 1, "b", true);
+    fixture.deliver_probe_result("b", probe_id, 1, "b", true);
     fixture.deliver_message("b", Message::NotLeader { call, leader: None });
     fixture.advance_time(100);
     let probe_id = fixture.flush_probes();
-    fixture.deliver_answer("c", probe_id, 2, "c", true);
+    fixture.deliver_probe_result("c", probe_id, 2, "c", true);
     fixture.assert_recipients(call, &["a", "b", "c"]);
     assert!(fixture.router.poll_completion().is_none());
 }
@@ -520,16 +520,16 @@ fn count_a_superseded_instance_toward_no_quorum() {
     let call = fixture.start_call(true);
     let id = fixture.flush_probes();
     fixture.deliver_claim("a", call, 1);
-    let answers = vec![Some(ProbeAnswer {
+    let results = vec![Some(ProbeResult {
         term: 1,
         is_recovered: true,
         has_commits: true,
         incarnation: Incarnation(2),
         leader: None,
     })];
-    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, answers } });
+    fixture.deliver_message("b", Message::ProbeReply { shards: vec![SHARD], reply: ProbeReply { id, results } });
     assert!(fixture.router.poll_completion().is_none(), "it is part of a majority");
-    fixture.deliver_answer("c", id, 1, "a", false);
+    fixture.deliver_probe_result("c", id, 1, "a", false);
     assert!(fixture.router.poll_completion().is_none(), "it is part of a unanimous quorum");
 }
 
@@ -545,22 +545,22 @@ fn find_a_leader_that_neither_the_map_nor_a_listed_node_names() {
     fixture.advance_time(50);
     let probe_id = fixture.flush_probes();
     assert!(fixture.context.probes.contains(&(NodeId::from_name("c"), probe_id)));
-    fixture.deliver_answer("c", probe_id, 9, "c", true);
+    fixture.deliver_probe_result("c", probe_id, 9, "c", true);
     fixture.assert_recipients(call, &["a", "c"]);
 }
 
 #[test]
-fn count_no_delivery_that_was_refused_on_arrival_as_unanswered() {
-    for is_refused in [false, true] {
+fn count_no_delivery_that_was_rejected_on_arrival_as_unacknowledged() {
+    for is_rejected in [false, true] {
         let mut fixture = Fixture::new();
         let call = fixture.start_call(false);
-        if is_refused {
+        if is_rejected {
             fixture.deliver_message("a", Message::NotAccepted { call });
         }
         fixture.deliver_message("a", Message::NotLeader { call, leader: Some(NodeId::from_name("b")) });
         let response = Response::Contention(Vec::new());
         fixture.deliver_message("b", Message::Response { call, response, claim: None });
-        assert_eq!(fixture.router.poll_completion().unwrap().has_unanswered_delivery, !is_refused);
+        assert_eq!(fixture.router.poll_completion().unwrap().has_unacknowledged_delivery, !is_rejected);
     }
 }
 
@@ -580,10 +580,10 @@ fn send_nothing_to_a_fenced_shard() {
 }
 
 #[test]
-fn query_other_stores_for_the_map_if_one_is_silent_while_calls_succeed() {
-    for silent_name in NAMES {
+fn query_other_stores_for_the_map_if_one_is_unresponsive_while_calls_succeed() {
+    for unresponsive_name in NAMES {
         let mut fixture = Fixture::new();
-        let responder = NAMES.into_iter().find(|name| *name != silent_name).unwrap();
+        let responder = NAMES.into_iter().find(|name| *name != unresponsive_name).unwrap();
         for step_index in 0..40 {
             if step_index == 20 {
                 fixture.context.map_query_recipients.clear();
@@ -593,6 +593,9 @@ fn query_other_stores_for_the_map_if_one_is_silent_while_calls_succeed() {
             fixture.advance_time(50);
         }
         let recipients = &fixture.context.map_query_recipients;
-        assert!(recipients.iter().any(|node| *node != NodeId::from_name(silent_name)), "only {silent_name} is queried");
+        assert!(
+            recipients.iter().any(|node| *node != NodeId::from_name(unresponsive_name)),
+            "only {unresponsive_name} is queried"
+        );
     }
 }

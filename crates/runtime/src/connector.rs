@@ -118,7 +118,7 @@ impl Connector {
         });
     }
 
-    /// Asks which process of the link's node listens at `address`. The worker receives `ReportAddressProbe`.
+    /// Checks which process of the link's node listens at `address`. The worker receives `ReportAddressProbe`.
     pub fn start_address_probe(self: &Arc<Self>, source_worker: u8, link: LinkKey, address: String) {
         let connector = self.clone();
         self.control_runtime.spawn(async move {

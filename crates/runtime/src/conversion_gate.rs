@@ -1,7 +1,8 @@
 //! Keeps the workers from opening a data directory of an older cluster version until the other nodes agree.
 //!
 //! Opening it is irreversible. So the node first shakes hands with every configured node, and continues once none is
-//! incompatible and a majority is compatible. A silent node may be down, or may run the old release behind a partition.
+//! incompatible and a majority is compatible. An unresponsive node may be down, or may run the old release behind a
+//! partition.
 
 use crate::connector::Connector;
 use crate::node_state::{IncompatiblePeerError, OutdatedBinaryError};
@@ -50,9 +51,9 @@ async fn probe_peers(connector: &Arc<Connector>) -> Result<(), String> {
     let describe_first = |errors: &mut dyn Iterator<Item = &(String, anyhow::Error)>| {
         errors.min_by_key(|(address, _)| address).map(|(address, error)| format!("{address}: {error}"))
     };
-    let is_disagreement =
+    let is_version_mismatch =
         |error: &anyhow::Error| error.is::<IncompatiblePeerError>() || error.is::<OutdatedBinaryError>();
-    if let Some(cause) = describe_first(&mut errors().filter(|(_, error)| is_disagreement(error))) {
+    if let Some(cause) = describe_first(&mut errors().filter(|(_, error)| is_version_mismatch(error))) {
         return Err(cause);
     }
     // Both counts include this node.

@@ -22,7 +22,7 @@ pub struct DataDirectory {
     /// Holds an exclusive `flock` on the directory itself, so an empty directory stays empty.
     locked_handle: fs::File,
     reserve: Arc<SpaceReserve>,
-    /// For `read_cached_at`. A tmpfs has no disk to wait for, and refuses `RWF_NOWAIT`.
+    /// For `read_cached_at`. A tmpfs has no disk to wait for, and rejects `RWF_NOWAIT`.
     cached_read_flags: ReadWriteFlags,
 }
 

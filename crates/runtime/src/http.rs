@@ -22,7 +22,7 @@ const MAX_CONNECTION_COUNT: usize = 64;
 /// A worker that does not report its status within this time counts as unhealthy.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Histogram samples are buffered for at most this time.
-const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+const METRICS_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 const DURATION_BUCKETS_SECONDS: [f64; 16] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 3.0, 10.0, 60.0];
 
@@ -39,9 +39,9 @@ pub fn install_metrics_recorder() {
     crate::metric_descriptions::describe_metrics();
 }
 
-pub async fn run_metrics_upkeep() {
+pub async fn run_metrics_maintenance() {
     loop {
-        tokio::time::sleep(METRICS_UPKEEP_INTERVAL).await;
+        tokio::time::sleep(METRICS_MAINTENANCE_INTERVAL).await;
         METRICS_RECORDER.run_upkeep();
     }
 }

@@ -42,7 +42,7 @@ pub enum Command {
         handshake_start_time: hearthdb_base::Instant,
     },
     ReportConnectFailure(LinkKey),
-    /// `start_id` is that of the process of `node` that has answered at `address`, if one has.
+    /// `start_id` is that of the process of `node` that has responded at `address`, if one has.
     ReportAddressProbe {
         node: NodeId,
         address: String,

@@ -271,7 +271,7 @@ mod tests {
         let pool = JobPool::new("test", NonZeroU16::new(4).unwrap(), 1, Priority::Normal);
         let (sender, receiver) = mpsc::sync_channel(0);
         for _ in 0..6 {
-            // No address space has room for this stack.
+            // No address space can hold this stack.
             pool.queue_job(None, QueuedJob::Drop(Box::new(BlockingValue(sender.clone()))), 1 << 60);
         }
         (0..6).for_each(|_| receiver.recv_timeout(Duration::from_secs(30)).unwrap());

@@ -32,7 +32,7 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 }
 
 /// Disables Nagle's algorithm, and makes the kernel close the connection once output has made no progress for
-/// `stall_timeout` or an idle remote end has stopped answering.
+/// `stall_timeout` or an idle remote end has stopped responding.
 pub fn configure_socket(socket: &TcpStream, stall_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(socket, stall_timeout.as_millis() as u32)?;
@@ -51,7 +51,7 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
     handle_connection: impl Fn(TcpStream, OwnedSemaphorePermit) -> F,
 ) {
     let permits = Arc::new(Semaphore::new(max_connection_count));
-    let refusal_counter = metrics::counter!("hearthdb_connections_refused_total", "listener" => listener_name);
+    let rejection_counter = metrics::counter!("hearthdb_connections_refused_total", "listener" => listener_name);
     let failure_counter = metrics::counter!("hearthdb_handshake_failures_total", "listener" => listener_name);
     loop {
         let (socket, remote_address) = match listener.accept().await {
@@ -64,7 +64,7 @@ pub async fn accept_connections<F: Future<Output = anyhow::Result<()>> + Send + 
             }
         };
         let Ok(permit) = permits.clone().try_acquire_owned() else {
-            refusal_counter.increment(1);
+            rejection_counter.increment(1);
             continue;
         };
         let handler = tokio::time::timeout(HANDLER_TIMEOUT, handle_connection(socket, permit));

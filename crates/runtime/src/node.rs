@@ -8,7 +8,7 @@ use crate::conversion_gate::wait_for_peer_agreement;
 use crate::delivery_queue::DeliveryQueue;
 use crate::event_loop::EventLoop;
 use crate::handshake::{Authenticator, NodeIdentity};
-use crate::http::{run_metrics_upkeep, serve_http};
+use crate::http::{run_metrics_maintenance, serve_http};
 use crate::inbox::{Command, Inbox};
 use crate::job_pool::{JobPools, THREAD_STACK_BYTES};
 use crate::listener::{accept_clients, bind_listener};
@@ -60,7 +60,7 @@ pub struct NodeOptions {
     pub peer_address_overrides: BTreeMap<String, String>,
     /// The configured `host:port` of each node, which is tried when the recorded one fails.
     pub fallback_peer_addresses: BTreeMap<NodeId, String>,
-    /// Nodes with different values refuse each other. Only a front may have none.
+    /// Nodes with different values reject each other. Only a front may have none.
     pub cluster_id: Option<String>,
     pub cluster_secret: Secret,
     pub tls: Option<TlsContext>,
@@ -120,7 +120,7 @@ impl Node {
         let inboxes = connector.inboxes.clone();
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(run_metrics_upkeep());
+        tasks.spawn(run_metrics_maintenance());
         if let Some(hangup) = hangup {
             tasks.spawn(watch_certificates(state.clone(), hangup));
         }

@@ -8,8 +8,9 @@
 //! `PeerDisconnected`. Large messages wait in a `SendQueue`, so only a flood of small ones reaches `MAX_QUEUED_BYTES`.
 //!
 //! A connection to a paused process never fails by itself. It is closed once another process of that node has connected,
-//! or has answered at the node's registered address. A changed address alone closes nothing, because it may be outdated.
-//! A host name or a proxy can lead to another process without a new registration, so a silent connection starts a probe too.
+//! or has responded at the node's registered address. A changed address alone closes nothing, because it may be
+//! outdated. A host name or a proxy can lead to another process without a new registration, so an unresponsive
+//! connection starts a probe too.
 
 mod relay;
 
@@ -92,7 +93,7 @@ struct Connection {
     /// An address at which the remote process listens.
     confirmed_address: String,
     /// The first write since the latest read or successful probe.
-    unanswered_write_time: Option<Instant>,
+    unacknowledged_write_time: Option<Instant>,
     is_outbound: bool,
     is_front: bool,
     stream: Stream,
@@ -116,7 +117,8 @@ impl Connection {
     fn needs_address_probe(&self, now: Instant, address: &str) -> bool {
         // A cached resolution can still lead to the predecessor of a process that has connected to this one.
         address != self.confirmed_address
-            || (self.is_outbound && self.unanswered_write_time.is_some_and(|time| now >= time + ADDRESS_PROBE_DELAY))
+            || (self.is_outbound
+                && self.unacknowledged_write_time.is_some_and(|time| now >= time + ADDRESS_PROBE_DELAY))
     }
 }
 
@@ -266,8 +268,8 @@ impl Peers {
             && self.connections.iter().any(|(_, other)| !other.is_front && other.remote.name == remote.node.name)
     }
 
-    /// Returns the index of the new connection. Refuses it if another process of the node has connected with a handshake
-    /// that began later, and so may be the successor. If it is not, the next attempt replaces it.
+    /// Returns the index of the new connection. Rejects it if another process of the node has connected with a
+    /// handshake that began later, and so may be the successor. If it is not, the next attempt replaces it.
     pub fn add_connection(
         &mut self,
         mut stream: Stream,
@@ -306,7 +308,7 @@ impl Peers {
             report: None,
             handshake_start_time,
             confirmed_address: address.clone(),
-            unanswered_write_time: None,
+            unacknowledged_write_time: None,
             is_outbound,
             is_front: remote.peer_address.is_empty(),
             stream,
@@ -333,7 +335,7 @@ impl Peers {
         }
     }
 
-    /// Probes the registered address of each node that is connected at another one, or is silent.
+    /// Probes the registered address of each node that is connected at another one, or is unresponsive.
     fn start_address_probes(&mut self, now: Instant) {
         for (_, connection @ Connection { link, remote, .. }) in &self.connections {
             let Some(entries) = self.socket_addresses.get(&link.address.node) else { continue };
@@ -350,7 +352,7 @@ impl Peers {
     pub fn handle_address_probe(&mut self, node: NodeId, address: &str, start_id: Option<u64>) {
         let probed_start_id = self.probed_nodes.remove(&(node, address.to_owned()));
         let Some(start_id) = start_id else { return };
-        // A process that has connected since the probe began may be newer than the one that answered.
+        // A process that has connected since the probe began may be newer than the one that responded.
         if self
             .connections
             .iter()
@@ -361,7 +363,7 @@ impl Peers {
         self.close_outdated_connections(node, start_id);
         for (_, connection) in self.connections.iter_mut().filter(|(_, other)| other.link.address.node == node) {
             address.clone_into(&mut connection.confirmed_address);
-            connection.unanswered_write_time = None;
+            connection.unacknowledged_write_time = None;
         }
     }
 
@@ -390,7 +392,7 @@ impl Peers {
     }
 
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
-        self.connections[index].unanswered_write_time = None;
+        self.connections[index].unacknowledged_write_time = None;
         let Connection {
             link, remote, stream, partial_frame, large_messages, window_bytes, reassembly, report, ..
         } = &mut self.connections[index];
@@ -489,7 +491,7 @@ impl Peers {
             is_blocked,
             large_messages,
             window_bytes,
-            unanswered_write_time,
+            unacknowledged_write_time,
             ..
         }) = self.connections.get_mut(index)
         else {
@@ -504,7 +506,7 @@ impl Peers {
         let has_more_output = large_messages.can_encode_segments(*window_bytes);
         let unsent_length = stream.get_unsent_length();
         if unsent_length > 0 {
-            unanswered_write_time.get_or_insert_with(clock::get_time);
+            unacknowledged_write_time.get_or_insert_with(clock::get_time);
         }
         let result = stream.write_output(RETAINED_OUTPUT_BYTES);
         (*is_pending, *is_blocked, *message_bytes, *relay_count) = (false, stream.has_unsent_output(), 0, 0);

@@ -32,7 +32,7 @@ const MAX_UNSEGMENTED_ORDERED_BYTES: usize = 128 << 10;
 /// One call of `SendQueue::encode_segments` ends after this many bytes.
 const STEP_BYTES: usize = 3 * SEGMENT_BYTES;
 const MAX_FIXED_WINDOW_BYTES: usize = 512 << 10;
-/// Well below the 1.6 s without an answer after which a region counts as unreachable.
+/// Well below the 1.6 s without a response after which a region counts as unreachable.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,7 +109,7 @@ struct OutgoingMessage {
 
 /// The large messages of one connection. Its senders bound it: by their windows, or by charging the payloads.
 pub struct SendQueue {
-    /// In the order of their turns. No queue is empty.
+    /// In round-robin order. No queue is empty.
     flows: VecDeque<(Flow, VecDeque<OutgoingMessage>)>,
     calls: FxHashSet<CallKey>,
     last_id: u64,

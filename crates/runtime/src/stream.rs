@@ -130,7 +130,7 @@ impl Stream {
         }
     }
 
-    /// Asks the kernel, which knows of the end of the stream while unread input still precedes it.
+    /// Queries the kernel, which knows of the end of the stream while unread input still precedes it.
     pub fn has_peer_closed(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
         retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))) != Ok(0)

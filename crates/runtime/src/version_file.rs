@@ -87,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn convert_only_older_data_and_refuse_newer_data() {
+    fn convert_only_older_data_and_reject_newer_data() {
         let directory = tempfile::tempdir().unwrap();
         let open_file = || VersionFile::open(directory.path());
         assert!(!open_file().unwrap().needs_conversion());

@@ -51,17 +51,17 @@ pub struct SessionRegistry {
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
     former_partitions: BTreeMap<u32, FormerPartition>,
-    /// The sessions of other partitions, for which a front lets this store stand in.
+    /// The sessions of other partitions, for which a front lets this store substitute.
     substitute_table: SessionTable,
     exports: Exports,
     relay: Relay,
 }
 
 /// Returns whether `map` is from before the region's first directory, without which no front can grant a claim.
-fn is_region_founding(map: &RegionMap, region: RegionId) -> bool {
+fn is_region_bootstrapping(map: &RegionMap, region: RegionId) -> bool {
     match map.get_shard(ShardId::for_directory(region)) {
         // A directory that replaces a lost one has a `membership_position`.
-        Some(record) => record.is_founding() && record.voters.is_empty() && record.membership_position.term == 0,
+        Some(record) => record.is_bootstrapping() && record.voters.is_empty() && record.membership_position.term == 0,
         None => map.shards.keys().eq([&ShardId::for_placement(region)]),
     }
 }
@@ -189,7 +189,7 @@ impl SessionRegistry {
             return;
         }
         let previous_map = std::mem::replace(&mut self.map, PartitionMap::new(map));
-        if !self.is_map_stored && is_region_founding(map, self.region) {
+        if !self.is_map_stored && is_region_bootstrapping(map, self.region) {
             self.start_horizon = Horizon::MIN;
             let tables = self.partitions.values_mut().map(|partition| &mut partition.table);
             tables.chain([&mut self.substitute_table]).for_each(|table| table.extend_coverage(Horizon::MIN));

@@ -27,7 +27,7 @@ pub struct PartitionMap {
     /// By shard index. The length is 0 or a power of two.
     partitions: Vec<Option<Partition>>,
     /// The first voters of each shard that has yet to form, by shard index.
-    founders: BTreeMap<u32, NodeList>,
+    initial_members: BTreeMap<u32, NodeList>,
 }
 
 impl PartitionMap {
@@ -39,14 +39,15 @@ impl PartitionMap {
         for (&shard, entry) in shards {
             partitions[shard.index as usize] = Some(Partition { shard, voters: entry.record.voters.clone() });
         }
-        let founding_shards = map.shards.iter().filter(|(_, entry)| entry.record.is_founding());
-        let founders = founding_shards.map(|(shard, entry)| (shard.index, entry.record.target.clone())).collect();
-        Self { version: map.version, partitions, founders }
+        let bootstrapping_shards = map.shards.iter().filter(|(_, entry)| entry.record.is_bootstrapping());
+        let initial_members =
+            bootstrapping_shards.map(|(shard, entry)| (shard.index, entry.record.target.clone())).collect();
+        Self { version: map.version, partitions, initial_members }
     }
 
     /// Returns the voters of the shard `index`, or those with which it will form.
     pub fn find_voters(&self, index: u32) -> Option<&NodeList> {
-        self.get_partition(index).map(|partition| &partition.voters).or_else(|| self.founders.get(&index))
+        self.get_partition(index).map(|partition| &partition.voters).or_else(|| self.initial_members.get(&index))
     }
 
     pub fn get_version(&self) -> u64 {

@@ -19,7 +19,7 @@ const RETENTION: Duration = Duration::from_mins(SESSION_TIMEOUT_MINUTES);
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Applies to the subjects and to the database switches separately.
 const MAX_ENTRY_COUNT: usize = 50_000;
-/// Bounds a client that repeats one write indefinitely. The oldest inquirer is forgotten.
+/// Bounds a client that repeats one write indefinitely. The oldest inquirer is discarded.
 const MAX_INQUIRER_COUNT: usize = 8;
 
 struct Subscriber {
@@ -65,7 +65,7 @@ impl Relay {
                 }
             }
             InquiryMessage::Inquiry(inquiry) => self.forward_inquiry(context, from, inquiry),
-            InquiryMessage::Answer { recipient, .. } => send_message(context, recipient, message),
+            InquiryMessage::Response { recipient, .. } => send_message(context, recipient, message),
             InquiryMessage::Report(_) | InquiryMessage::Forwarded { .. } => {}
         }
     }

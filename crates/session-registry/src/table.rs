@@ -181,7 +181,7 @@ impl SessionTable {
     }
 
     /// Returns the holder and the owner of the claim that `request` has aborted, if `request` is a `Notify`. Its sender has
-    /// answered the statement already, so unlike that of an `Abort` it does not wait for the lease to expire.
+    /// responded to the statement already, so unlike that of an `Abort` it does not wait for the lease to expire.
     pub fn find_revoked_lease(&mut self, request: &SessionRequest) -> Option<(Address, ClaimOwner)> {
         let SessionAction::Notify { .. } = request.action else { return None };
         let Claim { record, holder, .. } = self.claims.peek_entry(request.id.session)?;

@@ -248,8 +248,8 @@ fn copy_the_claims_after_a_restart_a_replacement_and_a_split() {
             }
             apply_change(&mut region);
             region.advance_time(1);
-            let rivals = claims.iter().map(|claim| build_request(claim.id.session, 1, 2, CLAIM)).collect();
-            let batch = region.send_batch(store, REGION, 1, rivals);
+            let competitors = claims.iter().map(|claim| build_request(claim.id.session, 1, 2, CLAIM)).collect();
+            let batch = region.send_batch(store, REGION, 1, competitors);
             let expected = if is_source_down { (Granted, 1000) } else { (Conflict, 101_000) };
             for result in batch.results {
                 assert_eq!(

@@ -20,9 +20,9 @@ use std::time::Duration;
 
 const FINAL_RESTORE_COUNT: usize = 6;
 /// The codes for a time that the archive does not have.
-const REFUSAL_CODES: [i32; 2] = [26, 246];
-/// The error of a damaged or missing object, which no fault of the simulator can explain.
-const DAMAGE_MESSAGE: &str = "is damaged";
+const REJECTION_CODES: [i32; 2] = [26, 246];
+/// The error of a corrupt or missing object, which no fault of the simulator can explain.
+const CORRUPTION_MESSAGE: &str = "is damaged";
 /// Covers the clock skew, and the lead of commit times.
 const TIME_MARGIN_MS: i64 = 1500;
 
@@ -31,7 +31,7 @@ pub struct RestoreRecord {
     /// When the copy had been read.
     end_time: u64,
     lists: Lists,
-    /// Every shard had uploaded everything. Otherwise the source of a move may have answered for the first moments of
+    /// Every shard had uploaded everything. Otherwise the source of a move may have responded for the first moments of
     /// its target, whose clock can be behind.
     is_final: bool,
 }
@@ -88,17 +88,17 @@ async fn inject_outages(simulation: Rc<Simulation>, object_store: MemoryObjectSt
     }
 }
 
-/// Returns the lists of `name` at `time_ms`, or `None` after a refusal or a fault.
+/// Returns the lists of `name` at `time_ms`, or `None` after a rejection or a fault.
 async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64) -> Option<Lists> {
     let simulation = driver.simulation.clone();
     let copy_name = format!("copy_{}", simulation.draw_number(0..u64::MAX));
     let command = doc! {"restoreDatabase": name, "atTime": DateTime::from_millis(time_ms), "as": &copy_name, "region": REGION_NAMES[0]};
     if let Err(failure) = driver.run_command("admin", &command).await {
         if let Failure::Reply(reply) = &failure {
-            assert!(!reply.get_str("errmsg").unwrap().contains(DAMAGE_MESSAGE), "{command} fails with {failure:?}");
+            assert!(!reply.get_str("errmsg").unwrap().contains(CORRUPTION_MESSAGE), "{command} fails with {failure:?}");
         }
-        let is_refused = failure.get_code().is_some_and(|code| REFUSAL_CODES.contains(&code));
-        simulation.count_event(if is_refused { "ArchiveRefused" } else { "ArchiveRestoreFailed" });
+        let is_rejected = failure.get_code().is_some_and(|code| REJECTION_CODES.contains(&code));
+        simulation.count_event(if is_rejected { "ArchiveRefused" } else { "ArchiveRestoreFailed" });
         return None;
     }
     // The secondary index must agree with the documents.

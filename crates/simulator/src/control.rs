@@ -12,7 +12,7 @@ use crate::workload::{COLLECTION, EXPIRING_COLLECTION};
 use bson::{Document, doc};
 use std::rc::Rc;
 
-pub use names::{create_lasting_databases, erase_documents, recreate_databases};
+pub use names::{create_permanent_databases, erase_documents, recreate_databases};
 pub use users::revoke_user;
 
 pub const SCHEMA_NAME: &str = "journal";
@@ -48,7 +48,7 @@ struct Home {
 }
 
 /// Returns the region of a database that is not moving.
-pub async fn read_resting_region(driver: &mut Driver, name: &str) -> Option<String> {
+pub async fn read_stationary_region(driver: &mut Driver, name: &str) -> Option<String> {
     let reply = driver.run_command("admin", &doc! {"describeDatabase": name}).await.ok()?;
     Some(parse_home(&reply).filter(|_| reply.get_str("state").is_ok_and(|state| state == "active"))?.region)
 }

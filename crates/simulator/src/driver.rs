@@ -11,7 +11,7 @@ use hearthdb_protocol::worker::ConnectionId;
 use std::fmt;
 use std::rc::Rc;
 
-/// Once the faults have ended, the cluster must do anything that it is asked within this time.
+/// Once the faults have ended, the cluster must do anything that it is queried within this time.
 pub const RECOVERY_TIMEOUT: u64 = 120 * SECOND;
 
 /// The error of a database that only the lost nodes of a quorum override held.

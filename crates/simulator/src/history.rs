@@ -119,7 +119,7 @@ pub struct Loss {
     /// When the other nodes were lost. `u64::MAX` until then.
     pub end_time: u64,
     /// The databases that were not moving shortly before `start_time`, with their regions and the time of that reading.
-    pub resting_databases: BTreeMap<String, (String, u64)>,
+    pub stationary_databases: BTreeMap<String, (String, u64)>,
 }
 
 /// What a quorum override may do to one database.
@@ -178,7 +178,7 @@ impl History {
         let Some(loss) = self.find_store_loss() else { return Exposure::None };
         let DatabaseHistory { first_region, move_requests, .. } = &self.databases[name];
         let (home, rest_time) =
-            loss.resting_databases.get(name).map_or((*first_region, 0), |(home, time)| (home, *time));
+            loss.stationary_databases.get(name).map_or((*first_region, 0), |(home, time)| (home, *time));
         let moves =
             move_requests.iter().filter(|request| request.end_time >= rest_time && request.start_time <= loss.end_time);
         let regions = [home].into_iter().chain(moves.map(|request| request.region));

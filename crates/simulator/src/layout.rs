@@ -86,7 +86,7 @@ impl Layout {
             work_unit: choose_value(random, &[0, 2, 20]),
             has_ttl_index: random.random_bool(0.4),
             thread_count: choose_value(random, &[1, 1, 2]),
-            // The default queues a whole load spike, 0 refuses at once, and 100 changes from one to the other.
+            // The default queues a whole load spike, 0 rejects at once, and 100 changes from one to the other.
             max_burst_wait_ms: choose_value(random, &[0, 0, 100, FrontOptions::default().max_burst_wait_ms]),
             limits: Limits {
                 enable_repair: random.random_bool(0.85),

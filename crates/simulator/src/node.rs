@@ -235,7 +235,7 @@ impl Context for NodeContext<'_> {
         self.network.schedule_event(get_work_time() + CLIENT_DELAY, event);
     }
 
-    /// Has no effect, because a simulated client sends nothing before its previous request is answered.
+    /// Has no effect, because a simulated client sends nothing before its previous request gets a response.
     fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
 
     fn close_client(&mut self, connection: ConnectionId) {

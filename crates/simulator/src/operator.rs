@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 const INTERRUPTION_PROBABILITY: f64 = 0.3;
-/// Exceeds the duration of all faults, during which a node may not answer.
+/// Exceeds the duration of all faults, during which a node may not respond.
 const INIT_TIMEOUT: u64 = 120 * SECOND;
 
 pub async fn run_init(simulation: &Simulation, request: InitRequest) {

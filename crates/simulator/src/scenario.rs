@@ -211,7 +211,7 @@ fn start_control_clients(simulation: &Rc<Simulation>, names: &[String], has_loss
     }
     simulation.spawn_task(control::recreate_databases(simulation.clone(), end_time));
     if has_loss {
-        simulation.spawn_task(control::create_lasting_databases(simulation.clone(), end_time));
+        simulation.spawn_task(control::create_permanent_databases(simulation.clone(), end_time));
     }
     for index in 0..if has_loss { 4 } else { 1 } {
         let (user, latest_time) = (format!("user_{index}"), end_time - 9 * SECOND);

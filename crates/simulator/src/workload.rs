@@ -20,7 +20,8 @@ const SPLIT_PROBABILITY: f64 = 0.04;
 const MAX_RESEND_COUNT: u32 = 8;
 /// The failures that faults may cause. Any other code is a bug.
 const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
-/// The answer to the commit of a transaction without writes that no front remembers. The checker takes it for an abort.
+/// The response to the commit of a transaction without writes that no front remembers. The checker takes it for an
+/// abort.
 const UNRECORDED_COMMIT: i32 = 50940;
 
 /// The shape of one seed's load.

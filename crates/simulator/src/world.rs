@@ -144,7 +144,8 @@ impl World {
         }
     }
 
-    /// Ends the process in the middle of its jobs. A power loss also drops or tears unsynced writes, and is silent.
+    /// Ends the process in the middle of its jobs. A power loss also drops or tears unsynced writes, and is
+    /// unresponsive.
     pub fn kill_process(&mut self, index: NodeIndex, is_power_loss: bool) {
         let node = &mut self.nodes[index];
         if let Some(process) = node.process.take() {

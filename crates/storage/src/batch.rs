@@ -18,9 +18,9 @@ const DELETE_TAG: u8 = 1;
 const INGEST_TAG: u8 = 2;
 const DROP_TAG: u8 = 3;
 const PURGE_TAG: u8 = 4;
-const STAGE_TAG: u8 = 5;
-const COMMIT_STAGED_TAG: u8 = 6;
-const DISCARD_STAGED_TAG: u8 = 7;
+const APPEND_PART_TAG: u8 = 5;
+const COMMIT_PARTS_TAG: u8 = 6;
+const DISCARD_PARTS_TAG: u8 = 7;
 const INGEST_SEGMENT_TAG: u8 = 8;
 const KEYSPACE_FLAG: u8 = 0x80;
 
@@ -63,23 +63,23 @@ impl WriteBatch {
         self.append_mutation(PURGE_TAG, keyspace, &[]);
     }
 
-    /// Adds the next result of `encode_staged_parts`, which stays invisible. Part 0 replaces the keyspace's earlier
+    /// Adds the next result of `encode_commit_parts`, which stays invisible. Part 0 replaces the keyspace's earlier
     /// parts. `term` is the leader's: the first entry of a later term discards the parts, as `drop_keyspace` does.
-    pub fn stage_part(&mut self, keyspace: KeyspaceId, term: u64, part_index: usize, part: &[u8]) {
-        self.append_mutation(STAGE_TAG, keyspace, &[part]);
+    pub fn append_part(&mut self, keyspace: KeyspaceId, term: u64, part_index: usize, part: &[u8]) {
+        self.append_mutation(APPEND_PART_TAG, keyspace, &[part]);
         put_varint(&mut self.encoded, term);
         put_varint(&mut self.encoded, part_index as u64);
     }
 
-    /// Writes the rows of the keyspace's `part_count` staged parts, at this position.
-    pub fn commit_staged(&mut self, keyspace: KeyspaceId, part_count: usize) {
-        self.append_mutation(COMMIT_STAGED_TAG, keyspace, &[]);
+    /// Writes the rows of the keyspace's `part_count` uncommitted parts, at this position.
+    pub fn commit_parts(&mut self, keyspace: KeyspaceId, part_count: usize) {
+        self.append_mutation(COMMIT_PARTS_TAG, keyspace, &[]);
         put_varint(&mut self.encoded, part_count as u64);
     }
 
-    /// Forgets the keyspace's staged parts, if it has any.
-    pub fn discard_staged(&mut self, keyspace: KeyspaceId) {
-        self.append_mutation(DISCARD_STAGED_TAG, keyspace, &[]);
+    /// Discards the keyspace's uncommitted parts, if it has any.
+    pub fn discard_parts(&mut self, keyspace: KeyspaceId) {
+        self.append_mutation(DISCARD_PARTS_TAG, keyspace, &[]);
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -135,15 +135,15 @@ pub(crate) enum Mutation<'a> {
     },
     Drop,
     Purge,
-    Stage {
+    AppendPart {
         part: &'a [u8],
         term: u64,
         part_index: usize,
     },
-    CommitStaged {
+    CommitParts {
         part_count: usize,
     },
-    DiscardStaged,
+    DiscardParts,
     /// Like `Ingest`, for the tables of a file that `received_segment` specifies. It is alone in its batch.
     IngestSegment,
 }
@@ -173,13 +173,13 @@ pub(crate) fn visit_mutations<'a>(
             INGEST_TAG => Mutation::Ingest { chunk: decoder.read_bytes()? },
             DROP_TAG => Mutation::Drop,
             PURGE_TAG => Mutation::Purge,
-            STAGE_TAG => Mutation::Stage {
+            APPEND_PART_TAG => Mutation::AppendPart {
                 part: decoder.read_bytes()?,
                 term: decoder.read_varint()?,
                 part_index: decoder.read_varint()? as usize,
             },
-            COMMIT_STAGED_TAG => Mutation::CommitStaged { part_count: decoder.read_varint()? as usize },
-            DISCARD_STAGED_TAG => Mutation::DiscardStaged,
+            COMMIT_PARTS_TAG => Mutation::CommitParts { part_count: decoder.read_varint()? as usize },
+            DISCARD_PARTS_TAG => Mutation::DiscardParts,
             _ => return Err(FormatError(format!("unknown mutation: tag={tag}"))),
         };
         visit(keyspace, mutation)?;

@@ -9,8 +9,8 @@ mod arena;
 use crate::batch::{Mutation, visit_mutations};
 use crate::image::segment::{Segment, SegmentUsage};
 use crate::layer::Layer;
+use crate::multipart::{MultipartRun, PARTS_KEYSPACE, UncommittedParts};
 use crate::row_map::{ROW_OVERHEAD_BYTES, Row, RowMap};
-use crate::staging::{STAGING_KEYSPACE, StagedParts, StagedRun};
 use crate::table::Table;
 use crate::table::cache::BlockCache;
 use crate::table::chunk::decode_chunk;
@@ -32,13 +32,13 @@ const MAX_UNCHARGED_ROW_COUNT: usize = 4096;
 #[derive(Clone)]
 enum OlderLayer {
     Appended(AppendedRows),
-    Staged(Arc<StagedRun>),
+    Multipart(Arc<MultipartRun>),
 }
 
 #[derive(Default)]
 pub(crate) struct KeyspaceChanges {
     pub newest_rows: AppendedRows,
-    /// Oldest first: each staged commit, and the rows that preceded it.
+    /// Oldest first: each multipart commit, and the rows that preceded it.
     older_layers: Vec<OlderLayer>,
     /// Ordered after every stored key, and older than every changed row.
     pub ingested_tables: Vec<Table>,
@@ -74,11 +74,11 @@ pub(crate) struct ChangeSet {
     /// The files of the `ingested_tables` that are not in memory.
     pub received_segments: Vec<(Arc<Segment>, SegmentUsage)>,
     arena: Arena,
-    /// The rows of `STAGING_KEYSPACE`, which share their memory with `StagedParts`.
-    staging_rows: RowMap,
+    /// The rows of `PARTS_KEYSPACE`, which share their memory with `UncommittedParts`.
+    parts_keyspace_rows: RowMap,
     /// What snapshots have allocated for indexes since the last batch.
     index_bytes: Arc<AtomicUsize>,
-    /// How many keyspaces the first batch makes room for, because growing a large map stalls the worker.
+    /// How many keyspaces the first batch reserves capacity for, because growing a large map stalls the worker.
     expected_keyspace_count: usize,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
@@ -100,7 +100,7 @@ impl ChangeSet {
                 merged.keyspaces.entry(*keyspace).or_default().add_newer_changes(changes);
             }
             merged.received_segments.extend(set.received_segments.iter().cloned());
-            set.staging_rows.iterate_from(&[]).for_each(|row| merged.staging_rows.insert(row.clone()));
+            set.parts_keyspace_rows.iterate_from(&[]).for_each(|row| merged.parts_keyspace_rows.insert(row.clone()));
         }
         merged
     }
@@ -118,56 +118,56 @@ impl ChangeSet {
 
     /// Returns the layers below `changes.newest_rows`, newest first. `changes` are those of `keyspace`.
     pub fn iterate_older_layers(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> impl Iterator<Item = Layer> {
-        let staging_layer = (keyspace == STAGING_KEYSPACE).then(|| Layer::Rows(self.staging_rows.clone()));
+        let parts_layer = (keyspace == PARTS_KEYSPACE).then(|| Layer::Rows(self.parts_keyspace_rows.clone()));
         let layers = changes.older_layers.iter().rev().filter_map(|layer| match layer {
             OlderLayer::Appended(rows) => rows.get_view(&self.index_bytes).map(Layer::Appended),
-            OlderLayer::Staged(run) => Some(Layer::Staged(run.clone())),
+            OlderLayer::Multipart(run) => Some(Layer::Multipart(run.clone())),
         });
-        staging_layer.into_iter().chain(layers)
+        parts_layer.into_iter().chain(layers)
     }
 
-    /// Applies all of `batch` to this and to `staged` or, if it is malformed, nothing.
+    /// Applies all of `batch` to this and to `parts_state` or, if it is malformed, nothing.
     pub fn apply_batch(
         &mut self,
         batch: &[u8],
-        staged: &mut StagedParts,
+        parts_state: &mut UncommittedParts,
         cache: &BlockCache,
     ) -> Result<(), FormatError> {
-        let (mut chunks, mut staged_runs, mut staging_rows) = (Vec::new(), Vec::new(), Vec::new());
-        let mut new_staged = Cow::Borrowed(&*staged);
+        let (mut chunks, mut multipart_runs, mut parts_keyspace_rows) = (Vec::new(), Vec::new(), Vec::new());
+        let mut new_parts_state = Cow::Borrowed(&*parts_state);
         visit_mutations(batch, |keyspace, mutation| {
             match mutation {
                 Mutation::Ingest { chunk } => {
                     chunks.push(decode_chunk(&Bytes::copy_from_slice(chunk), cache.allocate_id())?);
                 }
                 Mutation::IngestSegment => return Err(FormatError("an imported batch names a segment".into())),
-                Mutation::Stage { part, term, part_index } => {
-                    new_staged.to_mut().add_part(keyspace, term, part_index, part, &mut staging_rows)?;
+                Mutation::AppendPart { part, term, part_index } => {
+                    new_parts_state.to_mut().add_part(keyspace, term, part_index, part, &mut parts_keyspace_rows)?;
                 }
-                Mutation::CommitStaged { part_count } => {
+                Mutation::CommitParts { part_count } => {
                     let cache_id = cache.allocate_id();
-                    staged_runs.push(new_staged.to_mut().commit_parts(
+                    multipart_runs.push(new_parts_state.to_mut().commit_parts(
                         keyspace,
                         part_count,
                         cache_id,
-                        &mut staging_rows,
+                        &mut parts_keyspace_rows,
                     )?);
                 }
-                Mutation::Drop | Mutation::DiscardStaged if new_staged.contains_keyspace(keyspace) => {
-                    new_staged.to_mut().discard_parts(keyspace, &mut staging_rows);
+                Mutation::Drop | Mutation::DiscardParts if new_parts_state.contains_keyspace(keyspace) => {
+                    new_parts_state.to_mut().discard_parts(keyspace, &mut parts_keyspace_rows);
                 }
                 _ => {}
             }
             Ok(())
         })?;
-        if let Cow::Owned(new_staged) = new_staged {
-            *staged = new_staged;
+        if let Cow::Owned(new_parts_state) = new_parts_state {
+            *parts_state = new_parts_state;
         }
-        let (mut chunks, mut staged_runs) = (chunks.into_iter(), staged_runs.into_iter());
+        let (mut chunks, mut multipart_runs) = (chunks.into_iter(), multipart_runs.into_iter());
         self.keyspaces.reserve(std::mem::take(&mut self.expected_keyspace_count));
         let (keyspace_count, arena_bytes) = (self.keyspaces.len(), self.arena.get_capacity_bytes());
         visit_mutations(batch, |keyspace, mutation| {
-            if matches!(mutation, Mutation::Stage { .. } | Mutation::DiscardStaged) {
+            if matches!(mutation, Mutation::AppendPart { .. } | Mutation::DiscardParts) {
                 return Ok(());
             }
             let changes = self.keyspaces.entry(keyspace).or_default();
@@ -187,18 +187,18 @@ impl ChangeSet {
                     hearthdb_base::drop_in_background(std::mem::replace(changes, dropped));
                 }
                 Mutation::Purge => changes.is_purge_requested = true,
-                Mutation::CommitStaged { .. } => {
-                    let run = staged_runs.next().expect("the first pass opened the run");
+                Mutation::CommitParts { .. } => {
+                    let run = multipart_runs.next().expect("the first pass opened the run");
                     self.memory_bytes += run.get_memory_bytes() + KEYSPACE_OVERHEAD_BYTES;
                     changes.seal_newest_rows();
-                    changes.older_layers.push(OlderLayer::Staged(Arc::new(run)));
+                    changes.older_layers.push(OlderLayer::Multipart(Arc::new(run)));
                     self.max_layer_count = self.max_layer_count.max(changes.older_layers.len());
                 }
-                Mutation::Stage { .. } | Mutation::DiscardStaged | Mutation::IngestSegment => {}
+                Mutation::AppendPart { .. } | Mutation::DiscardParts | Mutation::IngestSegment => {}
             }
             Ok(())
         })?;
-        self.write_staging_rows(staging_rows);
+        self.write_parts_keyspace_rows(parts_keyspace_rows);
         self.memory_bytes += (self.keyspaces.len() - keyspace_count) * KEYSPACE_OVERHEAD_BYTES;
         self.memory_bytes += self.arena.get_capacity_bytes() - arena_bytes;
         if self.index_bytes.load(Ordering::Relaxed) > 0 {
@@ -207,13 +207,13 @@ impl ChangeSet {
         Ok(())
     }
 
-    fn write_staging_rows(&mut self, rows: Vec<Row>) {
+    fn write_parts_keyspace_rows(&mut self, rows: Vec<Row>) {
         for row in rows {
-            let changes = self.keyspaces.entry(STAGING_KEYSPACE).or_default();
+            let changes = self.keyspaces.entry(PARTS_KEYSPACE).or_default();
             // A part that a checkpoint stored is a copy of a database's rows, which must not outlive that database.
             changes.is_purge_requested |= row.get_value().is_none();
             self.memory_bytes += ROW_OVERHEAD_BYTES + row.get_value().map_or(0, <[u8]>::len);
-            self.staging_rows.insert(row);
+            self.parts_keyspace_rows.insert(row);
         }
     }
 }

@@ -31,11 +31,11 @@ pub enum EngineEvent {
     /// The removal is durable.
     Removed { shard: ShardId },
     /// A checksum mismatch or an I/O error, reported once. Until an import replaces the shard, its reads fail and it
-    /// discards what is applied. Damage in the files of an import cancels that import instead.
-    Damaged { shard: ShardId, reason: String },
+    /// discards what is applied. Corruption in the files of an import cancels that import instead.
+    Corrupt { shard: ShardId, reason: String },
 }
 
-/// Whether checkpoints keep up with `apply`, which itself never refuses a batch.
+/// Whether checkpoints keep up with `apply`, which itself never rejects a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
     None,
@@ -77,7 +77,7 @@ pub trait ShardExport: Send + Sync {
 /// Methods that name a shard panic if it does not exist, except those that create, remove or import one.
 pub trait Engine: SegmentStore + Send {
     /// Returns each shard with its last durable checkpoint, in ascending order. A shard whose checkpoint is unreadable
-    /// is listed with the default one, and a `Damaged` event is pending.
+    /// is listed with the default one, and a `Corrupt` event is pending.
     fn list_shards(&self) -> Vec<(ShardId, Checkpoint)>;
 
     /// Creates an empty shard at index 0, unless the shard exists.
@@ -89,8 +89,8 @@ pub trait Engine: SegmentStore + Send {
     /// Applies the result of `WriteBatch::into_bytes`. Empty bytes only advance the index, which must not decrease.
     fn apply(&mut self, shard: ShardId, log_index: u64, batch: &Bytes) -> Result<(), FormatError>;
 
-    /// Discards the parts that leaders before `term` have staged. Call it after the `apply` of a term's first entry.
-    fn discard_staged_parts(&mut self, shard: ShardId, term: u64);
+    /// Discards the parts that leaders before `term` have appended. Call it after the `apply` of a term's first entry.
+    fn discard_uncommitted_parts(&mut self, shard: ShardId, term: u64);
 
     /// Sets what later checkpoints and exports record. Call it together with the `apply` that changes the value.
     fn set_metadata(&mut self, shard: ShardId, metadata: Bytes);
@@ -154,7 +154,7 @@ pub trait Engine: SegmentStore + Send {
     /// while `get_pressure` is `None`. Fails if no import is in progress.
     fn import_chunk(&mut self, shard: ShardId, chunk: &Bytes) -> Result<(), FormatError>;
 
-    /// Completes the import at `checkpoint`. `ImportInstalled` or `Damaged` follows, unless the import is cancelled.
+    /// Completes the import at `checkpoint`. `ImportInstalled` or `Corrupt` follows, unless the import is cancelled.
     /// Until the shard's next event, a crash leaves either the old or the new contents.
     fn finish_import(&mut self, shard: ShardId, checkpoint: Checkpoint);
 

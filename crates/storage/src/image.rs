@@ -40,7 +40,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-/// A larger size of a segment or an image counts as damage, so that sums of sizes cannot overflow.
+/// A larger size of a segment or an image counts as corruption, so that sums of sizes cannot overflow.
 const MAX_STORED_BYTES: u64 = 1 << 48;
 
 /// What the manifest holds to open an `ImageShard`. Since version 2, the next segment number and an `ErasureState` follow.
@@ -88,17 +88,17 @@ impl ImageShard {
             unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).last().map_or(0, |number| number.saturating_add(1));
         let next_file_number = extension.as_ref().map_or(0, |(number, _)| *number).max(unused_number);
         if next_file_number > FIRST_RECEIVED_NUMBER / 2 {
-            return Err(StorageError::Damaged(format!("impossible next_file_number={next_file_number}")));
+            return Err(StorageError::Corrupt(format!("impossible next_file_number={next_file_number}")));
         }
         directory.next_file_number.store(next_file_number, Ordering::Relaxed);
         let mut segments = SegmentMap::new();
         for (number, usage) in root.segments {
             let segment = Segment::new(&directory, number);
             if !unlisted_numbers.remove(&number) {
-                return Err(StorageError::Damaged(format!("{} is missing", segment.path)));
+                return Err(StorageError::Corrupt(format!("{} is missing", segment.path)));
             }
             if usage.live_bytes > usage.data_bytes || usage.data_bytes.max(usage.footer_bytes) > MAX_STORED_BYTES {
-                return Err(StorageError::Damaged(format!("the manifest has impossible sizes for {}", segment.path)));
+                return Err(StorageError::Corrupt(format!("the manifest has impossible sizes for {}", segment.path)));
             }
             segments.insert(number, (segment, usage));
         }

@@ -2,8 +2,8 @@
 
 use crate::changes::RowsView;
 use crate::error::Result;
+use crate::multipart::MultipartRun;
 use crate::row_map::{Row, RowCursor, RowMap};
-use crate::staging::StagedRun;
 use crate::table::merge::{MergeInput, RowSlice};
 use crate::table::reader::{Reader, RunCursor};
 use crate::{ReadMode, ScanRange};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub(crate) enum Layer {
     Appended(RowsView),
     Rows(RowMap),
-    Staged(Arc<StagedRun>),
+    Multipart(Arc<MultipartRun>),
 }
 
 impl Layer {
@@ -22,7 +22,7 @@ impl Layer {
         match self {
             Self::Appended(view) => view.get_size_bytes(),
             Self::Rows(rows) => rows.get_size_bytes(),
-            Self::Staged(run) => run.raw_bytes,
+            Self::Multipart(run) => run.raw_bytes,
         }
     }
 
@@ -32,7 +32,7 @@ impl Layer {
         match self {
             Self::Appended(view) => Ok(view.get_rows(reader.mode)?.get(key).map(Row::share_value)),
             Self::Rows(rows) => Ok(rows.get(key).map(Row::share_value)),
-            Self::Staged(run) => reader.find_row([run.get_tables(reader.mode)?], key),
+            Self::Multipart(run) => reader.find_row([run.get_tables(reader.mode)?], key),
         }
     }
 
@@ -46,7 +46,9 @@ impl Layer {
         Ok(match self {
             Self::Appended(view) => open_rows(view.get_rows(reader.mode)?),
             Self::Rows(rows) => open_rows(rows),
-            Self::Staged(run) => RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Run),
+            Self::Multipart(run) => {
+                RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Run)
+            }
         })
     }
 }
@@ -56,7 +58,7 @@ pub(crate) fn open_merge_inputs<'a>(layers: &'a [Layer], start: &[u8]) -> Result
     let open_input = |layer: &'a Layer| match layer {
         Layer::Appended(view) => Ok(MergeInput::from_row_map(view.get_rows(ReadMode::Blocking)?, start)),
         Layer::Rows(rows) => Ok(MergeInput::from_row_map(rows, start)),
-        Layer::Staged(run) => MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, start),
+        Layer::Multipart(run) => MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, start),
     };
     layers.iter().map(open_input).collect()
 }

@@ -88,10 +88,11 @@ pub struct LogProgress {
     pub replicated_index: u64,
 }
 
-/// Blocks. `ReadError::Damaged` means that the replica no longer has the contents, and does not mark it as damaged.
+/// Blocks. `ReadError::Corrupt` means that the replica no longer has the contents, and does not mark it as corrupt.
 pub type SegmentReader = Box<dyn FnOnce() -> Result<Vec<Bytes>, ReadError> + Send>;
 
-/// The part of an `Engine` that stores received segments. Applying an entry whose segment is not stored damages the shard.
+/// The part of an `Engine` that stores received segments. Applying an entry whose segment is not stored corrupts the
+/// shard.
 pub trait SegmentStore {
     fn get_move_sizes(&self) -> MoveSizes;
 

@@ -23,8 +23,8 @@ pub(crate) struct Resources {
     pub heap_limit: HeapLimit,
     /// Open segment files, by cache id.
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
-    /// Set when some `ShardDirectory` has recorded damage.
-    pub has_new_damage: AtomicBool,
+    /// Set when some `ShardDirectory` has recorded corruption.
+    pub has_new_corruption: AtomicBool,
     /// Set while a revoked segment has readers.
     pub has_revoked_segment: AtomicBool,
     pub written_bytes: Counter,
@@ -87,7 +87,7 @@ impl Resources {
             block_cache: BlockCache::new(sizes),
             heap_limit: HeapLimit::new(settings.heap_meter.clone(), settings.memory_budget_bytes, worker_count),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
-            has_new_damage: AtomicBool::new(false),
+            has_new_corruption: AtomicBool::new(false),
             has_revoked_segment: AtomicBool::new(false),
             written_bytes: metrics::counter!("hearthdb_storage_written_bytes_total"),
             options,

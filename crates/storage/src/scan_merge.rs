@@ -13,7 +13,7 @@ use crate::{ReadMode, ScanRange};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 
-/// A row may be compared with the next row of every layer, and opening a staged layer decodes a block.
+/// A row may be compared with the next row of every layer, and opening a multipart layer decodes a block.
 const MAX_NON_BLOCKING_LAYER_COUNT: usize = 64;
 const MAX_NON_BLOCKING_TOMBSTONE_COUNT: usize = 4096;
 

@@ -55,7 +55,7 @@ pub(crate) struct ShardDirectory {
     /// What the running write job has added to the disk, or 0 without one.
     pub checkpoint_progress_bytes: AtomicU64,
     pub readers: ReaderRegistry,
-    damage: OnceLock<String>,
+    corruption: OnceLock<String>,
 }
 
 impl ShardDirectory {
@@ -68,7 +68,7 @@ impl ShardDirectory {
             next_file_number: AtomicU64::new(0),
             checkpoint_progress_bytes: AtomicU64::new(0),
             readers: ReaderRegistry::default(),
-            damage: OnceLock::new(),
+            corruption: OnceLock::new(),
         })
     }
 
@@ -110,24 +110,24 @@ impl ShardDirectory {
         }
     }
 
-    pub fn get_damage(&self) -> Option<&String> {
-        self.damage.get()
+    pub fn get_corruption(&self) -> Option<&String> {
+        self.corruption.get()
     }
 
     pub fn check_intact(&self) -> Result<()> {
-        self.get_damage().map_or(Ok(()), |reason| Err(StorageError::Damaged(reason.clone())))
+        self.get_corruption().map_or(Ok(()), |reason| Err(StorageError::Corrupt(reason.clone())))
     }
 
-    /// Records damage, from any thread, for the engine to report.
+    /// Records corruption, from any thread, for the engine to report.
     pub fn report_error(&self, error: StorageError) -> ReadError {
         match error {
             StorageError::WouldBlock => ReadError::WouldBlock,
             StorageError::Pending => ReadError::Pending,
             StorageError::Exhausted(error) => ReadError::Unavailable(error.to_string()),
-            StorageError::Damaged(reason) => {
-                self.damage.get_or_init(|| reason.clone());
-                self.resources.has_new_damage.store(true, Ordering::Release);
-                ReadError::Damaged(reason)
+            StorageError::Corrupt(reason) => {
+                self.corruption.get_or_init(|| reason.clone());
+                self.resources.has_new_corruption.store(true, Ordering::Release);
+                ReadError::Corrupt(reason)
             }
         }
     }
@@ -144,7 +144,7 @@ impl ShardDirectory {
             match verify_checksum(&contents)? {
                 [1..=FORMAT_VERSION, record @ ..] => Ok(ManifestState::Valid(decode_record(record)?)),
                 [version, ..] => Ok(ManifestState::UnknownVersion(*version)),
-                [] => Err(StorageError::Damaged("the file is empty".into())),
+                [] => Err(StorageError::Corrupt("the file is empty".into())),
             }
         };
         read_file().map_err(|error| error.add_location(&path))
@@ -163,7 +163,7 @@ impl ShardDirectory {
         file_system.sync_directory(&self.path)?;
         let sync_directory = file_system.prepare_directory_sync(&self.path)?;
         file_system.rename_file(&new_path, &self.get_file_path(MANIFEST_NAME))?;
-        sync_directory().map_err(|error| StorageError::Damaged(error.to_string()))
+        sync_directory().map_err(|error| StorageError::Corrupt(error.to_string()))
     }
 
     pub fn remove_manifest(&self) -> io::Result<()> {

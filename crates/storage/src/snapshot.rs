@@ -21,7 +21,7 @@ pub enum ReadError {
     Pending,
     /// A checksum mismatch or an I/O error. The engine also reports it to the store, which rebuilds the replica.
     #[error("replica is damaged: {0}")]
-    Damaged(String),
+    Corrupt(String),
     /// The node lacks a resource, such as a file descriptor. The replica is intact, and a later read can succeed.
     #[error("the store cannot read its files now: {0}")]
     Unavailable(String),

@@ -24,8 +24,8 @@ use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A larger size counts as damage, so that sums of sizes cannot overflow. A keyspace's descriptor is one row, and grows
-/// with the keyspace, so the bound is above what a process can hold in memory.
+/// A larger size counts as corruption, so that sums of sizes cannot overflow. A keyspace's descriptor is one row, and
+/// grows with the keyspace, so the bound is above what a process can hold in memory.
 pub(crate) const MAX_TABLE_BYTES: u64 = 1 << 40;
 const NO_FILE_NUMBER: u64 = u64::MAX;
 
@@ -113,7 +113,7 @@ impl Table {
         self.offset..self.offset + self.summary.stored_bytes
     }
 
-    /// Returns the contents after verifying every block, so that a copy cannot hide damage from the scrub.
+    /// Returns the contents after verifying every block, so that a copy cannot hide corruption from the scrub.
     pub fn read_verified(&self) -> Result<Bytes> {
         let contents = self.source.read_range(self.get_stored_range(), ReadMode::Blocking)?;
         self.verify_contents(&contents).map(|()| contents)
@@ -123,7 +123,7 @@ impl Table {
         let index = self.decode_index(contents)?;
         for block_index in 0..index.get_row_count() {
             let stored_block = slice_checked(contents, IndexEntry::decode(&index, block_index)?.stored_range)?;
-            verify_checksum(&stored_block).map_err(|error| self.describe_damage(error))?;
+            verify_checksum(&stored_block).map_err(|error| self.describe_corruption(error))?;
         }
         Ok(())
     }
@@ -135,7 +135,7 @@ impl Table {
 
     fn decode_index(&self, contents: &Bytes) -> Result<Block> {
         let index = slice_checked(contents, self.get_index_range()).and_then(|stored| Block::decode(&stored));
-        index.map_err(|error| self.describe_damage(error))
+        index.map_err(|error| self.describe_corruption(error))
     }
 
     /// Starts to read the whole table if it has at most `max_bytes`, and otherwise its index.
@@ -149,8 +149,8 @@ impl Table {
     }
 
     #[cold]
-    fn describe_damage(&self, error: FormatError) -> StorageError {
-        StorageError::Damaged(format!("{} table_offset={}: {error}", self.source.get_name(), self.offset))
+    fn describe_corruption(&self, error: FormatError) -> StorageError {
+        StorageError::Corrupt(format!("{} table_offset={}: {error}", self.source.get_name(), self.offset))
     }
 }
 

@@ -1,8 +1,8 @@
 //! The working sets of the active keyspaces: the rows that were recently read or written, and the ranges known to be
 //! complete. Commits write through them, so they outlive checkpoints. See `journal/storage/working-sets.md`.
 //!
-//! A working set is only a cache. Every snapshot can answer without it, so no thread ever waits for its lock: a reader
-//! that finds it locked reads the layers, and a commit that does evicts it.
+//! A working set is only a cache. Every snapshot can serve reads without it, so no thread ever waits for its lock: a
+//! reader that finds it locked reads the layers, and a commit that does evicts it.
 //!
 //! # Invariants
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
@@ -101,7 +101,7 @@ impl WorkingSet {
             if has_snapshots {
                 contents.rows.keep_replaced_row(key, version)
             } else {
-                contents.rows.forget_replaced_rows()
+                contents.rows.discard_replaced_rows()
             }
             let should_insert = contents.credit > 0 && self.can_grow();
             let is_inserted = contents.rows.write_row(key, value, version, should_insert);
@@ -116,7 +116,7 @@ impl WorkingSet {
         }
     }
 
-    /// For rows that no read has asked for yet. They may use half of the credit.
+    /// For rows that no read has requested yet. They may use half of the credit.
     fn spend_spare_credit(&self, cost: usize) -> bool {
         let has_spare_credit = self.contents.try_lock().is_ok_and(|contents| contents.credit > MAX_CREDIT / 2);
         has_spare_credit && self.fill_rows(cost, |_| ()).is_some()
@@ -263,8 +263,8 @@ impl WorkingSets {
             }
             let is_current = match mutation {
                 Mutation::Write { key, value } => slot.working_set.write_row(key, value, slot.version),
-                Mutation::Stage { .. } | Mutation::DiscardStaged | Mutation::Purge => true,
-                Mutation::Ingest { .. } | Mutation::IngestSegment | Mutation::Drop | Mutation::CommitStaged { .. } => {
+                Mutation::AppendPart { .. } | Mutation::DiscardParts | Mutation::Purge => true,
+                Mutation::Ingest { .. } | Mutation::IngestSegment | Mutation::Drop | Mutation::CommitParts { .. } => {
                     false
                 }
             };

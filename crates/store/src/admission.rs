@@ -1,6 +1,6 @@
 //! Protects a store worker's event loop with `AdmissionControl`, for all fronts and shards together.
 //!
-//! Background work gives way first, through `is_congested`. New work then waits here, and is refused last.
+//! Background work gives way first, through `is_congested`. New work then waits here, and is rejected last.
 //! The work that has waited for a new leader waits in `Backlog` instead, which needs no rate limit.
 //!
 //! # Invariants
@@ -14,7 +14,7 @@ mod backlog;
 use crate::settings::StoreSettings;
 use backlog::{BATCH_SIZE, Backlog};
 use hearthdb_admission::{
-    AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RefusalCause, RequestCounts,
+    AdmissionControl, AdmissionSettings, Arrival, CONTROL_INTERVAL, Decision, Load, RejectionCause, RequestCounts,
 };
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_protocol::data::{DataOperation, DataRequest, DataResponse, SessionKey};
@@ -56,14 +56,14 @@ impl ClientRequest {
 }
 
 #[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for every request")]
-pub(crate) enum Verdict {
+pub(crate) enum AdmissionDecision {
     Run(ClientRequest),
     Wait,
     /// The request does not run.
     Respond(Caller, DataResponse),
 }
 
-impl Verdict {
+impl AdmissionDecision {
     pub fn get_request(&self) -> Option<&ClientRequest> {
         if let Self::Run(client) = self { Some(client) } else { None }
     }
@@ -74,7 +74,7 @@ pub(crate) struct StoreAdmission {
     backlog: Backlog,
     /// With their arrival times. Lacks the callers of cancelled requests that `control` still holds.
     waiting_callers: FxHashMap<Caller, Instant>,
-    /// The statements that were answered with `DataResponse::Admitted`, and when.
+    /// The statements that received `DataResponse::Admitted`, and when.
     grants: FxHashMap<StatementKey, Instant>,
     waiting_bytes: usize,
     max_waiting_bytes: usize,
@@ -87,7 +87,7 @@ pub(crate) struct StoreAdmission {
     next_control_time: Instant,
     waiters: Gauge,
     published_waiter_count: usize,
-    refusals: Counter,
+    rejections: Counter,
     grant_counter: Counter,
 }
 
@@ -111,7 +111,7 @@ impl StoreAdmission {
             next_control_time: Instant::default(),
             waiters: gauge!("hearthdb_store_admission_waiters"),
             published_waiter_count: 0,
-            refusals: counter!("hearthdb_store_admission_refusals_total"),
+            rejections: counter!("hearthdb_store_admission_refusals_total"),
             grant_counter: counter!("hearthdb_store_admission_resends_total"),
         }
     }
@@ -120,7 +120,7 @@ impl StoreAdmission {
         self.control.is_congested() || self.backlog.get_request_count() > 0
     }
 
-    /// Returns when `poll_verdicts` must be called.
+    /// Returns when `poll_decisions` must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
         if self.backlog.get_request_count() > 0 {
             return Some(Instant::default());
@@ -136,12 +136,17 @@ impl StoreAdmission {
     }
 
     /// `in_progress_count` is the result of `ShardService::count_work_before_admission`.
-    pub fn submit_request(&mut self, now: Instant, client: ClientRequest, in_progress_count: Option<usize>) -> Verdict {
+    pub fn submit_request(
+        &mut self,
+        now: Instant,
+        client: ClientRequest,
+        in_progress_count: Option<usize>,
+    ) -> AdmissionDecision {
         let (caller, database, size_bytes) = (client.caller, client.request.database, client.get_memory_bytes());
         if let DataOperation::Cancel { call } = client.request.operation {
             self.waiting_callers.remove(&Caller { call, ..caller });
         } else if self.waiting_callers.contains_key(&caller) {
-            return Verdict::Wait;
+            return AdmissionDecision::Wait;
         }
         let Some(in_progress_count) = in_progress_count.filter(|_| size_bytes <= MAX_QUEUED_COMMAND_BYTES) else {
             return self.start_request(client);
@@ -152,10 +157,10 @@ impl StoreAdmission {
         }
         // Half of the memory is kept for databases that have nothing waiting.
         if self.waiting_bytes >= self.max_waiting_bytes / 2 && self.control.count_waiting_requests(database) > 0 {
-            return self.refuse_request(caller, RefusalCause::Database);
+            return self.reject_request(caller, RejectionCause::Database);
         }
         if self.waiting_bytes >= self.max_waiting_bytes {
-            return self.refuse_request(caller, RefusalCause::Worker);
+            return self.reject_request(caller, RejectionCause::Worker);
         }
         // A read that finishes at once is in progress until its iteration ends.
         let in_progress_count = in_progress_count.max(self.current_requests.get_count(database));
@@ -167,11 +172,11 @@ impl StoreAdmission {
         };
         match decision {
             Decision::Admitted(client) => self.start_request(client),
-            Decision::Refused(_, cause) => self.refuse_request(caller, cause),
+            Decision::Rejected(_, cause) => self.reject_request(caller, cause),
             Decision::Queued => {
                 self.waiting_callers.insert(caller, now);
                 self.waiting_bytes += size_bytes;
-                Verdict::Wait
+                AdmissionDecision::Wait
             }
         }
     }
@@ -185,8 +190,8 @@ impl StoreAdmission {
             && (is_delayed || in_progress_count == 0)
     }
 
-    /// Called once at the end of each iteration. Returns the verdicts of the requests whose wait has ended.
-    pub fn poll_verdicts(&mut self, now: Instant, queue_delay: Duration) -> Vec<Verdict> {
+    /// Called once at the end of each iteration. Returns the decisions of the requests whose wait has ended.
+    pub fn poll_decisions(&mut self, now: Instant, queue_delay: Duration) -> Vec<AdmissionDecision> {
         let [newer, older] = self.previous_counts;
         let queue_delay = self.has_previous_requests.then_some(queue_delay);
         // While the backlog paces the sequential databases, a rate limit would only leave the thread idle afterwards.
@@ -196,16 +201,16 @@ impl StoreAdmission {
         // A granted request runs when it returns.
         let batch_size = BATCH_SIZE.saturating_sub(self.grants.len()).max(MIN_BATCH_SIZE);
         clients.extend(std::iter::from_fn(|| self.backlog.pop_request()).take(batch_size));
-        let mut verdicts = Vec::new();
+        let mut decisions = Vec::new();
         for client in clients {
             match self.end_wait(&client) {
                 Some(arrival_time) if now - arrival_time < MAX_UNCONFIRMED_WAIT => {
-                    verdicts.push(self.start_request(client))
+                    decisions.push(self.start_request(client))
                 }
                 Some(_) => {
                     self.grant_counter.increment(1);
                     self.grants.insert(client.get_statement_key(), now);
-                    verdicts.push(Verdict::Respond(client.caller, DataResponse::Admitted));
+                    decisions.push(AdmissionDecision::Respond(client.caller, DataResponse::Admitted));
                 }
                 None => {}
             }
@@ -213,8 +218,9 @@ impl StoreAdmission {
         if now >= self.next_control_time {
             self.next_control_time = now + CONTROL_INTERVAL;
             for client in self.control.remove_expired(now) {
-                verdicts
-                    .extend(self.end_wait(&client).map(|_| self.refuse_request(client.caller, RefusalCause::Database)));
+                decisions.extend(
+                    self.end_wait(&client).map(|_| self.reject_request(client.caller, RejectionCause::Database)),
+                );
             }
             self.grants.retain(|_, time| now - *time < GRANT_TIMEOUT);
             self.backlog.remove_expired_interruptions(now);
@@ -228,7 +234,7 @@ impl StoreAdmission {
             self.previous_counts = [(request_count, database_count), newer];
             self.current_requests.remove_all();
         }
-        verdicts
+        decisions
     }
 
     /// Discards the waiting requests for `shard`, and returns their callers.
@@ -244,18 +250,18 @@ impl StoreAdmission {
         self.waiting_callers.remove(&client.caller)
     }
 
-    fn start_request(&mut self, client: ClientRequest) -> Verdict {
+    fn start_request(&mut self, client: ClientRequest) -> AdmissionDecision {
         self.current_requests.add_request(client.request.database);
-        Verdict::Run(client)
+        AdmissionDecision::Run(client)
     }
 
-    fn refuse_request(&self, caller: Caller, cause: RefusalCause) -> Verdict {
-        self.refusals.increment(1);
-        Verdict::Respond(
+    fn reject_request(&self, caller: Caller, cause: RejectionCause) -> AdmissionDecision {
+        self.rejections.increment(1);
+        AdmissionDecision::Respond(
             caller,
             match cause {
-                RefusalCause::Database => DataResponse::Overloaded,
-                RefusalCause::Worker => DataResponse::WorkerOverloaded,
+                RejectionCause::Database => DataResponse::Overloaded,
+                RejectionCause::Worker => DataResponse::WorkerOverloaded,
             },
         )
     }

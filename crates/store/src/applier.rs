@@ -1,9 +1,9 @@
 //! Applies committed entries to the engine.
 //!
 //! Led shards come first, because clients wait for them. Followers get a budget per flush, so that catching up after a
-//! restart does not stall the thread, and pause while the engine has no room; their log then refuses appends.
+//! restart does not stall the thread, and pause while the engine has no capacity; their log then rejects appends.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
 use crate::snapshot::receiver::SnapshotReceiver;
 use hearthdb_base::{Instant, ShardId};
@@ -48,7 +48,7 @@ impl Budget {
 
 /// Small checkpoints need little free space and release the log in steps. Once checkpoints fail, only a later drop can
 /// free space, so the follower must continue beyond whatever was unwritten when the disk filled.
-fn can_apply_on_full_disk(host: &Host) -> bool {
+fn can_apply_on_full_disk(host: &ReplicaHost) -> bool {
     let base_bytes = if host.engine.has_exhausted_disk() { host.engine.get_max_unwritten_bytes() } else { 0 };
     host.engine.get_unwritten_bytes() < base_bytes + MAX_FULL_DISK_BYTES
 }
@@ -77,7 +77,7 @@ impl Applier {
     pub fn apply_entries(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         leaders: &mut Leaders,
         receiver: &SnapshotReceiver,
         role: Role,
@@ -110,7 +110,7 @@ impl Applier {
     fn apply_shard_entries(
         &self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         leaders: &mut Leaders,
         shard: ShardId,
         budget: &mut Budget,
@@ -134,7 +134,7 @@ impl Applier {
             }
             if entry.data.is_empty() {
                 // The first entry of every term is empty.
-                host.engine.discard_staged_parts(shard, entry.term);
+                host.engine.discard_uncommitted_parts(shard, entry.term);
                 host.update_checkpoint_metadata(shard);
             }
             self.applied_bytes.increment(entry.data.len() as u64);

@@ -4,8 +4,8 @@
 //! no configuration lists. So a node never creates a group by itself. The `Initializer` of `hearthdb init` decides, and
 //! each `BootstrapMember` carries its decision out. Placement creates all further groups.
 
-pub mod founding_guard;
+pub mod bootstrap_guard;
 pub mod initializer;
 pub mod member;
+pub mod node_statuses;
 pub mod store_registry;
-pub mod survey;

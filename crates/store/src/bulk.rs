@@ -17,7 +17,7 @@ mod service_context;
 mod tests;
 mod upload;
 
-use crate::host::{Host, ServiceId};
+use crate::host::{ReplicaHost, ServiceId};
 use crate::leaders::Leaders;
 pub(crate) use budget::BulkWindow;
 use bytes::Bytes;
@@ -58,7 +58,7 @@ impl SegmentReplication {
     pub fn deliver_replication_message(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         from: NodeId,
         batch: ReplicationMessage,
     ) {
@@ -68,7 +68,7 @@ impl SegmentReplication {
     pub fn handle_message(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         from: NodeId,
         shard: ShardId,
         message: SegmentMessage,
@@ -107,7 +107,7 @@ impl SegmentReplication {
     pub fn handle_job(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         owner: BulkJob,
         job: JobId,
         output: JobOutput,
@@ -124,7 +124,7 @@ impl SegmentReplication {
     }
 
     /// Call it after the engine's jobs, and when replication has no unhandled event.
-    pub fn handle_writes(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn handle_writes(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         while let Some(SegmentWrite { shard, number, is_stored }) = host.engine.poll_segment_write() {
             self.uploads.record_write(shard, number, host.address.node, is_stored, context.get_time());
             if let Some(leader) = host.replication.get_leader(shard).filter(|leader| *leader != host.address.node) {
@@ -135,11 +135,11 @@ impl SegmentReplication {
     }
 
     /// Sends what is due, and reports the finished uploads to their services.
-    pub fn advance_uploads(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders) {
+    pub fn advance_uploads(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, leaders: &mut Leaders) {
         self.uploads.flush(context, host, leaders);
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         if now >= self.next_review_time {
             self.next_review_time = now + REVIEW_INTERVAL;
             review_segments(host);
@@ -150,7 +150,7 @@ impl SegmentReplication {
 }
 
 /// Tells the engine how far each replica's log has come.
-fn review_segments(host: &mut Host) {
+fn review_segments(host: &mut ReplicaHost) {
     // Segments that only a lagging replica may need must not stop moves or writes.
     let is_space_low = host.is_disk_full() || host.replication.get_disk_health().space >= DiskSpace::Low;
     for (&shard, replica) in &host.replicas {
@@ -170,12 +170,12 @@ fn review_segments(host: &mut Host) {
     }
 }
 
-fn write_segment(host: &mut Host, shard: ShardId, id: SegmentId, pieces: Vec<Bytes>) {
+fn write_segment(host: &mut ReplicaHost, shard: ShardId, id: SegmentId, pieces: Vec<Bytes>) {
     host.replication.record_segment(shard, id.size_bytes);
     host.engine.write_segment(shard, id, pieces);
 }
 
-fn send_message(context: &mut dyn Context, host: &Host, node: NodeId, shard: ShardId, message: SegmentMessage) {
+fn send_message(context: &mut dyn Context, host: &ReplicaHost, node: NodeId, shard: ShardId, message: SegmentMessage) {
     host.send_to_peer(context, node, StoreMessage::Segment { shard, message });
 }
 

@@ -2,7 +2,7 @@
 //!
 //! An election needs only a quorum of catalog nodes, but control commands need a majority of the directories.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_catalog::find_majority_value;
@@ -30,7 +30,7 @@ impl CatalogReachability {
         (now - start_time >= MIN_STABLE_DURATION).then_some(reaches_majority)
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, is_healthy: bool, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &ReplicaHost, is_healthy: bool, now: Instant) {
         let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return self.state = None };
         let is_reachable = |region| host.router.is_region_reachable(region);
         let reaches_majority = find_majority_value(host.router.get_topology(), is_reachable) == Some(true);
@@ -47,13 +47,13 @@ impl CatalogReachability {
         }
     }
 
-    pub fn handle_query(&self, context: &mut dyn Context, host: &Host, leader: NodeId, now: Instant) {
-        if self.is_healthy && !host.is_damaged(ShardId::CATALOG) && self.get_stable_reachability(now) == Some(true) {
+    pub fn handle_query(&self, context: &mut dyn Context, host: &ReplicaHost, leader: NodeId, now: Instant) {
+        if self.is_healthy && !host.is_corrupt(ShardId::CATALOG) && self.get_stable_reachability(now) == Some(true) {
             host.send_to_peer(context, leader, StoreMessage::CatalogSuccessorReply);
         }
     }
 
-    pub fn handle_reply(&self, host: &mut Host, leaders: &mut Leaders, successor: NodeId, now: Instant) {
+    pub fn handle_reply(&self, host: &mut ReplicaHost, leaders: &mut Leaders, successor: NodeId, now: Instant) {
         if self.get_stable_reachability(now) == Some(false) {
             leaders.propose_open_batches(host);
             if host.replication.transfer_leadership(ShardId::CATALOG, successor).is_ok() {

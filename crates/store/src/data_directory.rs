@@ -2,9 +2,10 @@
 //!
 //! - `identity.0` and `identity.1` are equal and say whose data this is. Peers cannot restore them, hence two copies.
 //! - `cluster-view` caches the topology and the region's map, so that a restarted region finds stores that no
-//!   configuration lists. If it is damaged, it is fetched again.
+//!   configuration lists. If it is corrupt, it is fetched again.
 //! - `quorum-override`, of the first worker, holds a `LossDeclaration` until the next start.
-//! - `founding-id` says to which creation of the region the replicas belong, and `founding-id.marker` that it has existed.
+//! - `bootstrap-id` says to which creation of the region the replicas belong, and `bootstrap-id.marker` that it has
+//!   existed.
 //!
 //! A file is the little-endian CRC-32C of the rest, the little-endian format version, and a postcard value.
 
@@ -13,7 +14,7 @@ mod stored_view;
 
 pub(crate) use background_file::BackgroundFile;
 
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
@@ -29,7 +30,8 @@ use std::time::Duration;
 use stored_view::StoredView;
 
 const FORMAT_VERSION: u32 = 1;
-/// Has the layout of version 1. It makes the releases up to abacb91, which know no cluster version, refuse the directory.
+/// Has the layout of version 1. It makes the releases up to abacb91, which know no cluster version, reject the
+/// directory.
 const IDENTITY_VERSION: u32 = 3;
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const VIEW_FILE_NAME: &str = "cluster-view";
@@ -203,7 +205,7 @@ pub(crate) struct ViewCache {
 
 impl ViewCache {
     /// Passes the cached view, if it is readable, to the host's router. Fails if it contradicts the configuration.
-    pub fn load(context: &mut dyn Context, host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
+    pub fn load(context: &mut dyn Context, host: &mut ReplicaHost, directory: WorkerDirectory) -> io::Result<Self> {
         let view = directory.read_view();
         if view.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound || !host.replicas.is_empty()) {
             host.router.defer_name_check();
@@ -218,7 +220,7 @@ impl ViewCache {
         Ok(Self { directory, stored_versions: get_versions(host), next_write_time: Some(context.get_time()) })
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         let versions = get_versions(host);
         if versions != self.stored_versions && self.next_write_time.take_if(|time| *time <= now).is_some() {
             let view = StoredView::new(host.router.get_topology().clone(), host.get_map().clone());
@@ -238,7 +240,7 @@ impl ViewCache {
     }
 }
 
-fn get_versions(host: &Host) -> (u64, u64) {
+fn get_versions(host: &ReplicaHost) -> (u64, u64) {
     (host.router.get_topology().version, host.get_map().version)
 }
 
@@ -248,7 +250,7 @@ mod tests {
     use hearthdb_base::MemoryFileSystem;
 
     #[test]
-    fn repair_the_identity_and_refuse_another_cluster() {
+    fn repair_the_identity_and_reject_another_cluster() {
         let file_system = Arc::new(MemoryFileSystem::new(1));
         let directory = WorkerDirectory::open(file_system.clone(), 0).unwrap();
         let verify_identity = |cluster_id: &str, DiskId(disk)| {
@@ -298,7 +300,7 @@ mod tests {
     }
 
     #[test]
-    fn refuse_another_format_version() {
+    fn reject_another_format_version() {
         let body = 2u32.to_le_bytes();
         let error =
             decode_value::<()>(&[crc32c::crc32c(&body).to_le_bytes(), body].concat(), FORMAT_VERSION).unwrap_err();

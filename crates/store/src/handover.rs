@@ -4,10 +4,10 @@
 //! time, and tries again later if a slow transaction stays open. A transfer that cannot wait, because this replica is
 //! about to stop or is unusable, drains for longer and then aborts the remaining transactions with a retryable error.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
 use crate::membership::is_target_voting;
-use crate::recovery::rebuild::RebuildArbiter;
+use crate::recovery::rebuild::RebuildCoordinator;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::store::StoreMessage;
@@ -35,8 +35,8 @@ const BALANCING_ATTEMPTS: [Attempt; 5] = [
     Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
     Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
 ];
-const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
-const REFUSAL_LIFETIME: Duration = Duration::from_millis(1200);
+const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
+const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
 
 /// How fit this worker is to lead, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +71,7 @@ struct Backoff {
     attempt_count: usize,
 }
 
-struct Refusal {
+struct Rejection {
     time: Instant,
     is_stopping: bool,
 }
@@ -82,26 +82,26 @@ pub(crate) struct Handover {
     drains: Vec<Drain>,
     /// The led shards that should be led elsewhere.
     backoffs: BTreeMap<ShardId, Backoff>,
-    refusals: BTreeMap<NodeId, Refusal>,
-    next_refusal_time: Instant,
+    rejections: BTreeMap<NodeId, Rejection>,
+    next_rejection_time: Instant,
 }
 
 impl Handover {
-    pub fn record_refusal(&mut self, node: NodeId, is_stopping: bool, now: Instant) {
-        self.refusals.insert(node, Refusal { time: now, is_stopping });
+    pub fn record_rejection(&mut self, node: NodeId, is_stopping: bool, now: Instant) {
+        self.rejections.insert(node, Rejection { time: now, is_stopping });
     }
 
-    /// Asks the other members of this worker's groups not to hand it leadership, unless it is healthy.
-    pub fn announce_condition(&mut self, context: &mut dyn Context, host: &Host, condition: Condition) {
+    /// Queries the other members of this worker's groups not to hand it leadership, unless it is healthy.
+    pub fn announce_condition(&mut self, context: &mut dyn Context, host: &ReplicaHost, condition: Condition) {
         let now = context.get_time();
-        self.refusals.retain(|_, refusal| now - refusal.time < REFUSAL_LIFETIME);
-        if condition != Condition::Healthy && (condition > self.condition || now >= self.next_refusal_time) {
-            self.next_refusal_time = now + REFUSAL_INTERVAL;
+        self.rejections.retain(|_, rejection| now - rejection.time < REJECTION_LIFETIME);
+        if condition != Condition::Healthy && (condition > self.condition || now >= self.next_rejection_time) {
+            self.next_rejection_time = now + REJECTION_INTERVAL;
             let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
             let peers: BTreeSet<_> = statuses.flat_map(|status| status.membership.voters).collect();
             let is_stopping = condition == Condition::Stopping;
             for peer in peers.into_iter().filter(|peer| *peer != host.address.node) {
-                host.send_to_peer(context, peer, StoreMessage::LeadershipRefusal { is_stopping });
+                host.send_to_peer(context, peer, StoreMessage::LeadershipRejection { is_stopping });
             }
         }
         if (condition == Condition::DiskFull) != (self.condition == Condition::DiskFull) {
@@ -114,15 +114,15 @@ impl Handover {
     pub fn review_shard(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         leaders: &mut Leaders,
-        arbiter: &RebuildArbiter,
+        coordinator: &RebuildCoordinator,
         shard: ShardId,
         target: &[NodeId],
     ) {
         let now = context.get_time();
         let status = host.replication.get_status(shard);
-        let Some(plan) = status.and_then(|status| self.create_plan(host, arbiter, shard, &status, target)) else {
+        let Some(plan) = status.and_then(|status| self.create_plan(host, coordinator, shard, &status, target)) else {
             self.backoffs.remove(&shard);
             if self.drains.extract_if(.., |drain| drain.shard == shard).count() > 0 {
                 leaders.call_service(context, host, shard, |service, context| service.set_draining(context, false));
@@ -142,7 +142,7 @@ impl Handover {
         };
         let is_due = now - backoff.start_time >= Duration::from_millis(attempt.delay_ms);
         let is_urgent =
-            self.condition == Condition::Stopping || (host.is_damaged(shard) && arbiter.is_damage_recent(now));
+            self.condition == Condition::Stopping || (host.is_corrupt(shard) && coordinator.is_corruption_recent(now));
         if is_urgent || (is_due && (plan.is_required || is_idle)) {
             *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
@@ -153,7 +153,13 @@ impl Handover {
     }
 
     /// Transfers the leadership of drained shards, and ends the drains that have timed out.
-    pub fn advance_drains(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders, now: Instant) {
+    pub fn advance_drains(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        leaders: &mut Leaders,
+        now: Instant,
+    ) {
         self.drains.retain(|&Drain { shard, ref successors, deadline, is_forced }| {
             let is_drained = leaders.is_drained(shard) && (is_forced || !leaders.has_snapshots(shard));
             if is_drained || (is_forced && now >= deadline) {
@@ -181,8 +187,8 @@ impl Handover {
 
     fn create_plan(
         &self,
-        host: &Host,
-        arbiter: &RebuildArbiter,
+        host: &ReplicaHost,
+        coordinator: &RebuildCoordinator,
         shard: ShardId,
         status: &GroupStatus,
         target: &[NodeId],
@@ -191,14 +197,14 @@ impl Handover {
         let mut successors: NodeList = (status.followers.iter())
             .filter(|follower| follower.is_caught_up && status.membership.voters.contains(&follower.node))
             .map(|follower| follower.node)
-            .filter(|node| self.refusals.get(node).is_none_or(|refusal| is_stopping && !refusal.is_stopping))
-            .filter(|node| !arbiter.is_replica_damaged(shard, *node))
+            .filter(|node| self.rejections.get(node).is_none_or(|rejection| is_stopping && !rejection.is_stopping))
+            .filter(|node| !coordinator.is_replica_corrupt(shard, *node))
             .collect();
-        if successors.iter().any(|node| !self.refusals.contains_key(node)) {
-            successors.retain(|node| !self.refusals.contains_key(node));
+        if successors.iter().any(|node| !self.rejections.contains_key(node)) {
+            successors.retain(|node| !self.rejections.contains_key(node));
         }
         successors.sort_by_key(|node| target.iter().position(|other| other == node).unwrap_or(usize::MAX));
-        let is_unusable = self.condition >= Condition::DiskFull || host.is_damaged(shard);
+        let is_unusable = self.condition >= Condition::DiskFull || host.is_corrupt(shard);
         let is_replaced = !target.contains(&host.address.node) && is_target_voting(&status.membership, target);
         if !is_unusable {
             successors.retain(|node| if is_replaced { target.contains(node) } else { target.first() == Some(node) });

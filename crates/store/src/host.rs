@@ -54,22 +54,22 @@ pub(crate) enum JobOwner {
     Bulk(BulkJob),
     RouteServer,
     ViewCache,
-    FoundingGuard,
+    BootstrapGuard,
 }
 
 pub(crate) struct Replica {
     pub applied_index: u64,
     /// The replica awaits permission to discard its data. Until then its log still counts towards quorums.
-    pub is_damaged: bool,
+    pub is_corrupt: bool,
 }
 
-pub(crate) struct Host {
+pub(crate) struct ReplicaHost {
     pub settings: StoreSettings,
     pub address: Address,
     /// 0 on a catalog node.
     pub region: RegionId,
-    /// The `RegionMap::founding_id` to which the replicas belong.
-    pub founding_id: Option<u64>,
+    /// The `RegionMap::bootstrap_id` to which the replicas belong.
+    pub bootstrap_id: Option<u64>,
     /// From the last `hearthdb init` or quorum override that has reached this process.
     pub catalog_permission: CatalogPermission,
     pub engine: Box<dyn Engine>,
@@ -93,7 +93,7 @@ pub(crate) struct Host {
     pub are_checkpoints_stalled: bool,
 }
 
-impl Host {
+impl ReplicaHost {
     pub fn open(
         context: &mut dyn Context,
         settings: StoreSettings,
@@ -119,7 +119,7 @@ impl Host {
         let mut checkpoints = BTreeMap::from_iter(engine.list_shards());
         let orphaned_shards = checkpoints.keys().copied().collect();
         while let Some(event) = engine.poll_event() {
-            if let EngineEvent::Damaged { shard, reason } = event {
+            if let EngineEvent::Corrupt { shard, reason } = event {
                 tracing::error!(%shard, reason, "replica is damaged and will be rebuilt");
                 checkpoints.remove(&shard);
             }
@@ -136,7 +136,7 @@ impl Host {
             settings,
             address: context.get_address(),
             region,
-            founding_id: None,
+            bootstrap_id: None,
             engine,
             replication,
             router,
@@ -201,7 +201,7 @@ impl Host {
     pub fn register_replica(&mut self, shard: ShardId, applied_index: u64) {
         assert_eq!(shard.region, self.region, "shard {shard} belongs to another region");
         self.orphaned_shards.remove(&shard);
-        self.replicas.insert(shard, Replica { applied_index, is_damaged: false });
+        self.replicas.insert(shard, Replica { applied_index, is_corrupt: false });
     }
 
     fn create_empty_replica(&mut self, shard: ShardId) {
@@ -233,8 +233,8 @@ impl Host {
         self.replication.get_leader(shard) == Some(self.address.node)
     }
 
-    pub fn is_damaged(&self, shard: ShardId) -> bool {
-        self.replicas.get(&shard).is_some_and(|replica| replica.is_damaged)
+    pub fn is_corrupt(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_corrupt)
     }
 
     pub fn get_write_pressure(&self, shard: ShardId) -> WritePressure {
@@ -255,7 +255,7 @@ impl Host {
         (free_bytes / (8 * u64::from(self.settings.worker_count))).max(MIN_UNMEASURED_LOG_BYTES)
     }
 
-    /// Writes then wait and are not refused, because entries in recycled log segments have used no additional space.
+    /// Writes then wait and are not rejected, because entries in recycled log segments have used no additional space.
     fn is_measurement_overdue(&self) -> bool {
         self.engine.is_measuring_space()
             && self.replication.get_appended_bytes() - self.engine.get_space_measurement().appended_log_bytes
@@ -277,7 +277,7 @@ impl Host {
             || self.replication.get_disk_health().space == DiskSpace::Exhausted
     }
 
-    pub fn has_disk_room(&self, required_bytes: u64) -> bool {
+    pub fn has_disk_space(&self, required_bytes: u64) -> bool {
         !self.is_disk_full()
             && u64::try_from(self.engine.get_spare_disk_bytes()).is_ok_and(|bytes| bytes >= required_bytes)
     }

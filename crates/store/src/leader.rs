@@ -1,6 +1,6 @@
 //! One term of leadership of one shard: its service, and the `LeaderContext` that the service sees.
 
-use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use crate::host::{CallOwner, JobOwner, ReplicaHost, ServiceId};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
 use hearthdb_protocol::bootstrap::CatalogPermission;
@@ -35,7 +35,7 @@ pub(crate) struct LeaderState {
     pub timer: Option<Instant>,
     /// Constant during a term, because only a term's first entry can add one.
     pub overrides: Vec<QuorumOverride>,
-    /// Placement has answered this worker since its start, so the map is not merely the cached one.
+    /// Placement has responded to this worker since its start, so the map is not merely the cached one.
     pub has_placement_response: bool,
     pub next_segment_serial: Option<u64>,
     last_proposal: ProposalId,
@@ -62,7 +62,7 @@ impl LeaderState {
         }
     }
 
-    pub fn propose_open_batch(&mut self, host: &mut Host) {
+    pub fn propose_open_batch(&mut self, host: &mut ReplicaHost) {
         // A proposal fails only once the term has ended, and then so do all later ones.
         if let Some(batch) = self.open_batch.take().inspect(|batch| self.last_batch_bytes = batch.get_size_bytes())
             && let Ok(index) = host.replication.propose(self.id.shard, self.id.term, batch.into_bytes())
@@ -78,7 +78,7 @@ impl LeaderState {
     }
 
     /// Hands `entry` to the log after the open batch. Also returns its index, unless the term has ended.
-    pub fn propose_separate_entry(&mut self, host: &mut Host, entry: Bytes) -> (ProposalId, Option<u64>) {
+    pub fn propose_separate_entry(&mut self, host: &mut ReplicaHost, entry: Bytes) -> (ProposalId, Option<u64>) {
         self.propose_open_batch(host);
         self.last_proposal.0 += 1;
         let index = host.replication.propose(self.id.shard, self.id.term, entry).ok();
@@ -105,7 +105,7 @@ pub(crate) fn send_response(context: &mut dyn Context, caller: Caller, response:
 
 pub(crate) struct ServiceContext<'a> {
     pub context: &'a mut dyn Context,
-    pub host: &'a mut Host,
+    pub host: &'a mut ReplicaHost,
     pub state: &'a mut LeaderState,
     pub pending_work: &'a mut PendingWork,
 }

@@ -1,7 +1,7 @@
 //! Starts, drives and stops the services of the shards that one worker leads.
 
-use crate::admission::{ClientRequest, StoreAdmission, Verdict};
-use crate::host::{CallOwner, Host, ServiceId};
+use crate::admission::{AdmissionDecision, ClientRequest, StoreAdmission};
+use crate::host::{CallOwner, ReplicaHost, ServiceId};
 use crate::leader::{LeaderState, PendingWork, ServiceContext, advance_timer, send_response};
 use crate::settings::StoreSettings;
 use hearthdb_base::{Instant, ShardId};
@@ -16,7 +16,7 @@ use hearthdb_transaction::{DataService, OverriddenDataService, WorkerResources};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Further requests for a service that is about to start are answered with `NotLeader`.
+/// Further requests for a service that is about to start receive `NotLeader`.
 const MAX_HELD_REQUEST_COUNT: usize = 4096;
 
 struct Leader {
@@ -37,8 +37,8 @@ pub(crate) struct Leaders {
     has_placement_response: bool,
 }
 
-/// Answers a request that no service has seen.
-fn reject_request(context: &mut dyn Context, host: &mut Host, shard: ShardId, caller: Caller) {
+/// Responds to a request that no service has seen.
+fn reject_request(context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId, caller: Caller) {
     context.send_message(caller.address, &Message::NotAccepted { call: caller.call });
     host.send_not_leader(context, shard, caller);
 }
@@ -103,7 +103,7 @@ impl Leaders {
         !self.pending_work.proposing_shards.is_empty()
     }
 
-    pub fn start_service(&mut self, context: &mut dyn Context, host: &mut Host, id: ServiceId) {
+    pub fn start_service(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, id: ServiceId) {
         let shard = id.shard;
         tracing::info!(%shard, term = id.term, "leadership started");
         let Some(metadata) = host.replication.get_snapshot_metadata(shard) else {
@@ -128,7 +128,7 @@ impl Leaders {
         self.retry_held_requests(context, host);
     }
 
-    pub fn stop_service(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    pub fn stop_service(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) {
         let Some(leader) = self.leaders.remove(&shard) else { return };
         tracing::info!(%shard, term = leader.state.id.term, "leadership ended");
         host.router.cancel_matching_calls(|owner| *owner == CallOwner::Service(leader.state.id));
@@ -144,7 +144,7 @@ impl Leaders {
     pub fn call_service(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         shard: ShardId,
         handler: impl FnOnce(&mut dyn ShardService, &mut dyn LeaderContext),
     ) {
@@ -159,7 +159,7 @@ impl Leaders {
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         shard: ShardId,
         caller: Caller,
         request: Request,
@@ -177,7 +177,7 @@ impl Leaders {
     }
 
     /// Like `handle_request`, but through admission control, and perhaps only in `handle_request_batch`.
-    pub fn batch_request(&mut self, context: &mut dyn Context, host: &mut Host, client: ClientRequest) {
+    pub fn batch_request(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, client: ClientRequest) {
         self.request_batch.push(client);
         if self.request_batch.len() == MAX_PREFETCHED_REQUEST_COUNT {
             self.handle_request_batch(context, host);
@@ -185,7 +185,7 @@ impl Leaders {
     }
 
     /// Handles the batched requests in their order. Their state has left the CPU cache, so it is first loaded together.
-    pub fn handle_request_batch(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn handle_request_batch(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         if self.request_batch.is_empty() {
             return;
         }
@@ -202,13 +202,13 @@ impl Leaders {
                 }
                 service.count_work_before_admission(client.caller, &client.request)
             });
-            let verdict = self.admission.submit_request(now, client, count);
-            self.apply_verdict(context, host, verdict);
+            let decision = self.admission.submit_request(now, client, count);
+            self.apply_decision(context, host, decision);
         }
         self.request_batch = batch;
     }
 
-    fn prefetch_requests<'a>(&self, host: &Host, clients: impl Iterator<Item = &'a ClientRequest> + Clone) {
+    fn prefetch_requests<'a>(&self, host: &ReplicaHost, clients: impl Iterator<Item = &'a ClientRequest> + Clone) {
         for step in PrefetchStep::ALL {
             for ClientRequest { shard, request, .. } in clients.clone() {
                 self.get_service(*shard)
@@ -218,30 +218,32 @@ impl Leaders {
     }
 
     /// Ends an iteration's requests: handles the batched ones, and those whose wait for admission has ended.
-    pub fn flush_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn flush_requests(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         self.handle_request_batch(context, host);
-        let mut verdicts = self.admission.poll_verdicts(context.get_time(), context.get_queue_delay()).into_iter();
-        while verdicts.len() > 0 {
-            let batch = verdicts.as_slice().iter().take(MAX_PREFETCHED_REQUEST_COUNT);
-            self.prefetch_requests(host, batch.filter_map(Verdict::get_request));
-            for verdict in verdicts.by_ref().take(MAX_PREFETCHED_REQUEST_COUNT) {
-                self.apply_verdict(context, host, verdict);
+        let mut decisions = self.admission.poll_decisions(context.get_time(), context.get_queue_delay()).into_iter();
+        while decisions.len() > 0 {
+            let batch = decisions.as_slice().iter().take(MAX_PREFETCHED_REQUEST_COUNT);
+            self.prefetch_requests(host, batch.filter_map(AdmissionDecision::get_request));
+            for decision in decisions.by_ref().take(MAX_PREFETCHED_REQUEST_COUNT) {
+                self.apply_decision(context, host, decision);
             }
         }
         self.pending_work.is_congested = self.admission.is_congested();
     }
 
-    fn apply_verdict(&mut self, context: &mut dyn Context, host: &mut Host, verdict: Verdict) {
-        match verdict {
-            Verdict::Run(ClientRequest { shard, caller, request }) => {
+    fn apply_decision(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, decision: AdmissionDecision) {
+        match decision {
+            AdmissionDecision::Run(ClientRequest { shard, caller, request }) => {
                 self.handle_request(context, host, shard, caller, Request::Data(request))
             }
-            Verdict::Wait => {}
-            Verdict::Respond(caller, response) => send_response(context, caller, Response::Data(response), None),
+            AdmissionDecision::Wait => {}
+            AdmissionDecision::Respond(caller, response) => {
+                send_response(context, caller, Response::Data(response), None)
+            }
         }
     }
 
-    pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn retry_held_requests(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         for (shard, caller, request) in std::mem::take(&mut self.held_requests) {
             match request {
                 Request::Data(request) if self.leaders.contains_key(&shard) => {
@@ -254,7 +256,7 @@ impl Leaders {
     }
 
     /// Tells the shard's service which of its proposals the replica has applied.
-    pub fn report_applied(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    pub fn report_applied(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) {
         if let Some(leader) = self.leaders.get_mut(&shard)
             && let Some(proposal) = leader.state.take_applied_proposal(host.replicas[&shard].applied_index)
         {
@@ -262,7 +264,7 @@ impl Leaders {
         }
     }
 
-    pub fn fire_timers(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn fire_timers(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         let pending_work = &mut self.pending_work;
         if pending_work.earliest_timer.take_if(|deadline| *deadline <= now).is_none() {
             return;
@@ -276,7 +278,7 @@ impl Leaders {
         }
     }
 
-    pub fn propose_open_batches(&mut self, host: &mut Host) {
+    pub fn propose_open_batches(&mut self, host: &mut ReplicaHost) {
         for shard in self.pending_work.proposing_shards.drain(..) {
             if let Some(leader) = self.leaders.get_mut(&shard) {
                 leader.state.propose_open_batch(host);

@@ -1,8 +1,8 @@
 //! Lets the workers of a node fetch each change of the region's map once.
 //!
-//! Every worker sends heartbeats, but only one at a time asks for records, and the others copy them from here. While
-//! placement does not answer, only that one searches for its leader, with backoff: a search probes many stores.
-//! Likewise only worker 0 asks other stores for the map.
+//! Every worker sends heartbeats, but only one at a time requests records, and the others copy them from here. While
+//! placement does not respond, only that one searches for its leader, with backoff: a search probes many stores.
+//! Likewise only worker 0 queries other stores for the map.
 
 use hearthdb_base::Instant;
 use hearthdb_protocol::region_map::{RegionMap, RegionMapDelta};
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
-/// Short enough for a new placement leader to hear from every store before it plans.
+/// Short enough for a new placement leader to receive a heartbeat from every store before it plans.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Clones share the state.
@@ -19,7 +19,7 @@ pub struct MapCache(Arc<Mutex<CacheState>>);
 
 #[derive(Default)]
 struct CacheState {
-    /// Empty, or of one known founding.
+    /// Empty, or of one known bootstrap.
     map: RegionMap,
     /// No fetch starts before this time, so a worker that stalls in a fetch delays the others only until its timeout.
     fetch_deadline: Instant,
@@ -37,7 +37,7 @@ impl MapCache {
         self.lock_state().is_placement_responsive
     }
 
-    /// Returns whether the caller's heartbeat should ask for records.
+    /// Returns whether the caller's heartbeat should request records.
     pub(crate) fn start_fetch(&self, now: Instant, timeout: Duration) -> bool {
         let mut state = self.lock_state();
         let is_allowed = now >= state.fetch_deadline;
@@ -47,34 +47,34 @@ impl MapCache {
         is_allowed
     }
 
-    pub(crate) fn finish_heartbeat(&self, now: Instant, was_fetch: bool, is_answered: bool) {
+    pub(crate) fn finish_heartbeat(&self, now: Instant, was_fetch: bool, has_response: bool) {
         let mut state = self.lock_state();
-        state.is_placement_responsive = is_answered;
-        if is_answered {
+        state.is_placement_responsive = has_response;
+        if has_response {
             state.retry_delay = Duration::ZERO;
         }
         if was_fetch {
             state.fetch_deadline = now + state.retry_delay;
-            if !is_answered {
+            if !has_response {
                 state.retry_delay = (state.retry_delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY);
             }
         }
     }
 
-    /// Takes the records of a worker's `map` that are newer than the cached ones, if they belong to the same founding.
-    pub(crate) fn add_changes(&self, map: &RegionMap, founding_id: Option<u64>) {
+    /// Takes the records of a worker's `map` that are newer than the cached ones, if they belong to the same bootstrap.
+    pub(crate) fn add_changes(&self, map: &RegionMap, bootstrap_id: Option<u64>) {
         let cached_map = &mut self.lock_state().map;
-        if founding_id.is_some() && cached_map.founding_id.is_none_or(|id| founding_id == Some(id)) {
+        if bootstrap_id.is_some() && cached_map.bootstrap_id.is_none_or(|id| bootstrap_id == Some(id)) {
             let mut delta = map.compute_delta(cached_map.version);
-            delta.changes.founding_id = founding_id;
+            delta.changes.bootstrap_id = bootstrap_id;
             cached_map.apply_delta(delta);
         }
     }
 
-    /// Returns the records after `version`, unless there are none or they belong to another founding than the worker.
-    pub(crate) fn find_changes(&self, version: u64, founding_id: Option<u64>) -> Option<RegionMapDelta> {
+    /// Returns the records after `version`, unless there are none or they belong to another bootstrap than the worker.
+    pub(crate) fn find_changes(&self, version: u64, bootstrap_id: Option<u64>) -> Option<RegionMapDelta> {
         let map = &self.lock_state().map;
-        (map.version > version && founding_id.is_none_or(|id| map.founding_id == Some(id)))
+        (map.version > version && bootstrap_id.is_none_or(|id| map.bootstrap_id == Some(id)))
             .then(|| map.compute_delta(version))
     }
 }
@@ -101,12 +101,12 @@ mod tests {
     }
 
     #[test]
-    fn share_only_the_map_of_one_known_founding() {
+    fn share_only_the_map_of_one_known_bootstrap_id() {
         let cache = MapCache::default();
-        for (founding_id, version) in [(None, 9), (Some(1), 5), (Some(2), 7)] {
-            cache.add_changes(&RegionMap { version, ..RegionMap::default() }, founding_id);
+        for (bootstrap_id, version) in [(None, 9), (Some(1), 5), (Some(2), 7)] {
+            cache.add_changes(&RegionMap { version, ..RegionMap::default() }, bootstrap_id);
         }
-        let find_version = |version, founding_id| Some(cache.find_changes(version, founding_id)?.changes.version);
+        let find_version = |version, bootstrap_id| Some(cache.find_changes(version, bootstrap_id)?.changes.version);
         assert_eq!([find_version(0, None), find_version(4, Some(1))], [Some(5); 2]);
         assert_eq!([find_version(5, Some(1)), find_version(0, Some(2))], [None; 2]);
     }

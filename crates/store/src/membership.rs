@@ -1,6 +1,6 @@
 //! Moves a led group's membership towards its target, one change at a time.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::Membership;
@@ -23,7 +23,7 @@ fn list_next_changes(membership: &Membership, target: &[NodeId]) -> Vec<Membersh
 }
 
 /// Takes one step toward `target` if this worker leads `shard`. Returns whether it did.
-pub(crate) fn advance_membership(host: &mut Host, shard: ShardId, target: &[NodeId]) -> bool {
+pub(crate) fn advance_membership(host: &mut ReplicaHost, shard: ShardId, target: &[NodeId]) -> bool {
     let Some(status) = host.replication.get_status(shard) else { return false };
     let mut changes = list_next_changes(&status.membership, target).into_iter();
     let change = changes.find(|change| host.replication.change_membership(shard, *change).is_ok());
@@ -31,7 +31,7 @@ pub(crate) fn advance_membership(host: &mut Host, shard: ShardId, target: &[Node
 }
 
 /// Makes the catalog nodes of the topology the catalog's members. No placement shard does that for the catalog.
-pub(crate) fn advance_catalog_membership(host: &mut Host, leaders: &mut Leaders) {
+pub(crate) fn advance_catalog_membership(host: &mut ReplicaHost, leaders: &mut Leaders) {
     let Some(status) = host.replication.get_status(ShardId::CATALOG) else { return };
     // Version 0 is the configuration's list, which may differ from the one that the catalog has stored.
     if host.router.get_topology().version == 0 {

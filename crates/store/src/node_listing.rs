@@ -1,6 +1,6 @@
-//! Answers `Request::DescribeNodes`.
+//! Responds to `Request::DescribeNodes`.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leader::send_response;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::message::Response;
@@ -8,8 +8,8 @@ use hearthdb_protocol::node_report::NodeListing;
 use hearthdb_protocol::service::Caller;
 use hearthdb_protocol::worker::Context;
 
-/// Only a leader answers, because a follower need not be connected to the other nodes.
-pub(crate) fn describe_nodes(context: &mut dyn Context, host: &Host, shard: ShardId, caller: Caller) {
+/// Only a leader responds, because a follower need not be connected to the other nodes.
+pub(crate) fn describe_nodes(context: &mut dyn Context, host: &ReplicaHost, shard: ShardId, caller: Caller) {
     if !host.is_leader(shard) {
         return host.send_not_leader(context, shard, caller);
     }

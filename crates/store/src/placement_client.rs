@@ -1,6 +1,6 @@
 //! A store worker's side of placement: it sends heartbeats, and acts on the map in their responses.
 
-use crate::host::{CallOwner, Host};
+use crate::host::{CallOwner, ReplicaHost};
 use crate::leaders::Leaders;
 use crate::membership::advance_membership;
 use crate::status::create_shard_report;
@@ -23,7 +23,7 @@ const MAX_MAP_AGE: Duration = Duration::from_millis(1500);
 pub(crate) struct PlacementClient {
     disk: DiskId,
     is_heartbeat_in_flight: bool,
-    /// Whether that heartbeat asks for records.
+    /// Whether that heartbeat requests records.
     is_fetching_map: bool,
     is_heartbeat_urgent: bool,
     last_heartbeat_time: Instant,
@@ -62,7 +62,7 @@ impl PlacementClient {
     }
 
     /// Returns `None` while the map may be stale.
-    pub fn get_target(&self, host: &Host, shard: ShardId, now: Instant) -> Option<NodeList> {
+    pub fn get_target(&self, host: &ReplicaHost, shard: ShardId, now: Instant) -> Option<NodeList> {
         self.map_confirmation_time.filter(|time| now - *time < MAX_MAP_AGE)?;
         host.get_map().get_shard(shard).filter(|record| !record.is_abandoned()).map(|record| record.target.clone())
     }
@@ -70,7 +70,7 @@ impl PlacementClient {
     pub fn handle_tick(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         leaders: &mut Leaders,
         is_stopping: bool,
         disk_problem: Option<DiskProblem>,
@@ -103,7 +103,7 @@ impl PlacementClient {
                 node: host.settings.node.clone(),
                 disk: self.disk,
                 worker_count: host.settings.worker_count,
-                founding_id: host.founding_id,
+                bootstrap_id: host.bootstrap_id,
                 map_version: if self.is_fetching_map { host.get_map().version } else { u64::MAX },
                 topology_version: host.router.get_topology().version,
                 disk_problem,
@@ -130,7 +130,7 @@ impl PlacementClient {
     pub fn handle_response(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         result: Result<Response, CallError>,
     ) -> Vec<ShardId> {
         self.is_heartbeat_in_flight = false;
@@ -149,14 +149,14 @@ impl PlacementClient {
                     return self.process_map(host);
                 }
             }
-            Ok(Response::Placement(PlacementResponse::Refused { reason })) => host.failure = Some(reason),
+            Ok(Response::Placement(PlacementResponse::Rejected { reason })) => host.failure = Some(reason),
             Ok(_) | Err(_) => self.map_confirmation_time = None,
         }
         Vec::new()
     }
 
     /// Creates the replicas of new shards, and removes those whose removal this worker missed.
-    fn process_map(&mut self, host: &mut Host) -> Vec<ShardId> {
+    fn process_map(&mut self, host: &mut ReplicaHost) -> Vec<ShardId> {
         self.processed_map_version = host.get_map().version;
         let assigned_shards = self.assigned_shards.insert(Vec::new());
         let mut obsolete_shards = Vec::new();
@@ -175,7 +175,7 @@ impl PlacementClient {
                 // A quorum override of the placement shard may have lost an abandonment that this worker carried out.
                 host.replication.revoke_abandonment(shard);
             }
-            if record.founding_disks.contains(&self.disk) {
+            if record.bootstrap_disks.contains(&self.disk) {
                 match record.membership_position.term {
                     0 => host.create_group(shard, &record.target),
                     _ => replace_lost_group(host, shard, record.membership_position),
@@ -199,20 +199,20 @@ impl PlacementClient {
 }
 
 /// Exchanges records with the node's other workers.
-fn synchronize_map(context: &mut dyn Context, host: &mut Host) {
+fn synchronize_map(context: &mut dyn Context, host: &mut ReplicaHost) {
     if host.address.worker > 0 {
         host.router.set_map_supplied(host.region);
     }
-    // A map from the `cluster-view` file has no founding id of its own.
-    host.settings.map_cache.add_changes(host.get_map(), host.get_map().founding_id.or(host.founding_id));
-    if let Some(delta) = host.settings.map_cache.find_changes(host.get_map().version, host.founding_id) {
+    // A map from the `cluster-view` file has no bootstrap id of its own.
+    host.settings.map_cache.add_changes(host.get_map(), host.get_map().bootstrap_id.or(host.bootstrap_id));
+    if let Some(delta) = host.settings.map_cache.find_changes(host.get_map().version, host.bootstrap_id) {
         host.router.update_region_map(context, host.region, delta);
     }
 }
 
 /// Makes this node the only voter of an empty group that starts at `position`. The override in its membership tells the
 /// shard's service that commits are lost.
-fn replace_lost_group(host: &mut Host, shard: ShardId, position: LogPosition) {
+fn replace_lost_group(host: &mut ReplicaHost, shard: ShardId, position: LogPosition) {
     if host.replication.get_last_position(shard) >= Some(position) {
         return;
     }

@@ -1,10 +1,11 @@
-//! Answers the fronts' route queries on every worker, from a snapshot that the directory's worker publishes at each tick.
+//! Serves the fronts' route queries on every worker, from a snapshot that the directory's worker publishes at each
+//! tick.
 //!
 //! # Invariants
 //! - A view is published only from an intact, recovered replica that knows a leader.
 //! - No view is read or kept for more than a tick beyond `MAX_VIEW_AGE`, so it delays no erasure.
 
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use hearthdb_base::{Address, Instant, Job, JobClass, JobOutput, ShardId};
 use hearthdb_catalog::RouteTable;
 use hearthdb_protocol::message::Message;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_VIEW_AGE: Duration = Duration::from_secs(1);
-/// Further queries that need the disk are refused, and their fronts ask the directory's leader.
+/// Further queries that need the disk are rejected, and their fronts query the directory's leader.
 const MAX_JOB_COUNT: usize = 256;
 
 struct RouteView {
@@ -50,17 +51,22 @@ impl RouteServer {
     }
 
     /// `is_installing` tells whether a snapshot is replacing the data of a shard.
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, is_installing: impl Fn(ShardId) -> bool) {
+    pub fn handle_tick(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        is_installing: impl Fn(ShardId) -> bool,
+    ) {
         let (shard, now) = (ShardId::for_directory(host.region), context.get_time());
         if shard.worker != host.address.worker || shard == ShardId::CATALOG {
             return;
         }
         let is_current = host
             .replication
-            .get_probe_answer(shard)
-            .is_some_and(|answer| answer.is_recovered && answer.leader.is_some());
+            .get_probe_result(shard)
+            .is_some_and(|probe_result| probe_result.is_recovered && probe_result.leader.is_some());
         let replica =
-            host.replicas.get(&shard).filter(|replica| is_current && !replica.is_damaged && !is_installing(shard));
+            host.replicas.get(&shard).filter(|replica| is_current && !replica.is_corrupt && !is_installing(shard));
         let previous_view = self.find_view(now);
         let view = replica.map(|replica| replica.applied_index).and_then(|applied_index| {
             let unchanged_view = previous_view.as_ref().filter(|view| view.applied_index == applied_index);
@@ -72,7 +78,13 @@ impl RouteServer {
         *self.view.0.lock() = view;
     }
 
-    pub fn handle_query(&mut self, context: &mut dyn Context, host: &mut Host, from: Address, query: RouteQuery) {
+    pub fn handle_query(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        from: Address,
+        query: RouteQuery,
+    ) {
         let RouteQuery { id, region, names } = query;
         let Some(view) = self.find_view(context.get_time()).filter(|_| region == host.region) else {
             return self.send_reply(context, from, RouteReply { id, routes: None });
@@ -105,7 +117,7 @@ impl RouteServer {
     }
 
     /// If the read would block, a job loads the rows into the cache for a later tick.
-    fn read_table(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) -> Option<RouteTable> {
+    fn read_table(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) -> Option<RouteTable> {
         let metadata = host.engine.get_snapshot(shard, RouteTable::get_metadata_keyspace());
         let result = RouteTable::read_table(&*metadata, ReadMode::NonBlocking);
         if matches!(result, Err(ReadError::WouldBlock | ReadError::Pending)) && self.job_count < MAX_JOB_COUNT {
@@ -119,7 +131,7 @@ impl RouteServer {
     fn spawn_job(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         run: impl FnOnce() -> JobReply + Send + 'static,
     ) {
         self.job_count += 1;

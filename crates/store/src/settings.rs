@@ -22,7 +22,7 @@ pub struct StoreSettings {
     /// A store that `topology` does not list joins the running region.
     pub node: NodeDescriptor,
     pub topology: Topology,
-    /// Equal on all nodes of one cluster, and not secret. A data directory of another cluster is refused.
+    /// Equal on all nodes of one cluster, and not secret. A data directory of another cluster is rejected.
     pub cluster_id: String,
     /// 1 on a catalog node.
     pub worker_count: u8,

@@ -1,6 +1,6 @@
 //! What a worker reports about itself: to placement, to the readiness endpoint and as metrics.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_placement::describe_leaderless_shard;
 use hearthdb_protocol::placement::{
@@ -13,7 +13,7 @@ use metrics::{Gauge, gauge};
 /// Why a worker is not ready, if it serves reads and drops and has no other problem.
 pub const FULL_DISK_REASON: &str = "the disk is full, or has less than storage.min_free_disk_bytes free";
 
-pub(crate) fn create_shard_report(host: &Host, shard: ShardId, requests_per_second: u64) -> Option<ShardReport> {
+pub(crate) fn create_shard_report(host: &ReplicaHost, shard: ShardId, requests_per_second: u64) -> Option<ShardReport> {
     let status = host.replication.get_status(shard).filter(|_| host.is_leader(shard))?;
     let is_stable = status.is_membership_committed && status.membership.learners.is_empty();
     Some(ShardReport {
@@ -41,7 +41,7 @@ fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
 }
 
 /// Returns `None` unless this worker leads the catalog. A catalog node that is no member counts as down.
-pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
+pub(crate) fn describe_catalog_group(host: &ReplicaHost) -> Option<RegionStatus> {
     let report = create_shard_report(host, ShardId::CATALOG, 0)?;
     let replicas = Vec::from_iter(host.router.get_topology().catalog_nodes.iter().map(|node| {
         let replica = report.replicas.iter().find(|replica| replica.node == node.get_id());
@@ -77,7 +77,7 @@ pub(crate) fn describe_catalog_group(host: &Host) -> Option<RegionStatus> {
 }
 
 /// Returns whether a reachable follower is about to count toward a majority: it is recovering, or awaits its resumption.
-pub(crate) fn has_recovering_follower(host: &Host) -> bool {
+pub(crate) fn has_recovering_follower(host: &ReplicaHost) -> bool {
     let mut statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
     statuses.any(|GroupStatus { followers, membership, .. }| {
         followers.iter().any(|follower| match follower.state {
@@ -88,13 +88,13 @@ pub(crate) fn has_recovering_follower(host: &Host) -> bool {
     })
 }
 
-pub(crate) fn is_catching_up(host: &Host) -> bool {
-    let mut answers = host.replicas.keys().filter_map(|shard| host.replication.get_probe_answer(*shard));
-    answers.any(|answer| !answer.is_recovered && answer.leader.is_some())
+pub(crate) fn is_catching_up(host: &ReplicaHost) -> bool {
+    let mut results = host.replicas.keys().filter_map(|shard| host.replication.get_probe_result(*shard));
+    results.any(|probe_result| !probe_result.is_recovered && probe_result.leader.is_some())
 }
 
 /// Describes the shards of this worker that have no leader, for use while the placement shard is one of them.
-pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
+pub(crate) fn describe_waiting_shards(host: &ReplicaHost) -> RegionStatus {
     let shards: Vec<_> = (host.replicas.keys())
         .filter_map(|&shard| {
             let status = host.replication.get_status(shard)?;
@@ -111,14 +111,14 @@ pub(crate) fn describe_waiting_shards(host: &Host) -> RegionStatus {
 }
 
 /// Returns why this worker's replica of `shard` does not count towards a majority, or has no leader.
-pub(crate) fn explain_unready_replica(host: &Host, shard: ShardId) -> Option<String> {
+pub(crate) fn explain_unready_replica(host: &ReplicaHost, shard: ShardId) -> Option<String> {
     let status = host.replication.get_status(shard);
     let is_counted = |status: &GroupStatus| {
         status.state == LogState::Recovered
             && status.leader.is_some()
             && status.membership.get_voter_status(host.address.node) == VoterStatus::Active
     };
-    let reason = if host.is_damaged(shard) {
+    let reason = if host.is_corrupt(shard) {
         "the replica is damaged and waits until an intact leader and a majority can rebuild it".to_owned()
     } else if status.as_ref().is_some_and(is_counted) {
         return None;
@@ -148,7 +148,7 @@ impl WorkerGauges {
         }
     }
 
-    pub fn update_values(&self, host: &Host) {
+    pub fn update_values(&self, host: &ReplicaHost) {
         let leaders = host.replicas.keys().map(|shard| host.replication.get_leader(*shard));
         self.replicas.set(host.replicas.len() as f64);
         self.leaders.set(leaders.clone().filter(|leader| *leader == Some(host.address.node)).count() as f64);

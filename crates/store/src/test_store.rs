@@ -63,7 +63,7 @@ impl Context for MockContext {
     fn close_client(&mut self, _: ConnectionId) {}
 }
 
-/// A store that is no founder, and whose calls are never answered.
+/// A store that is not an initial member, and whose calls never get a response.
 pub struct TestStore {
     worker: StoreWorker,
     context: MockContext,

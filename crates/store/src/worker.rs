@@ -4,20 +4,20 @@ mod maintenance;
 
 use crate::admission::ClientRequest;
 use crate::applier::{Applier, Role};
-use crate::bootstrap::founding_guard::FoundingGuard;
+use crate::bootstrap::bootstrap_guard::BootstrapGuard;
 use crate::bootstrap::member::BootstrapMember;
 use crate::bootstrap::store_registry::StoreRegistry;
 use crate::bulk::SegmentReplication;
 use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
 use crate::handover::Handover;
-use crate::host::{CallOwner, Host, JobOwner, ServiceId};
+use crate::host::{CallOwner, JobOwner, ReplicaHost, ServiceId};
 use crate::leader::send_response;
 use crate::leaders::Leaders;
 use crate::membership::advance_catalog_membership;
 use crate::placement_client::PlacementClient;
 use crate::recovery::quorum_override::QuorumOverride;
-use crate::recovery::rebuild::{Grant, RebuildArbiter};
+use crate::recovery::rebuild::{Grant, RebuildCoordinator};
 use crate::recovery::sole_voters::SoleVoterGuard;
 use crate::route_server::RouteServer;
 use crate::settings::StoreSettings;
@@ -43,18 +43,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub struct StoreWorker {
-    host: Host,
+    host: ReplicaHost,
     leaders: Leaders,
     session_registry: SessionRegistry,
     route_server: RouteServer,
     applier: Applier,
     bootstrap_member: BootstrapMember,
-    founding_guard: FoundingGuard,
+    bootstrap_guard: BootstrapGuard,
     sole_voter_guard: SoleVoterGuard,
     placement_client: PlacementClient,
     handover: Handover,
     catalog_reachability: CatalogReachability,
-    rebuild_arbiter: RebuildArbiter,
+    rebuild_coordinator: RebuildCoordinator,
     quorum_override: QuorumOverride,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
@@ -80,7 +80,7 @@ impl StoreWorker {
         let worker = context.get_address().worker;
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
-        let mut host = Host::open(context, settings, file_system, &directory)?;
+        let mut host = ReplicaHost::open(context, settings, file_system, &directory)?;
         let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
         let now = context.get_time();
         let max_transaction_duration = Duration::from_millis(host.settings.limits.max_transaction_duration_ms);
@@ -95,12 +95,12 @@ impl StoreWorker {
             route_server: RouteServer::new(host.settings.route_view.clone()),
             applier: Applier::new(),
             bootstrap_member: BootstrapMember::new(context, &host),
-            founding_guard: FoundingGuard::load(&mut host, directory)?,
+            bootstrap_guard: BootstrapGuard::load(&mut host, directory)?,
             sole_voter_guard: SoleVoterGuard::new(&mut host),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
             catalog_reachability: CatalogReachability::default(),
-            rebuild_arbiter: RebuildArbiter::default(),
+            rebuild_coordinator: RebuildCoordinator::default(),
             quorum_override: QuorumOverride::new(&host),
             snapshot_sender: SnapshotSender::default(),
             snapshot_receiver: SnapshotReceiver::default(),
@@ -123,7 +123,7 @@ impl StoreWorker {
             // The sender numbers the regions differently. Whichever node is wrong exits once it learns the topology.
             return;
         }
-        if !self.founding_guard.admit_message(context, host, from.node, &message) {
+        if !self.bootstrap_guard.admit_message(context, host, from.node, &message) {
             return;
         }
         match message {
@@ -141,8 +141,8 @@ impl StoreWorker {
                 self.leaders.handle_request(context, host, shard, Caller { address: from, call }, request);
             }
             Message::Probe(Probe { id, shards }) => {
-                let answers = shards.iter().map(|shard| host.replication.get_probe_answer(*shard)).collect();
-                context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, answers } });
+                let results = shards.iter().map(|shard| host.replication.get_probe_result(*shard)).collect();
+                context.send_message(from, &Message::ProbeReply { shards, reply: ProbeReply { id, results } });
             }
             Message::Replication(message) => {
                 // After a restart, the placement shard may be led by a store that is newer than the cached map.
@@ -155,7 +155,7 @@ impl StoreWorker {
             Message::MapQuery { region, known_version } if region == host.region => {
                 let mut delta = Box::new(host.get_map().compute_delta(known_version));
                 // A map from the `cluster-view` file has no id of its own.
-                delta.changes.founding_id = host.founding_id.or(delta.changes.founding_id);
+                delta.changes.bootstrap_id = host.bootstrap_id.or(delta.changes.bootstrap_id);
                 context.send_message(from, &Message::MapReply { region, delta });
             }
             Message::Session(message) => {
@@ -165,7 +165,7 @@ impl StoreWorker {
             }
             Message::RouteQuery(query) => self.route_server.handle_query(context, host, from, query),
             Message::Store(message) => self.handle_store_message(context, from, message),
-            answer => drop(host.router.handle_message(context, from, answer)),
+            response => drop(host.router.handle_message(context, from, response)),
         }
     }
 
@@ -229,10 +229,10 @@ impl StoreWorker {
                 self.handle_replication_events(context);
             }
             StoreMessage::RebuildRequest { shard, max_size_bytes } => {
-                self.rebuild_arbiter.handle_request(context, host, shard, from.node, max_size_bytes)
+                self.rebuild_coordinator.handle_request(context, host, shard, from.node, max_size_bytes)
             }
             StoreMessage::RebuildGrant { shard, term, index }
-                if self.rebuild_arbiter.accept_grant(host, shard, Grant { term, index }, now) =>
+                if self.rebuild_coordinator.accept_grant(host, shard, Grant { term, index }, now) =>
             {
                 self.discard_replica(context, shard)
             }
@@ -246,8 +246,8 @@ impl StoreWorker {
             StoreMessage::CatalogSuccessorReply => {
                 self.catalog_reachability.handle_reply(host, &mut self.leaders, from.node, now)
             }
-            StoreMessage::LeadershipRefusal { is_stopping } => {
-                self.handover.record_refusal(from.node, is_stopping, now)
+            StoreMessage::LeadershipRejection { is_stopping } => {
+                self.handover.record_rejection(from.node, is_stopping, now)
             }
             StoreMessage::BootstrapRequest(request) => {
                 let status = self.bootstrap_member.handle_request(host, &self.leaders, &self.store_registry, request);
@@ -292,7 +292,7 @@ impl StoreWorker {
                 self.snapshot_sender.handle_job(context, host, transfer_id, output)
             }
             Some(JobOwner::Bulk(owner)) => self.segments.handle_job(context, host, owner, job, output),
-            Some(JobOwner::FoundingGuard) => self.founding_guard.file.handle_job(output, context.get_time()),
+            Some(JobOwner::BootstrapGuard) => self.bootstrap_guard.file.handle_job(output, context.get_time()),
             Some(JobOwner::RouteServer) => self.route_server.handle_job(context, output),
             Some(JobOwner::ViewCache) => self.view_cache.handle_job(output, context.get_time()),
         }
@@ -342,9 +342,9 @@ impl StoreWorker {
                         self.discard_replica(context, shard);
                     }
                 }
-                EngineEvent::Damaged { shard, reason } => {
+                EngineEvent::Corrupt { shard, reason } => {
                     self.snapshot_receiver.cancel_import(context, host, shard);
-                    self.rebuild_arbiter.record_own_damage(host, shard, &reason, context.get_time());
+                    self.rebuild_coordinator.record_own_corruption(host, shard, &reason, context.get_time());
                     self.next_tick_time = context.get_time();
                 }
                 EngineEvent::Checkpointed { .. } | EngineEvent::Removed { .. } => {}
@@ -400,7 +400,7 @@ fn names_foreign_replica(message: &Message, own_region: RegionId) -> bool {
     }
 }
 
-fn send_topology(context: &mut dyn Context, host: &Host, to: Address) {
+fn send_topology(context: &mut dyn Context, host: &ReplicaHost, to: Address) {
     context.send_message(to, &Message::Store(StoreMessage::Topology(Box::new(host.router.get_topology().clone()))));
 }
 
@@ -469,7 +469,7 @@ impl Worker for StoreWorker {
     }
 
     fn get_status(&self) -> WorkerStatus {
-        let Host { failure, replication, router, .. } = &self.host;
+        let ReplicaHost { failure, replication, router, .. } = &self.host;
         match failure.as_deref().or(replication.get_failure()).or(router.get_failure()) {
             Some(reason) if replication.is_superseded() => WorkerStatus::Superseded { reason: reason.to_owned() },
             Some(reason) => WorkerStatus::Failed { reason: reason.to_owned() },

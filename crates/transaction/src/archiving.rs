@@ -4,7 +4,7 @@ use crate::commit_clock::CommitClock;
 use crate::resources::Resources;
 use crate::shard::{Shard, ShardState};
 use crate::state::database::Database;
-use crate::state::record::{ActivatedCopy, DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
+use crate::state::record::{ActivatedCopy, DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan_records};
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use bytes::Bytes;
@@ -48,7 +48,7 @@ fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: us
     Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
 }
 
-/// The archive omits the change history, so a restored database records none until a stream or its schema asks.
+/// The archive omits the change history, so a restored database records none until a stream or its schema enables it.
 fn adapt_row(key: &[u8], value: &mut Bytes) {
     if key == hearthdb_query::METADATA_KEY
         && let Some(definitions) = hearthdb_query::remove_history_state(value)
@@ -97,14 +97,14 @@ impl ShardState {
         batch: &mut WriteBatch,
         copy: ActivatedCopy,
         writes: &WriteSet,
-        staged_part_count: usize,
+        appended_part_count: usize,
     ) {
         let time = self.commit_clock.get_latest_time();
         let Some(archiver) = self.get_recording_archiver() else { return };
-        match writes.get_encoded().filter(|encoded| encoded.parts.len() == staged_part_count) {
+        match writes.get_encoded().filter(|encoded| encoded.parts.len() == appended_part_count) {
             Some(encoded) => {
                 let rows = encoded.later_writes.iter().map(|(key, value)| (key, value));
-                archiver.record_commit(batch, get_stream(copy), time, staged_part_count, rows);
+                archiver.record_commit(batch, get_stream(copy), time, appended_part_count, rows);
             }
             None => archiver.record_commit(batch, get_stream(copy), time, 0, writes.iter()),
         }
@@ -131,9 +131,9 @@ impl Shard<'_> {
         let Some(archiver) = archiver.filter(|_| previous.get_serving_copy() != record.get_serving_copy()) else {
             return CopyChangeRows::default();
         };
-        let end_reason = match record.residence {
-            Residence::Dropped => EndReason::Dropped,
-            Residence::Moved(home) if home.shard.region == self.context.get_shard().region => {
+        let end_reason = match record.ownership_state {
+            OwnershipState::Dropped => EndReason::Dropped,
+            OwnershipState::Moved(home) if home.shard.region == self.context.get_shard().region => {
                 EndReason::MovedWithinRegion
             }
             _ => EndReason::Moved,

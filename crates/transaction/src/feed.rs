@@ -21,5 +21,5 @@ mod stored;
 mod subscriptions;
 
 pub(crate) use events::FeedEvents;
-pub(crate) use recorder::{FeedRecorder, StagedEvents};
+pub(crate) use recorder::{EventParts, FeedRecorder};
 pub(crate) use server::FeedServer;

@@ -13,8 +13,8 @@ use crate::feed::FeedRecorder;
 use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions, write_history_end};
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
-use crate::state::outcome::{LogPosition, build_inherited_records};
-use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, scan_records};
+use crate::state::outcome::{DatabasePosition, build_inherited_records};
+use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan_records};
 use crate::state::write_set::append_write;
 use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
@@ -97,7 +97,7 @@ impl Database {
         // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
         let unix_time_ms = shard.context.get_unix_time_ms();
         shard.state.commit_clock.allocate_commit_time(unix_time_ms);
-        let feed_writes = FeedRecorder::record_residence(shard, &previous, &self.record);
+        let feed_writes = FeedRecorder::record_ownership_state(shard, &previous, &self.record);
         let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged);
         self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch, _| {
             feed_writes.write_rows(batch);
@@ -124,9 +124,9 @@ impl Database {
     ///
     /// A later epoch that no copy was prepared for proves that the target of the last move has returned the database.
     pub fn activate_if_prepared(&mut self, shard: &mut Shard<'_>, epoch: u64) -> Result<(), Blocked> {
-        let keyspace = match (self.record.get_prepared_copy(), self.record.residence, self.record.retired) {
+        let keyspace = match (self.record.get_prepared_copy(), self.record.ownership_state, self.record.retired) {
             (Some((prepared_epoch, keyspace)), ..) if prepared_epoch == epoch => keyspace,
-            (_, Residence::Moved(home), Some(retired)) if epoch == home.epoch + 1 => retired.keyspace,
+            (_, OwnershipState::Moved(home), Some(retired)) if epoch == home.epoch + 1 => retired.keyspace,
             _ => return Ok(()),
         };
         let start_index = shard.context.get_applied_index();
@@ -156,9 +156,9 @@ impl Database {
                 let database = shard.database;
                 shard.propose(|batch| write_dropped_sessions(batch, database, &DroppedSessions::default()));
             }
-            LifecycleOperation::Drop => match self.record.residence {
+            LifecycleOperation::Drop => match self.record.ownership_state {
                 // Only a catalog that has lost the move sends this here.
-                Residence::Moved(home) => response = LifecycleResponse::Moved(home),
+                OwnershipState::Moved(home) => response = LifecycleResponse::Moved(home),
                 _ => response = self.drop_database(shard, progress)?,
             },
             LifecycleOperation::CompleteMove { epoch, source } => {
@@ -193,9 +193,9 @@ impl Database {
             }
             LifecycleOperation::Describe { epoch } => {
                 self.activate_if_prepared(shard, epoch)?;
-                response = match (&mut self.copy, self.record.residence) {
+                response = match (&mut self.copy, self.record.ownership_state) {
                     (Some(copy), _) => LifecycleResponse::Described(copy.get_status(shard)?),
-                    (_, Residence::Moved(home)) if epoch < home.epoch => LifecycleResponse::Moved(home),
+                    (_, OwnershipState::Moved(home)) if epoch < home.epoch => LifecycleResponse::Moved(home),
                     _ => LifecycleResponse::NotHere,
                 };
             }
@@ -205,7 +205,7 @@ impl Database {
         Ok(())
     }
 
-    /// Returns the answer to a move of `source_epoch` if the shard no longer serves that epoch.
+    /// Returns the response to a move of `source_epoch` if the shard no longer serves that epoch.
     fn check_source(&mut self, shard: &mut Shard<'_>, source_epoch: u64) -> Result<Option<LifecycleResponse>, Blocked> {
         self.activate_if_prepared(shard, source_epoch)?;
         Ok(self.get_move_outcome(shard, source_epoch))
@@ -223,14 +223,14 @@ impl Database {
 
     fn complete_move(&mut self, shard: &mut Shard<'_>, epoch: u64, source: Home) -> Result<LifecycleResponse, Blocked> {
         self.activate_if_prepared(shard, epoch)?;
-        let is_copy_lost = self.record.residence != Residence::Dropped
+        let is_copy_lost = self.record.ownership_state != OwnershipState::Dropped
             && self.record.get_home(shard.context.get_shard()).is_none_or(|home| home.epoch < epoch);
         // Two shards that have both lost the database would otherwise return it to each other indefinitely.
         if is_copy_lost && !self.record.is_returned {
             tracing::warn!(database = shard.database.0, "returning a database whose move a quorum override has lost");
-            let residence = Residence::Moved(Home { epoch: epoch + 1, ..source });
+            let ownership_state = OwnershipState::Moved(Home { epoch: epoch + 1, ..source });
             self.update_record(shard, |record| {
-                (record.residence, record.incoming, record.is_returned) = (residence, None, true)
+                (record.ownership_state, record.incoming, record.is_returned) = (ownership_state, None, true)
             })?;
         }
         Ok(self.find_later_home(shard, epoch).map_or(LifecycleResponse::Done, LifecycleResponse::Moved))
@@ -271,7 +271,7 @@ impl Database {
         let mut record = DatabaseRecord { name: get_original_name(name).to_owned(), ..DatabaseRecord::default() };
         record.activate_copy(keyspace, 1, start_index);
         let writes =
-            build_inherited_records(sessions, 0..usize::MAX, LogPosition { epoch: 1, index: start_index }, |_| {
+            build_inherited_records(sessions, 0..usize::MAX, DatabasePosition { epoch: 1, index: start_index }, |_| {
                 Ok(None)
             })
             .expect("a new database reads no stored row");
@@ -330,7 +330,7 @@ impl Database {
         let copy =
             self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into()));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
-            previous.discard_staged_events(shard);
+            previous.discard_event_parts(shard);
             self.handle_copy_replaced(shard, previous);
         }
     }

@@ -3,23 +3,24 @@
 //! 1. The source sends a snapshot in chunks, then the changes since. The target replicates large snapshots as
 //!    files, outside its log.
 //! 2. When few changes remain, it freezes writes and sends the rest with a seal.
-//! 3. The target stores that on a quorum and answers "prepared".
+//! 3. The target stores that on a quorum and responds with "prepared".
 //! 4. The source proposes the record "moved". That log entry is the decision.
 //! 5. The target serves once a request names its new epoch, which only the applied decision reveals.
 //!
 //! # Invariants
 //! - The leader that froze writes proposes the decision, in the same term, with no commit in between. So the freeze
 //!   needs no log entry: a later leader either has the decision, or knows that the attempt can never be decided.
-//! - An attempt that is not prepared within `FREEZE_TIMEOUT` is forgotten, and therefore never decided.
+//! - An attempt that is not prepared within `FREEZE_TIMEOUT` is discarded, and therefore never decided.
 //! - No commit follows a freeze in its term unless the log first records the attempt as abandoned. After a quorum
 //!   override, that shows whether the target's copy holds every surviving commit.
 //! - Each attempt writes to a keyspace of its own at the target, and a higher attempt deletes the lower one's.
-//! - A database with a partial copy stays active at the target, which deletes that copy once its attempt is silent.
+//! - A database with a partial copy stays active at the target, which deletes that copy once its attempt is
+//!   unresponsive.
 //! - Otherwise only the source knows that a copy will never serve. The catalog relays that, in case their link has failed.
 
 mod attempt;
 mod full_replication;
-mod intake;
+mod incoming_queue;
 mod link_check;
 mod queue;
 mod source;
@@ -29,7 +30,7 @@ pub(crate) use attempt::{compute_next_epoch, create_transfer_window};
 use bytes::Bytes;
 pub(crate) use full_replication::FullReplication;
 use hearthdb_protocol::transfer::TransferPart;
-pub(crate) use intake::TransferIntake;
+pub(crate) use incoming_queue::IncomingQueue;
 pub(crate) use queue::MoveQueue;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;

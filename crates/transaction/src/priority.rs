@@ -2,9 +2,9 @@
 //!
 //! A transaction gets *priority* in one of two ways. A retry gets it before its snapshot, on the ranges on which it has
 //! lost (`retry_queue`). A transaction with `Statement::needs_early_conflicts` gets it at its first write, on its whole
-//! `Footprint`, and is then a *holder*. Either way, commits and other holders that would make it fail wait for it.
+//! `AccessSet`, and is then a *holder*. Either way, commits and other holders that would make it fail wait for it.
 //!
-//! Priority is not a lock. It expires, and every commit is still validated, so no answer depends on this module.
+//! Priority is not a lock. It expires, and every commit is still validated, so no result depends on this module.
 //!
 //! # Invariants
 //! - A holder's priority ends `MAX_IDLE_DURATION` after its latest reply, and at most `MAX_HOLD_DURATION` after it
@@ -14,11 +14,11 @@
 //!   The holders that delay a waiter therefore run out, whatever keys they use.
 //! - No retry gets a slot on a range that a holder uses, and no holder starts to use a range whose slot another has.
 
+mod access_set;
 mod deadlocks;
-mod footprint;
 mod retry_queue;
 
-pub(crate) use footprint::{Footprint, StatementKind};
+pub(crate) use access_set::{AccessSet, StatementKind};
 
 use crate::state::write_set::WriteSet;
 use crate::task::TaskId;
@@ -42,9 +42,9 @@ const MAX_OVERTAKEN_COUNT: usize = 4;
 
 struct Holder {
     session: SessionKey,
-    footprint: Rc<Footprint>,
+    access_set: Rc<AccessSet>,
     /// The holder has delayed nobody before this time.
-    unopposed_at: Instant,
+    uncontended_at: Instant,
     /// The request that the leader is working on. The client is not idle meanwhile.
     task: Option<TaskId>,
     replied_at: Instant,
@@ -54,27 +54,27 @@ struct Holder {
 
 impl Holder {
     fn get_expiry(&self) -> Instant {
-        let deadline = self.unopposed_at + MAX_HOLD_DURATION;
+        let deadline = self.uncontended_at + MAX_HOLD_DURATION;
         if self.task.is_some() { deadline } else { deadline.min(self.replied_at + MAX_IDLE_DURATION) }
     }
 }
 
 /// A statement that waits for priority, or a commit that waits for a holder.
 struct Waiter {
-    footprint: Rc<Footprint>,
+    access_set: Rc<AccessSet>,
     started_at: Instant,
     /// How often a later task has got priority on its keys.
     overtaken_count: usize,
 }
 
 impl Waiter {
-    fn new(footprint: Rc<Footprint>, now: Instant) -> Self {
-        Self { footprint, started_at: now, overtaken_count: 0 }
+    fn new(access_set: Rc<AccessSet>, now: Instant) -> Self {
+        Self { access_set, started_at: now, overtaken_count: 0 }
     }
 
     /// The waiter may be a commit that deletes a document of a commutative update.
-    fn is_delayed_by(&self, footprint: &Footprint) -> bool {
-        footprint.conflicts_with(&self.footprint) || footprint.shares_written_key(&self.footprint)
+    fn is_delayed_by(&self, access_set: &AccessSet) -> bool {
+        access_set.conflicts_with(&self.access_set) || access_set.shares_written_key(&self.access_set)
     }
 
     fn is_overdue(&self, now: Instant) -> bool {
@@ -109,44 +109,45 @@ impl Priorities {
         self.holders.iter().map(Holder::get_expiry).chain(self.retries.get_deadline()).min()
     }
 
-    /// Returns what the statement of `task` has asked for, while it waits.
-    pub fn get_awaited_footprint(&self, task: TaskId) -> Option<Rc<Footprint>> {
-        self.waiters.get(&task).map(|waiter| waiter.footprint.clone())
+    /// Returns what the statement of `task` has requested, while it waits.
+    pub fn get_awaited_access_set(&self, task: TaskId) -> Option<Rc<AccessSet>> {
+        self.waiters.get(&task).map(|waiter| waiter.access_set.clone())
     }
 
-    /// Returns the holders that write a key which `footprint` reads.
-    pub fn list_overwriting_holders(&self, footprint: &Footprint) -> impl Iterator<Item = SessionKey> {
-        let holders = self.holders.iter().filter(|holder| footprint.is_overwritten_by(&holder.footprint));
+    /// Returns the holders that write a key which `access_set` reads.
+    pub fn list_overwriting_holders(&self, access_set: &AccessSet) -> impl Iterator<Item = SessionKey> {
+        let holders = self.holders.iter().filter(|holder| access_set.is_overwritten_by(&holder.access_set));
         holders.map(|holder| holder.session)
     }
 
-    /// Gives the session priority on `footprint`, which includes the earlier one. Returns false if `task` must wait.
-    pub fn try_acquire(&mut self, task: TaskId, session: SessionKey, footprint: Rc<Footprint>, now: Instant) -> bool {
+    /// Gives the session priority on `access_set`, which includes the earlier one. Returns false if `task` must wait.
+    pub fn try_acquire(&mut self, task: TaskId, session: SessionKey, access_set: Rc<AccessSet>, now: Instant) -> bool {
         let index = self.holders.iter().position(|holder| holder.session == session);
         if let Some(index) = index
-            && now - self.holders[index].unopposed_at >= MAX_IDLE_DURATION
-            && !self.may_delay_others(task, &self.holders[index].footprint)
+            && now - self.holders[index].uncontended_at >= MAX_IDLE_DURATION
+            && !self.may_delay_others(task, &self.holders[index].access_set)
         {
-            self.holders[index].unopposed_at = now;
+            self.holders[index].uncontended_at = now;
         }
         let is_delayed = match index {
-            Some(index) => self.should_delay_holder(task, index, &footprint, now),
-            None => self.should_delay_first_write(task, session, &footprint, now),
+            Some(index) => self.should_delay_holder(task, index, &access_set, now),
+            None => self.should_delay_first_write(task, session, &access_set, now),
         };
         if is_delayed {
-            let waiter = self.waiters.entry(task).or_insert_with(|| Waiter::new(footprint.clone(), now));
-            waiter.footprint = footprint;
+            let waiter = self.waiters.entry(task).or_insert_with(|| Waiter::new(access_set.clone(), now));
+            waiter.access_set = access_set;
             return false;
         }
         self.remove_waiter(task);
-        let held = index.map(|index| &self.holders[index].footprint);
+        let held = index.map(|index| &self.holders[index].access_set);
         for (_, waiter) in self.waiters.range_mut(..task) {
-            let is_overtaken = waiter.is_delayed_by(&footprint) && !held.is_some_and(|held| waiter.is_delayed_by(held));
+            let is_overtaken =
+                waiter.is_delayed_by(&access_set) && !held.is_some_and(|held| waiter.is_delayed_by(held));
             waiter.overtaken_count += usize::from(is_overtaken);
             self.has_changed |= waiter.overtaken_count == MAX_OVERTAKEN_COUNT && !self.retries.is_empty();
         }
-        let unopposed_at = index.map_or(now, |index| self.holders[index].unopposed_at);
-        let holder = Holder { session, footprint, unopposed_at, task: Some(task), replied_at: now, blocker: None };
+        let uncontended_at = index.map_or(now, |index| self.holders[index].uncontended_at);
+        let holder = Holder { session, access_set, uncontended_at, task: Some(task), replied_at: now, blocker: None };
         match index {
             Some(index) => self.holders[index] = holder,
             None => self.holders.push(holder),
@@ -167,9 +168,9 @@ impl Priorities {
             return false;
         }
         let is_delayed =
-            yields_to_holders && self.holders.iter().any(|holder| holder.footprint.is_invalidated_by(writes));
+            yields_to_holders && self.holders.iter().any(|holder| holder.access_set.is_invalidated_by(writes));
         if is_delayed {
-            let create_waiter = || Waiter::new(Rc::new(Footprint::from_writes(writes)), now);
+            let create_waiter = || Waiter::new(Rc::new(AccessSet::from_writes(writes)), now);
             self.waiters.entry(task).or_insert_with(create_waiter);
         }
         self.retries.should_delay_task((task, session), |queue| queue.overlaps_writes(writes), true, now) || is_delayed
@@ -214,7 +215,7 @@ impl Priorities {
         // The first write of a retry overtakes all waiters.
         let has_overdue_waiter = !self.holders.is_empty() && self.has_overdue_waiter(now);
         self.retries.take_ready_task(applied_proposal, now, |queue| {
-            has_overdue_waiter || self.holders.iter().any(|holder| queue.overlaps_footprint(&holder.footprint))
+            has_overdue_waiter || self.holders.iter().any(|holder| queue.overlaps_access_set(&holder.access_set))
         })
     }
 
@@ -222,46 +223,48 @@ impl Priorities {
         &mut self,
         task: TaskId,
         session: SessionKey,
-        footprint: &Footprint,
+        access_set: &AccessSet,
         now: Instant,
     ) -> bool {
         self.deadlock_keys.take_if(|keys| keys.has_expired(now));
-        let deadlock_keys = self.deadlock_keys.as_ref().filter(|keys| keys.overlaps_footprint(footprint));
-        let is_conflict = |other: &Footprint| {
-            other.conflicts_with(footprint) || deadlock_keys.is_some_and(|keys| keys.overlaps_footprint(other))
+        let deadlock_keys = self.deadlock_keys.as_ref().filter(|keys| keys.overlaps_access_set(access_set));
+        let is_conflict = |other: &AccessSet| {
+            other.conflicts_with(access_set) || deadlock_keys.is_some_and(|keys| keys.overlaps_access_set(other))
         };
         // The waiters may be waiting for this session's slots.
         let follows_waiter = !self.retries.has_slots(session)
-            && (self.waiters.range(..task)).any(|(_, waiter)| waiter.is_overdue(now) || is_conflict(&waiter.footprint));
-        self.retries.should_delay_task((task, Some(session)), |queue| queue.overlaps_footprint(footprint), true, now)
+            && (self.waiters.range(..task))
+                .any(|(_, waiter)| waiter.is_overdue(now) || is_conflict(&waiter.access_set));
+        self.retries.should_delay_task((task, Some(session)), |queue| queue.overlaps_access_set(access_set), true, now)
             || follows_waiter
             || self.holders.len() >= MAX_HOLDER_COUNT
-            || self.holders.iter().any(|holder| is_conflict(&holder.footprint))
+            || self.holders.iter().any(|holder| is_conflict(&holder.access_set))
     }
 
     /// In a cycle of waits the holder goes on. If the overlap is a real conflict, the other one then fails at its
     /// statement.
-    fn should_delay_holder(&mut self, task: TaskId, index: usize, footprint: &Footprint, now: Instant) -> bool {
-        let Holder { session, footprint: held, blocker: previous_blocker, .. } = &self.holders[index];
+    fn should_delay_holder(&mut self, task: TaskId, index: usize, access_set: &AccessSet, now: Instant) -> bool {
+        let Holder { session, access_set: held, blocker: previous_blocker, .. } = &self.holders[index];
         let (session, previous_blocker) = (*session, *previous_blocker);
-        let is_blocker = |other: &&Holder| other.footprint.conflicts_with(footprint) && !self.waits_for(other, session);
+        let is_blocker =
+            |other: &&Holder| other.access_set.conflicts_with(access_set) && !self.waits_for(other, session);
         let blocker = (previous_blocker.and_then(|blocker| self.find_holder(blocker)).filter(is_blocker))
             .or_else(|| self.holders.iter().find(is_blocker))
             .map(|other| other.session);
         let is_overtaken = |other: &Holder| {
-            other.session != session && other.blocker.is_some() && other.footprint.conflicts_with(footprint)
+            other.session != session && other.blocker.is_some() && other.access_set.conflicts_with(access_set)
         };
         if blocker.is_none() && self.holders.iter().any(is_overtaken) {
-            self.deadlock_keys.get_or_insert_default().add_footprint(footprint, now);
+            self.deadlock_keys.get_or_insert_default().add_access_set(access_set, now);
         }
         // A queued retry may be waiting for this holder, for one that waits for it, or for all holders to end.
         let follows_retries = !self.retries.is_empty()
-            && !self.retries.overlaps_footprint(held)
+            && !self.retries.overlaps_access_set(held)
             && !self.has_overdue_waiter(now)
             && self.holders.iter().all(|other| other.blocker != Some(session));
         let is_delayed_by_retry = self.retries.should_delay_task(
             (task, Some(session)),
-            |queue| queue.overlaps_footprint(footprint) && !queue.overlaps_footprint(held),
+            |queue| queue.overlaps_access_set(access_set) && !queue.overlaps_access_set(held),
             follows_retries,
             now,
         );
@@ -274,11 +277,11 @@ impl Priorities {
         self.waiters.values().any(|waiter| waiter.is_overdue(now))
     }
 
-    fn may_delay_others(&self, task: TaskId, held: &Footprint) -> bool {
-        let has_deadlock_keys = self.deadlock_keys.as_ref().is_some_and(|keys| keys.overlaps_footprint(held));
+    fn may_delay_others(&self, task: TaskId, held: &AccessSet) -> bool {
+        let has_deadlock_keys = self.deadlock_keys.as_ref().is_some_and(|keys| keys.overlaps_access_set(held));
         let is_delayed = |waiter: &Waiter| has_deadlock_keys || waiter.is_delayed_by(held);
         self.holders.len() >= MAX_HOLDER_COUNT
-            || self.retries.overlaps_footprint(held)
+            || self.retries.overlaps_access_set(held)
             || self.waiters.iter().any(|(other, waiter)| *other != task && is_delayed(waiter))
     }
 

@@ -1,6 +1,6 @@
 //! Corrects a record that may have missed lifecycle operations, given what the catalog knows of its database.
 
-use crate::state::record::{DatabaseRecord, Residence};
+use crate::state::record::{DatabaseRecord, OwnershipState};
 use hearthdb_base::ShardId;
 use hearthdb_protocol::catalog::DatabaseLocation;
 use hearthdb_protocol::data::Home;
@@ -16,9 +16,9 @@ pub(crate) fn reconcile_record(
         return DatabaseRecord::build_dropped_record();
     };
     // A record can also be ahead of the catalog, which learns of a move after its source and its target.
-    let is_outdated = match record.residence {
+    let is_outdated = match record.ownership_state {
         // The override may have committed a decision that the lost leaders had replaced with a move to another shard.
-        Residence::Moved(known) => known.epoch <= home.epoch && known != home,
+        OwnershipState::Moved(known) => known.epoch <= home.epoch && known != home,
         _ => record.get_home(own_shard).is_none_or(|known| known.epoch < home.epoch),
     };
     if is_outdated {
@@ -34,7 +34,7 @@ pub(crate) fn reconcile_record(
             let outdated = serving.or(prepared.map(|(_, keyspace)| keyspace)).filter(|_| activating_source.is_none());
             match outdated.or(record.retired.map(|copy| copy.keyspace)) {
                 Some(keyspace) => record.activate_copy(keyspace, home.epoch, start_index),
-                None => record.residence = Residence::Absent,
+                None => record.ownership_state = OwnershipState::Absent,
             }
         }
     }

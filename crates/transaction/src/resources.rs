@@ -123,7 +123,7 @@ impl Resources {
         index
     }
 
-    pub fn has_room_for_summary(&self) -> bool {
+    pub fn has_capacity_for_summary(&self) -> bool {
         self.summary_bytes.get_total() < self.max_summary_bytes.get()
     }
 
@@ -132,7 +132,7 @@ impl Resources {
     }
 
     /// Returns whether snapshots use more than `percent` of the worker's limit or of the store's. `exempt_bytes` do not
-    /// count toward the latter, so that it leaves room for one transaction of any valid size.
+    /// count toward the latter, so that it leaves space for one transaction of any valid size.
     pub fn exceeds_memory_limit(&self, percent: usize, exempt_bytes: usize) -> bool {
         let worker_bytes = self.get_memory_bytes();
         let store_bytes = (worker_bytes + self.other_worker_bytes.get()).saturating_sub(exempt_bytes);
@@ -219,7 +219,7 @@ pub(crate) struct MoveAccounts {
     pub attempts: Rc<Account>,
     /// The moves that copy their snapshots, and then those that wait to start.
     pub copy_queue: crate::moves::MoveQueue,
-    /// The copies that wait for room in `window`.
+    /// The copies that wait for capacity in `window`.
     pub window_queue: crate::moves::MoveQueue,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::activity::{DatabaseSampler, DiskUsageScan, KillRequest, list_operations, select_largest};
 use crate::feed::FeedServer;
-use crate::moves::TransferIntake;
+use crate::moves::IncomingQueue;
 use crate::resources::WorkerResources;
 use crate::serving::{SchemaReporter, ServingCopy, get_schema_hint};
 use crate::shard::{AppliedAction, Shard, ShardState, send_response};
@@ -62,7 +62,7 @@ pub struct DataService {
     activated_ids: Vec<DatabaseId>,
     next_scheduling_at: Instant,
     summaries: Summaries,
-    intake: TransferIntake,
+    incoming_queue: IncomingQueue,
     disk_usage_scan: DiskUsageScan,
     sampler: DatabaseSampler,
     kill_requests: Vec<KillRequest>,
@@ -87,7 +87,7 @@ impl DataService {
             state: ShardState::default(),
             databases: FxHashMap::default(),
             timers: BinaryHeap::new(),
-            intake: TransferIntake::default(),
+            incoming_queue: IncomingQueue::default(),
             disk_usage_scan: DiskUsageScan::default(),
             sampler: DatabaseSampler::default(),
             kill_requests: Vec::new(),
@@ -170,10 +170,10 @@ impl DataService {
     }
 
     fn store_queued_parts(&mut self, context: &mut dyn LeaderContext) {
-        while let Some((caller, request)) = self.intake.take_part(context, self.state.applied_proposal) {
+        while let Some((caller, request)) = self.incoming_queue.take_part(context, self.state.applied_proposal) {
             let (id, task) = (request.database, Task::new(TaskKind::Transfer(caller, request)));
             self.dispatch_event(context, id, |database, shard| database.handle_task(shard, task));
-            self.intake.record_proposal(self.state.last_proposal);
+            self.incoming_queue.record_proposal(self.state.last_proposal);
         }
     }
 
@@ -362,7 +362,7 @@ impl ShardService for DataService {
             }
             Request::Lifecycle(request) => (request.database, TaskKind::Lifecycle(caller, request.operation)),
             Request::Transfer(request) if request.is_bulk() && !request.part.is_heartbeat() => {
-                self.intake.add_part(context, caller, request);
+                self.incoming_queue.add_part(context, caller, request);
                 return self.store_queued_parts(context);
             }
             Request::Transfer(request) => (request.database, TaskKind::Transfer(caller, request)),
@@ -503,7 +503,9 @@ impl ShardService for DataService {
     }
 
     fn stop(self: Box<Self>) -> Vec<Caller> {
-        let Self { resources, state, databases, summaries, intake, disk_usage_scan, kill_requests, feed, .. } = *self;
+        let Self {
+            resources, state, databases, summaries, incoming_queue, disk_usage_scan, kill_requests, feed, ..
+        } = *self;
         drop(summaries);
         let mut callers: Vec<_> = databases.into_values().flat_map(|database| database.list_callers()).collect();
         callers.extend(state.applied_actions.into_iter().filter_map(|(_, action)| match action {
@@ -516,7 +518,7 @@ impl ShardService for DataService {
         callers.extend(self.sampler.into_callers());
         callers.extend(kill_requests.iter().map(|request| request.caller));
         callers.extend(feed.list_callers());
-        callers.extend(intake.into_callers());
+        callers.extend(incoming_queue.into_callers());
         resources.0.report_memory();
         resources.0.publish_gauges();
         callers

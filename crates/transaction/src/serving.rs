@@ -33,7 +33,7 @@ use crate::memory::UnsentReplies;
 use crate::priority::Priorities;
 use crate::shard::{AppliedAction, Shard, Validity};
 use crate::state::captured_changes::CapturedChanges;
-use crate::state::outcome::LogPosition;
+use crate::state::outcome::DatabasePosition;
 use crate::state::record::ActivatedCopy;
 use crate::state::versions::Versions;
 use crate::state::view::View;
@@ -62,7 +62,7 @@ pub(crate) struct ServingCopy {
     expiry: ttl::DocumentExpiry,
     has_maintenance_task: bool,
     /// The `reply_cutoff` of the next maintenance step.
-    requested_reply_cutoff: Option<LogPosition>,
+    requested_reply_cutoff: Option<DatabasePosition>,
     /// The latest step of an index build or of maintenance. The next one waits until it is applied.
     unapplied_step: Option<ProposalId>,
     /// The writes that a running move has not sent yet.
@@ -111,7 +111,7 @@ pub(crate) fn build_no_such_transaction(cause: &str) -> DataResponse {
 }
 
 fn build_rejection(error: CommandError) -> DataResponse {
-    DataResponse::Refused { code: error.code.get_number(), message: error.message }
+    DataResponse::Rejected { code: error.code.get_number(), message: error.message }
 }
 
 fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
@@ -239,8 +239,8 @@ impl ServingCopy {
         operation: &DataOperation,
         progress: &mut Progress,
     ) -> Result<HandlerResult, Blocked> {
-        if let Some(refusal) = self.check_staged_name(shard, operation)? {
-            return Ok(HandlerResult::Respond(refusal, Validity::Permanent));
+        if let Some(rejection) = self.check_staged_name(shard, operation)? {
+            return Ok(HandlerResult::Respond(rejection, Validity::Permanent));
         }
         // A transfer waits for an open transaction, so its first statement must not wait for the transfer.
         let has_opened_transaction =
@@ -295,7 +295,7 @@ impl ServingCopy {
     pub fn handle_applied(&mut self, shard: &mut Shard<'_>) {
         let was_backlogged = self.versions.is_backlogged();
         self.versions.handle_applied(shard.state.applied_proposal);
-        self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_staged_part_count() > 0;
+        self.should_resume |= was_backlogged || self.is_dropping || self.write_priority.get_appended_part_count() > 0;
         self.should_resume |= std::mem::take(&mut self.is_apply_awaited);
         self.should_resume |= self.schema.handle_applied(shard.state.applied_proposal);
         self.should_resume |= self.expiry.handle_applied(shard.state.applied_proposal);

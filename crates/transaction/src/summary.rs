@@ -7,7 +7,7 @@
 //! # Invariants
 //! - A database has either a `Database` or a summary, never both. Only a `Database` proposes writes, so a summary
 //!   cannot become stale within its term.
-//! - Forgetting a summary is always safe.
+//! - Discarding a summary is always safe.
 
 use crate::resources::{Charge, Resources};
 use crate::scheduler::SchedulerSummary;

@@ -6,7 +6,7 @@
 use crate::activity::RequestTimer;
 use crate::execution::Execution;
 use crate::memory::CommandCharge;
-use crate::state::outcome::LogPosition;
+use crate::state::outcome::DatabasePosition;
 use crate::state::read_set::ReadSet;
 use crate::state::versions::{Pin, ValidationPosition};
 use bytes::Bytes;
@@ -41,7 +41,7 @@ pub(crate) enum TaskKind {
 pub(crate) struct MaintenanceStep {
     pub maintenance: Maintenance,
     /// If set, the step erases the replies that were stored before this position, and purges what it deletes.
-    pub reply_cutoff: Option<LogPosition>,
+    pub reply_cutoff: Option<DatabasePosition>,
 }
 
 pub(crate) struct Task {
@@ -153,7 +153,7 @@ pub(crate) enum Blocked {
     /// Until the front has received more of the database's earlier replies.
     UnsentReplies,
     /// Until a part of the task's large commit is applied.
-    StagedParts,
+    UncommittedParts,
     /// Until the time that the task has reserved for the next part of its large commit.
     PacedUntil(Instant),
     /// The task has done one step of its work, and lets the others run.

@@ -65,7 +65,7 @@ impl RequestJobs {
         }
         if self.0.len() >= MAX_RUNNING_COUNT {
             let error = ArchiveError::Unavailable(format!("{MAX_RUNNING_COUNT} requests already wait for it"));
-            return send_response(context, caller, ArchiveResponse::Refused(error.to_refusal()));
+            return send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));
         }
         let (nonces, now_ms) = (Nonces::generate(context), context.get_unix_time_ms());
         let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now_ms));
@@ -78,7 +78,7 @@ impl RequestJobs {
 
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, job: JobId, output: JobOutput) {
         let response =
-            take_output::<Result<_>>(output).unwrap_or_else(|error| ArchiveResponse::Refused(error.to_refusal()));
+            take_output::<Result<_>>(output).unwrap_or_else(|error| ArchiveResponse::Rejected(error.to_rejection()));
         send_response(context, self.0.remove(&job).expect("the job is running"), response);
     }
 

@@ -15,22 +15,22 @@ use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::archive::{ArchiveResponse, RestorePlan};
-use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::catalog::Rejection;
 use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentResult};
-use hearthdb_storage::{KeyspaceId, ReadMode, encode_row_chunks, encode_staged_parts};
+use hearthdb_storage::{KeyspaceId, ReadMode, encode_commit_parts, encode_row_chunks};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Per shard. Each holds about 40 MiB, and the largest of its commits.
 const MAX_RUNNING_COUNT: usize = 8;
-/// The caller then renews the lease of the staged database, and asks again.
+/// The caller then renews the lease of the staged database, and retries.
 const MAX_RESPONSE_DELAY: Duration = Duration::from_secs(2);
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 enum Writes {
     /// Arguments of `WriteBatch::ingest_chunk`.
     Tables(Vec<Bytes>),
-    /// Arguments of `WriteBatch::stage_part`.
+    /// Arguments of `WriteBatch::append_part`.
     Parts(Vec<Bytes>),
 }
 
@@ -49,7 +49,7 @@ fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Opt
         true => Writes::Tables(encode_row_chunks(
             rows.iter().map(|(key, value)| (&key[..], value.as_deref().expect("the first batch has no deletion"))),
         )),
-        false => Writes::Parts(encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], value.as_deref())))),
+        false => Writes::Parts(encode_commit_parts(rows.iter().map(|(key, value)| (&key[..], value.as_deref())))),
     };
     Ok(Some(Chunk { writes, reader: (!reader.is_finished()).then_some(reader) }))
 }
@@ -76,12 +76,12 @@ struct Restore {
 }
 
 impl Restore {
-    fn fail_restore(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, refusal: Refusal) {
+    fn fail_restore(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, rejection: Rejection) {
         if let Some(keyspace) = self.keyspace.take() {
             spool.root.partial_copies.retain(|partial| *partial != keyspace);
             self.last_proposal = spool.propose_root(context, |batch| batch.drop_keyspace(keyspace));
         }
-        self.stage = Stage::Finished(ArchiveResponse::Refused(refusal));
+        self.stage = Stage::Finished(ArchiveResponse::Rejected(rejection));
     }
 
     fn start_reading(
@@ -137,9 +137,9 @@ impl Restore {
             }
             (None, Writes::Parts(parts)) => {
                 for (part_index, part) in parts.iter().enumerate() {
-                    spool.propose(context, |batch| batch.stage_part(keyspace, term, part_index, part));
+                    spool.propose(context, |batch| batch.append_part(keyspace, term, part_index, part));
                 }
-                self.last_proposal = spool.propose(context, |batch| batch.commit_staged(keyspace, parts.len()));
+                self.last_proposal = spool.propose(context, |batch| batch.commit_parts(keyspace, parts.len()));
             }
         }
         let format = spool.format;
@@ -189,7 +189,7 @@ impl Restores {
         match take_output::<Result<Option<Chunk>>>(output) {
             Ok(Some(chunk)) => restore.stage = Stage::Loaded(chunk),
             Ok(None) => restore.stage = Stage::Finished(ArchiveResponse::Done),
-            Err(error) => restore.fail_restore(context, spool, error.to_refusal()),
+            Err(error) => restore.fail_restore(context, spool, error.to_rejection()),
         }
     }
 
@@ -208,7 +208,7 @@ impl Restores {
                     restore.fail_restore(
                         context,
                         spool,
-                        Refusal { code: ErrorCode::OutOfDiskSpace.get_number(), message },
+                        Rejection { code: ErrorCode::OutOfDiskSpace.get_number(), message },
                     );
                 }
                 (Stage::Loaded(chunk), BulkBudget::Available) if is_applied => {
@@ -253,7 +253,7 @@ impl Restores {
         let restore = self.restores.get_mut(&database).expect("the restore waits for its installation");
         if restore.keyspace.is_some() {
             let error = ArchiveError::Unavailable("the staged database has expired; repeat the restore".to_owned());
-            return restore.fail_restore(context, spool, error.to_refusal());
+            return restore.fail_restore(context, spool, error.to_rejection());
         }
         (restore.last_proposal, restore.stage) =
             (spool.propose_root(context, |_| {}), Stage::Finished(ArchiveResponse::Done));

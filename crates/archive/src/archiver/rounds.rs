@@ -1,7 +1,8 @@
 //! Runs one upload after another.
 //!
-//! A round seals the spool, reads which streams are new, asks the directory whether those have their names, and uploads.
-//! Its last proposal drops the uploaded spools. A round that fails, or whose term ends, changes nothing and is repeated.
+//! A round seals the spool, reads which streams are new, queries the directory whether those have their names, and
+//! uploads. Its last proposal drops the uploaded spools. A round that fails, or whose term ends, changes nothing and is
+//! repeated.
 
 use super::bases::DatabaseSize;
 use super::configuration::start_lookup;
@@ -30,9 +31,9 @@ const MAX_ROUND_SPOOL_COUNT: usize = 4;
 /// A round follows the start or the end of a stream within this time.
 const EARLY_ROUND_DELAY: Duration = Duration::from_millis(500);
 
-/// What a round reads before it asks the directory.
+/// What a round reads before it queries the directory.
 #[derive(Default)]
-struct Survey {
+struct RoundInput {
     unpublished_streams: Vec<(StreamId, Descriptor)>,
     /// The key at which the next page of them starts.
     next_key: Option<Vec<u8>>,
@@ -41,39 +42,39 @@ struct Survey {
     next_database: Option<DatabaseId>,
 }
 
-fn read_survey(
+fn read_round_input(
     rows: &dyn Snapshot,
     start_key: &[u8],
     scan: Option<(&dyn Snapshot, DatabaseId)>,
     format: ShardFormat,
-) -> Result<Survey> {
+) -> Result<RoundInput> {
     let mut page = scan_page(rows, start_key, &[UNPUBLISHED_TAG + 1], PAGE_STREAM_COUNT + 1)?;
     let next_key = page.get(PAGE_STREAM_COUNT).map(|(key, _)| key.to_vec());
-    let mut survey = Survey { next_key, ..Survey::default() };
+    let mut input = RoundInput { next_key, ..RoundInput::default() };
     page.truncate(PAGE_STREAM_COUNT);
     for stream in page.iter().map(|(key, _)| get_key_stream(key)) {
         let has_ended = rows.get(&build_stream_key(END_TAG, stream), ReadMode::Blocking)?.is_some();
         let descriptor = read_value::<Descriptor>(rows, &build_stream_key(STREAM_TAG, stream))?;
         let descriptor =
             descriptor.filter(|descriptor| !has_ended || matches!(descriptor.origin, Origin::Created | Origin::Moved));
-        survey.unpublished_streams.extend(descriptor.map(|descriptor| (stream, descriptor)));
+        input.unpublished_streams.extend(descriptor.map(|descriptor| (stream, descriptor)));
     }
     if let Some((records, first_database)) = scan {
         let copies;
-        (copies, survey.next_database) = (format.list_copies)(records, first_database, PAGE_STREAM_COUNT)?;
+        (copies, input.next_database) = (format.list_copies)(records, first_database, PAGE_STREAM_COUNT)?;
         for copy in copies {
             let read_row = |tag| rows.get(&build_stream_key(tag, copy.stream), ReadMode::Blocking);
             if read_row(STREAM_TAG)?.is_none() && read_row(END_TAG)?.is_none() {
-                survey.copies.push(copy);
+                input.copies.push(copy);
             }
         }
     }
-    Ok(survey)
+    Ok(input)
 }
 
 enum Stage {
     Sealing(ProposalId),
-    Surveying(JobId),
+    ReadingInput(JobId),
     Confirming(CallId),
     Uploading(JobId),
 }
@@ -84,7 +85,7 @@ struct Round {
     watermark: CommitTime,
     spool_count: usize,
     is_scanning: bool,
-    survey: Survey,
+    input: RoundInput,
     stage: Stage,
 }
 
@@ -178,7 +179,7 @@ impl Rounds {
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        matches!(self.round, Some(Round { stage: Stage::Surveying(own) | Stage::Uploading(own), .. }) if own == job)
+        matches!(self.round, Some(Round { stage: Stage::ReadingInput(own) | Stage::Uploading(own), .. }) if own == job)
     }
 
     pub fn owns_call(&self, call: CallId) -> bool {
@@ -189,7 +190,7 @@ impl Rounds {
         let Some(log) = spool.get_log() else {
             (self.round, self.error) = (None, None);
             let error = ArchiveError::Unavailable("its configuration has changed".to_owned());
-            return self.refuse_flushes(context, &error);
+            return self.reject_flushes(context, &error);
         };
         if self.round.as_ref().is_some_and(|round| round.log != log.id) {
             self.round = None;
@@ -204,9 +205,14 @@ impl Rounds {
                 let scan = position.map(|position| (context.get_snapshot(format.record_keyspace), position));
                 let start_key = self.next_unpublished_key.clone().unwrap_or(vec![UNPUBLISHED_TAG]);
                 let read = move || {
-                    read_survey(&*rows, &start_key, scan.as_ref().map(|(records, start)| (&**records, *start)), format)
+                    read_round_input(
+                        &*rows,
+                        &start_key,
+                        scan.as_ref().map(|(records, start)| (&**records, *start)),
+                        format,
+                    )
                 };
-                round.stage = Stage::Surveying(context.spawn_job(Job::new(JobClass::Read, read)));
+                round.stage = Stage::ReadingInput(context.spawn_job(Job::new(JobClass::Read, read)));
             }
             _ => {}
         }
@@ -227,7 +233,7 @@ impl Rounds {
             spool_count,
             // The scan pauses until the streams that it has started are published.
             is_scanning: log.is_recording && log.scan_position.is_some() && self.next_unpublished_key.is_none(),
-            survey: Survey::default(),
+            input: RoundInput::default(),
             stage: Stage::Sealing(proposal),
         });
     }
@@ -244,19 +250,19 @@ impl Rounds {
         if spool.find_log(round.log).is_none() {
             return false;
         }
-        if matches!(round.stage, Stage::Surveying(_)) {
-            match take_output::<Result<Survey>>(output) {
+        if matches!(round.stage, Stage::ReadingInput(_)) {
+            match take_output::<Result<RoundInput>>(output) {
                 Err(error) => self.fail_round(context, error),
-                Ok(survey) if survey.unpublished_streams.is_empty() => {
-                    self.start_upload(context, spool, Round { survey, ..round }, Vec::new(), true)
+                Ok(input) if input.unpublished_streams.is_empty() => {
+                    self.start_upload(context, spool, Round { input, ..round }, Vec::new(), true)
                 }
-                Ok(survey) => {
-                    let keys = survey
+                Ok(input) => {
+                    let keys = input
                         .unpublished_streams
                         .iter()
                         .map(|(_, descriptor)| EntryKey::Route(descriptor.name.clone()));
                     round.stage = Stage::Confirming(start_lookup(context, keys.collect()));
-                    self.round = Some(Round { survey, ..round });
+                    self.round = Some(Round { input, ..round });
                 }
             }
             return false;
@@ -270,8 +276,8 @@ impl Rounds {
             }
             // The tracker has recorded writes that are not proposed.
             Err(error) => {
-                // A damaged segment cannot be merged into an index, so the log could never continue.
-                if matches!(error, ArchiveError::Damaged { .. }) {
+                // A corrupt segment cannot be merged into an index, so the log could never continue.
+                if matches!(error, ArchiveError::Corrupt { .. }) {
                     tracing::error!(shard = %context.get_shard(), %error, "the archive has a gap, because its log is damaged");
                     spool.abandon_log(context);
                 }
@@ -293,8 +299,8 @@ impl Rounds {
             Some(Response::Directory(DirectoryResponse::Entries { entries, .. })) => Some(entries),
             _ => None,
         };
-        let (is_answered, now) = (entries.is_some(), clock.get_applied_time(context));
-        let streams = std::mem::take(&mut round.survey.unpublished_streams).into_iter();
+        let (has_response, now) = (entries.is_some(), clock.get_applied_time(context));
+        let streams = std::mem::take(&mut round.input.unpublished_streams).into_iter();
         let descriptors = streams.zip(entries.into_iter().flatten()).filter_map(|((stream, descriptor), entry)| {
             // A staged database does not have its name yet, and a copy that a quorum override has revived no longer has it.
             let route = entry.and_then(Entry::into_route).filter(|route| route.database == descriptor.database)?;
@@ -307,7 +313,7 @@ impl Rounds {
             })
         });
         let descriptors = descriptors.collect();
-        self.start_upload(context, spool, round, descriptors, is_answered);
+        self.start_upload(context, spool, round, descriptors, has_response);
     }
 
     fn start_upload(
@@ -331,7 +337,7 @@ impl Rounds {
             spools: spools.map(|spool| context.get_snapshot(spool.keyspace)).collect(),
             watermark: round.watermark,
             descriptors,
-            has_all_databases: has_routes && log.scan_position.is_none() && round.survey.next_key.is_none(),
+            has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,
             nonces: Nonces::generate(context),
             tracker,
@@ -349,13 +355,13 @@ impl Rounds {
         if !self.is_failing() {
             tracing::warn!(shard = %context.get_shard(), %error, "cannot upload to the archive");
         }
-        self.refuse_flushes(context, &error);
+        self.reject_flushes(context, &error);
         (self.error, self.prepared_log) = (Some(error), None);
     }
 
-    fn refuse_flushes(&mut self, context: &mut dyn LeaderContext, error: &ArchiveError) {
+    fn reject_flushes(&mut self, context: &mut dyn LeaderContext, error: &ArchiveError) {
         for caller in std::mem::take(&mut self.flushes).into_keys() {
-            send_response(context, caller, ArchiveResponse::Refused(error.to_refusal()));
+            send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));
         }
     }
 
@@ -364,7 +370,7 @@ impl Rounds {
         context: &mut dyn LeaderContext,
         clock: &mut dyn ShardClock,
         spool: &mut Spool,
-        Round { log, watermark, spool_count, is_scanning, survey, .. }: Round,
+        Round { log, watermark, spool_count, is_scanning, input, .. }: Round,
         writes: Vec<RowWrite>,
         deleted_sequence: u64,
     ) {
@@ -391,14 +397,14 @@ impl Rounds {
         }
         let mut new_rows = CopyChangeRows::default();
         if is_scanning {
-            log.scan_position = survey.next_database;
+            log.scan_position = input.next_database;
             let start = clock.get_applied_time(context);
-            survey
+            input
                 .copies
                 .into_iter()
                 .for_each(|copy| drop(start_stream(context, log, copy, Origin::Existing, start, &mut new_rows)));
         }
-        (self.next_unpublished_key, self.has_scanned_streams) = (survey.next_key, !new_rows.0.is_empty());
+        (self.next_unpublished_key, self.has_scanned_streams) = (input.next_key, !new_rows.0.is_empty());
         let has_backlog = !log.sealed_spools.is_empty() || log.scan_position.is_some() || self.has_scanned_streams;
         let rows = log.rows;
         if has_period_ended {

@@ -49,8 +49,8 @@ pub(super) struct Spool {
     open_bytes: u64,
     /// The open spool may have the records of an earlier term.
     is_inherited: bool,
-    /// The streams whose staged parts a restore is sure to find: all were recorded after the stream's start, and in the
-    /// current period.
+    /// The streams whose uncommitted parts a restore is sure to find: all were recorded after the stream's start, and
+    /// in the current period.
     pub streams_with_parts: BTreeSet<StreamId>,
     buffer: Vec<u8>,
     last_proposal: ProposalId,
@@ -202,7 +202,7 @@ impl Spool {
         });
     }
 
-    /// Gives up the log if its spools would otherwise fill the disk, and so stop commits.
+    /// Abandons the log if its spools would otherwise fill the disk, and so stop commits.
     pub fn limit_size(&mut self, context: &mut dyn LeaderContext, is_upload_failing: bool) {
         let (size_bytes, max_bytes) =
             (self.compute_size_bytes(), self.settings.as_ref().map_or(0, |settings| settings.max_spool_bytes));
@@ -256,20 +256,20 @@ impl Spool {
         batch: &mut WriteBatch,
         stream: StreamId,
         time: CommitTime,
-        staged_part_count: usize,
+        appended_part_count: usize,
         rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>,
     ) {
         // Without its first parts, the commit can only be restored from a later base image.
-        if staged_part_count > 0
+        if appended_part_count > 0
             && !self.streams_with_parts.remove(&stream)
             && let Some(log) = self.get_log()
         {
             batch.put(log.rows, &build_commit_queue_key(time, stream), &encode_value(&0_u64));
         }
         let mut rows = rows.filter(|(key, _)| is_archived_key(key)).peekable();
-        if staged_part_count > 0 || rows.peek().is_some() {
+        if appended_part_count > 0 || rows.peek().is_some() {
             self.append_record(batch, stream, |buffer| {
-                put_commit_header(buffer, time, staged_part_count);
+                put_commit_header(buffer, time, appended_part_count);
                 rows.for_each(|(key, value)| put_row(buffer, key, value.as_deref()));
             });
         }

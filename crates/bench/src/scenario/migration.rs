@@ -2,7 +2,8 @@
 //!
 //! During each move and once after it, a client of the old region increments a counter in the database. Each reply
 //! must continue the sequence, and the new region must then return the last value, so a write that was lost, applied
-//! twice or applied at the old home is a wrong answer. The slowest write of each move is recorded as `write_pause`.
+//! twice or applied at the old home is an incorrect result. The slowest write of each move is recorded as
+//! `write_pause`.
 
 use crate::arguments::MigrationArguments;
 use crate::context::{Task, ThreadContext};
@@ -96,7 +97,7 @@ async fn send_move(session: &mut Session, database: &str, region: &str) -> Resul
     Ok(())
 }
 
-/// Moves `databases` in turn at `offsets` from the start of the run, and returns them all home afterwards.
+/// Moves `databases` in round-robin order at `offsets` from the start of the run, and returns them all home afterwards.
 async fn run_moves<'a>(
     context: &ThreadContext<'_>,
     mut databases: Vec<MovingDatabase>,

@@ -141,7 +141,7 @@ impl Caches {
         }
     }
 
-    /// Also forgets the routes to the shards that gain or lose a fence, because a fenced shard corrects no route.
+    /// Also discards the routes to the shards that gain or lose a fence, because a fenced shard corrects no route.
     fn set_fenced_shards(&mut self, shards: Vec<ShardId>) {
         if shards == self.fenced_shards {
             return;

@@ -5,7 +5,7 @@
 //! - An error says that a command was not executed only if no delivery of it can take effect.
 
 use super::caches::Caches;
-use super::{DirectoryEvent, StartCall, Ticket};
+use super::{CorrelationId, DirectoryEvent, StartCall};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
@@ -20,20 +20,20 @@ use std::time::Duration;
 
 /// Long enough for the catalog to elect a leader across regions.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds a command that the catalog keeps answering with `Pending`. Waiting for a queued move has no such bound.
+/// Bounds a command that the catalog keeps responding with `Pending`. Waiting for a queued move has no such bound.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_OPERATIONS: usize = 131_072;
 
 enum Step {
-    AskCatalog(CatalogRequest),
-    /// Asks the database's home which schema version it has adopted.
-    AskHome(Box<DatabaseDescription>),
+    QueryCatalog(CatalogRequest),
+    /// Queries the database's home which schema version it has adopted.
+    QueryHome(Box<DatabaseDescription>),
 }
 
 struct Operation {
-    ticket: Ticket,
+    correlation_id: CorrelationId,
     step: Step,
     deadline: Instant,
     may_have_executed: bool,
@@ -59,23 +59,27 @@ impl Commands {
     pub fn start_command(
         &mut self,
         now: Instant,
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         generation: u64,
         order: CommandOrder,
         command: Command,
     ) {
-        let id = CommandId { generation, client: self.client_id, serial: ticket.0 };
-        self.start_operation(now, ticket, CatalogRequest::Command { id, order, history: Default::default(), command });
+        let id = CommandId { generation, client: self.client_id, serial: correlation_id.0 };
+        self.start_operation(
+            now,
+            correlation_id,
+            CatalogRequest::Command { id, order, history: Default::default(), command },
+        );
     }
 
-    pub fn start_query(&mut self, now: Instant, ticket: Ticket, query: Query) {
-        self.start_operation(now, ticket, CatalogRequest::Query(query));
+    pub fn start_query(&mut self, now: Instant, correlation_id: CorrelationId, query: Query) {
+        self.start_operation(now, correlation_id, CatalogRequest::Query(query));
     }
 
-    fn start_operation(&mut self, now: Instant, ticket: Ticket, request: CatalogRequest) {
-        let step = Step::AskCatalog(request);
+    fn start_operation(&mut self, now: Instant, correlation_id: CorrelationId, request: CatalogRequest) {
+        let step = Step::QueryCatalog(request);
         self.ready_operations.push(Operation {
-            ticket,
+            correlation_id,
             step,
             deadline: now + COMMAND_TIMEOUT,
             may_have_executed: false,
@@ -91,21 +95,21 @@ impl Commands {
             self.ready_operations.push(operation);
         }
         for mut operation in self.ready_operations.drain(..) {
-            if let Step::AskCatalog(CatalogRequest::Command { history, .. }) = &mut operation.step {
+            if let Step::QueryCatalog(CatalogRequest::Command { history, .. }) = &mut operation.step {
                 *history = caches.history.start;
             }
             let operation_count = self.sent_operations.len() + self.delayed_operations.len();
             if operation_count >= MAX_OPERATIONS && !operation.may_have_executed {
                 let message = format!("more than {MAX_OPERATIONS} control commands are in progress on this front");
                 let result = Err(CommandError::new(ErrorCode::IngressRequestRateLimitExceeded, message));
-                caches.events.push_back(DirectoryEvent::Completed { ticket: operation.ticket, result });
+                caches.events.push_back(DirectoryEvent::Completed { correlation_id: operation.correlation_id, result });
                 continue;
             }
             let call = match &operation.step {
-                Step::AskCatalog(request) => {
+                Step::QueryCatalog(request) => {
                     start_call(ShardId::CATALOG, Request::Catalog(request.clone()), CALL_TIMEOUT)
                 }
-                Step::AskHome(description) => {
+                Step::QueryHome(description) => {
                     let route = &description.route;
                     let operation = LifecycleOperation::Describe { epoch: route.home.epoch };
                     let request = LifecycleRequest { database: route.database, operation };
@@ -126,23 +130,23 @@ impl Commands {
     ) {
         let Some(mut operation) = self.sent_operations.remove(&call) else { return };
         let result = match (&mut operation.step, result) {
-            (Step::AskHome(description), result) => {
+            (Step::QueryHome(description), result) => {
                 if let Ok(Response::Lifecycle(LifecycleResponse::Described(status))) = result {
                     description.status = Some(status);
                 }
                 Ok(Reply::Database(description.clone()))
             }
-            (Step::AskCatalog(request), Ok(Response::Catalog(CatalogResponse::Completed(Ok(reply))))) => {
+            (Step::QueryCatalog(request), Ok(Response::Catalog(CatalogResponse::Completed(Ok(reply))))) => {
                 update_caches(caches, request, &reply);
                 if let Some(step) = find_next_step(request, &reply) {
                     return self.ready_operations.push(Operation { step, may_have_executed: true, ..operation });
                 }
                 Ok(reply)
             }
-            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => {
-                Err(CommandError::new(ErrorCode::from_number(refusal.code), refusal.message))
+            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(rejection))))) => {
+                Err(CommandError::new(ErrorCode::from_number(rejection.code), rejection.message))
             }
-            (Step::AskCatalog(request), Ok(Response::Catalog(CatalogResponse::Pending { reason }))) => {
+            (Step::QueryCatalog(request), Ok(Response::Catalog(CatalogResponse::Pending { reason }))) => {
                 if now < operation.deadline || matches!(request, CatalogRequest::AwaitMove { .. }) {
                     operation.may_have_executed = true;
                     return self.delayed_operations.push_back((now + RETRY_DELAY, operation));
@@ -151,18 +155,18 @@ impl Commands {
                 Err(CommandError::new(ErrorCode::ExceededTimeLimit, message))
             }
             (
-                Step::AskCatalog(CatalogRequest::Command { id, .. }),
+                Step::QueryCatalog(CatalogRequest::Command { id, .. }),
                 Ok(Response::Catalog(CatalogResponse::GenerationExpired { current_generation })),
             ) if id.generation == 0 => {
                 id.generation = current_generation;
                 return self.ready_operations.push(operation);
             }
-            (Step::AskCatalog(request), result) => {
+            (Step::QueryCatalog(request), result) => {
                 let was_sent = !matches!(result, Err(CallError::NotSent));
                 Err(build_unavailable_error(request, operation.may_have_executed || was_sent))
             }
         };
-        caches.events.push_back(DirectoryEvent::Completed { ticket: operation.ticket, result });
+        caches.events.push_back(DirectoryEvent::Completed { correlation_id: operation.correlation_id, result });
     }
 }
 
@@ -171,14 +175,14 @@ fn find_next_step(request: &CatalogRequest, reply: &Reply) -> Option<Step> {
         (CatalogRequest::Command { command, .. }, Reply::MovePending { move_id, database })
             if !matches!(command, Command::MoveDatabase { should_wait: false, .. }) =>
         {
-            Some(Step::AskCatalog(CatalogRequest::AwaitMove {
+            Some(Step::QueryCatalog(CatalogRequest::AwaitMove {
                 name: database.name.clone(),
                 move_id: *move_id,
                 is_cancelling: matches!(command, Command::CancelMove { .. }),
             }))
         }
         (CatalogRequest::Query(_), Reply::Database(description)) if description.route.schema.is_some() => {
-            Some(Step::AskHome(description.clone()))
+            Some(Step::QueryHome(description.clone()))
         }
         _ => None,
     }

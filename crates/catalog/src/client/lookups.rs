@@ -1,12 +1,12 @@
 //! Resolves cache misses in batches: at a directory, then at the catalog, and at a directory again if that fails.
 //!
 //! # Invariants
-//! - A lookup joins only a batch that has not been sent, so its answer reflects every earlier acknowledgement.
+//! - A lookup joins only a batch that has not been sent, so its response reflects every earlier acknowledgement.
 //! - Only the catalog can make a name unknown.
 //! - A user or schema is accepted only if it reflects every change of the control feed that the client has passed.
 
 use super::caches::Caches;
-use super::{DirectoryEvent, RefreshReason, StartCall, Ticket};
+use super::{CorrelationId, DirectoryEvent, RefreshReason, StartCall};
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey, Route, STAGED_NAME_PREFIX};
@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const MAX_BATCH_KEYS: usize = 512;
-/// Bounds each of the two queues, so that a flood of unknown names does not refuse known ones.
+/// Bounds each of the two queues, so that a flood of unknown names does not reject known ones.
 const MAX_QUEUED_LOOKUPS: usize = 65_536;
 const MAX_DIRECTORY_BATCHES: usize = 8;
 const CATALOG_BATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,12 +26,12 @@ const UNCHANGED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 pub enum Purpose {
     Resolve,
     Refresh(Route, RefreshReason),
-    /// Reads an entry again after the client skipped changes. It is repeated until it has a definite answer.
+    /// Reads an entry again after the client skipped changes. It is repeated until it has a definite response.
     Revalidate,
 }
 
 struct Lookup {
-    ticket: Ticket,
+    correlation_id: CorrelationId,
     purpose: Purpose,
     has_catalog_failed: bool,
 }
@@ -71,17 +71,17 @@ impl LookupQueue {
 struct Batch {
     shard: ShardId,
     lookups: Vec<(EntryKey, Vec<Lookup>)>,
-    /// An answer from before this point of the control feed may miss a change that the client has passed.
+    /// A response from before this point of the control feed may miss a change that the client has passed.
     min_control_sequence: u64,
 }
 
-enum Answer {
+enum LookupOutcome {
     Found(Entry),
     /// The name does not exist.
     Absent,
     /// The directory lacks the name, which may be new.
     Missing,
-    /// The answer is older than `Batch::min_control_sequence`, or may precede the creation of a cached user.
+    /// The response is older than `Batch::min_control_sequence`, or may precede the creation of a cached user.
     Outdated,
     Failed,
 }
@@ -100,8 +100,14 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    pub fn start_lookup(&mut self, key: EntryKey, ticket: Ticket, purpose: Purpose, caches: &mut Caches) {
-        let lookup = Lookup { ticket, purpose, has_catalog_failed: false };
+    pub fn start_lookup(
+        &mut self,
+        key: EntryKey,
+        correlation_id: CorrelationId,
+        purpose: Purpose,
+        caches: &mut Caches,
+    ) {
+        let lookup = Lookup { correlation_id, purpose, has_catalog_failed: false };
         if self.directory_queue.lookup_count < MAX_QUEUED_LOOKUPS {
             self.directory_queue.push_lookup(key, lookup);
         } else {
@@ -119,7 +125,7 @@ impl Lookups {
         self.revalidation_count > 0
     }
 
-    /// Rejects answers from before `control_sequence`, in the sent batches that hold a key matching `is_changed`.
+    /// Rejects responses from before `control_sequence`, in the sent batches that hold a key matching `is_changed`.
     pub fn invalidate_batches(&mut self, control_sequence: u64, is_changed: impl Fn(&EntryKey) -> bool) {
         for batch in self.batches.values_mut().filter(|batch| batch.lookups.iter().any(|(key, _)| is_changed(key))) {
             batch.min_control_sequence = control_sequence;
@@ -129,7 +135,8 @@ impl Lookups {
     pub fn revalidate_entries(&mut self, keys: Vec<EntryKey>) {
         self.revalidation_count += keys.len();
         for key in keys {
-            let lookup = Lookup { ticket: Ticket(0), purpose: Purpose::Revalidate, has_catalog_failed: false };
+            let lookup =
+                Lookup { correlation_id: CorrelationId(0), purpose: Purpose::Revalidate, has_catalog_failed: false };
             self.directory_queue.push_lookup(key, lookup);
         }
     }
@@ -202,41 +209,51 @@ impl Lookups {
             {
                 caches.routes.remove_route(name);
             }
-            let answer = match entries.next() {
-                None => Answer::Failed,
-                Some(_) if is_outdated => Answer::Outdated,
-                Some(None) if !is_catalog && !proves_drop => Answer::Missing,
-                Some(None) if may_precede_cached_user => Answer::Outdated,
-                Some(entry) => merge_entry(caches, &key, entry, control_sequence).map_or(Answer::Absent, Answer::Found),
+            let outcome = match entries.next() {
+                None => LookupOutcome::Failed,
+                Some(_) if is_outdated => LookupOutcome::Outdated,
+                Some(None) if !is_catalog && !proves_drop => LookupOutcome::Missing,
+                Some(None) if may_precede_cached_user => LookupOutcome::Outdated,
+                Some(entry) => merge_entry(caches, &key, entry, control_sequence)
+                    .map_or(LookupOutcome::Absent, LookupOutcome::Found),
             };
             for lookup in lookups {
                 if is_catalog {
-                    self.handle_catalog_answer(now, &key, lookup, &answer, caches);
+                    self.handle_catalog_outcome(now, &key, lookup, &outcome, caches);
                 } else {
-                    self.handle_directory_answer(&key, lookup, &answer, caches);
+                    self.handle_directory_outcome(&key, lookup, &outcome, caches);
                 }
             }
         }
     }
 
-    fn handle_directory_answer(&mut self, key: &EntryKey, lookup: Lookup, answer: &Answer, caches: &mut Caches) {
-        let entry = match (&lookup.purpose, answer) {
-            (Purpose::Refresh(failed_route, _), Answer::Found(Entry::Route(route)))
+    fn handle_directory_outcome(
+        &mut self,
+        key: &EntryKey,
+        lookup: Lookup,
+        outcome: &LookupOutcome,
+        caches: &mut Caches,
+    ) {
+        let entry = match (&lookup.purpose, outcome) {
+            (Purpose::Refresh(failed_route, _), LookupOutcome::Found(Entry::Route(route)))
                 if route.is_newer_than(failed_route) =>
             {
                 Some(Entry::Route(route.clone()))
             }
-            (Purpose::Refresh(failed_route, RefreshReason::Unreachable), Answer::Found(_) | Answer::Failed) => {
+            (
+                Purpose::Refresh(failed_route, RefreshReason::Unreachable),
+                LookupOutcome::Found(_) | LookupOutcome::Failed,
+            ) => {
                 // The caller may have ended its call because an earlier lookup cached a newer route.
                 let cached_route = if let EntryKey::Route(name) = key { caches.routes.get_route(name) } else { None };
                 let newer_route = cached_route.filter(|route| route.is_newer_than(failed_route));
                 Some(Entry::Route(newer_route.unwrap_or_else(|| failed_route.clone())))
             }
-            (Purpose::Resolve | Purpose::Revalidate, Answer::Found(entry)) => Some(entry.clone()),
+            (Purpose::Resolve | Purpose::Revalidate, LookupOutcome::Found(entry)) => Some(entry.clone()),
             _ => None,
         };
         let is_catalog_unavailable = lookup.has_catalog_failed || self.catalog_queue.lookup_count >= MAX_QUEUED_LOOKUPS;
-        if entry.is_some() || matches!(answer, Answer::Absent) {
+        if entry.is_some() || matches!(outcome, LookupOutcome::Absent) {
             self.finish_lookup(key, &lookup, Ok(entry), caches);
         } else if is_catalog_unavailable && !matches!(lookup.purpose, Purpose::Revalidate) {
             let message = format!(
@@ -250,30 +267,30 @@ impl Lookups {
         }
     }
 
-    fn handle_catalog_answer(
+    fn handle_catalog_outcome(
         &mut self,
         now: Instant,
         key: &EntryKey,
         lookup: Lookup,
-        answer: &Answer,
+        outcome: &LookupOutcome,
         caches: &mut Caches,
     ) {
-        match (&lookup.purpose, answer) {
-            (Purpose::Refresh(failed_route, _), Answer::Found(Entry::Route(route)))
+        match (&lookup.purpose, outcome) {
+            (Purpose::Refresh(failed_route, _), LookupOutcome::Found(Entry::Route(route)))
                 if route.database == failed_route.database && !route.is_newer_than(failed_route) =>
             {
                 let result = Ok(Some(failed_route.clone()));
-                let event = DirectoryEvent::RouteResolved { ticket: lookup.ticket, result };
+                let event = DirectoryEvent::RouteResolved { correlation_id: lookup.correlation_id, result };
                 match key {
                     // A front confirms a staged name before each request.
                     EntryKey::Route(name) if name.starts_with(STAGED_NAME_PREFIX) => caches.events.push_back(event),
                     _ => self.delayed_events.push_back((now + UNCHANGED_ROUTE_DELAY, event)),
                 }
             }
-            (_, Answer::Found(entry)) => self.finish_lookup(key, &lookup, Ok(Some(entry.clone())), caches),
-            (_, Answer::Absent | Answer::Missing) => self.finish_lookup(key, &lookup, Ok(None), caches),
-            (_, Answer::Outdated) => self.directory_queue.push_lookup(key.clone(), lookup),
-            (_, Answer::Failed) => {
+            (_, LookupOutcome::Found(entry)) => self.finish_lookup(key, &lookup, Ok(Some(entry.clone())), caches),
+            (_, LookupOutcome::Absent | LookupOutcome::Missing) => self.finish_lookup(key, &lookup, Ok(None), caches),
+            (_, LookupOutcome::Outdated) => self.directory_queue.push_lookup(key.clone(), lookup),
+            (_, LookupOutcome::Failed) => {
                 self.directory_queue.push_lookup(key.clone(), Lookup { has_catalog_failed: true, ..lookup });
             }
         }
@@ -286,25 +303,25 @@ impl Lookups {
         result: Result<Option<Entry>, CommandError>,
         caches: &mut Caches,
     ) {
-        let ticket = lookup.ticket;
+        let correlation_id = lookup.correlation_id;
         let event = match key {
             _ if matches!(lookup.purpose, Purpose::Revalidate) => {
                 self.revalidation_count -= 1;
                 return;
             }
             EntryKey::User(_) => {
-                DirectoryEvent::UserResolved { ticket, result: result.map(|entry| entry?.into_user()) }
+                DirectoryEvent::UserResolved { correlation_id, result: result.map(|entry| entry?.into_user()) }
             }
             EntryKey::Route(_) => {
-                DirectoryEvent::RouteResolved { ticket, result: result.map(|entry| entry?.into_route()) }
+                DirectoryEvent::RouteResolved { correlation_id, result: result.map(|entry| entry?.into_route()) }
             }
-            _ => DirectoryEvent::SchemaResolved { ticket, result: result.map(|entry| entry?.into_schema()) },
+            _ => DirectoryEvent::SchemaResolved { correlation_id, result: result.map(|entry| entry?.into_schema()) },
         };
         caches.events.push_back(event);
     }
 }
 
-/// Caches an answer, and returns the newest state of `key` that the client knows.
+/// Caches a response, and returns the newest state of `key` that the client knows.
 fn merge_entry(caches: &mut Caches, key: &EntryKey, entry: Option<Entry>, control_sequence: u64) -> Option<Entry> {
     match (key, entry) {
         (EntryKey::Route(name), Some(Entry::Route(route))) => Some(Entry::Route(caches.merge_route(name, route))),

@@ -54,7 +54,7 @@ impl ProofTracker {
         }
     }
 
-    /// Returns the local directory, or another one while the local one does not answer.
+    /// Returns the local directory, or another one while the local one does not respond.
     pub fn get_directory(&self) -> ShardId {
         ShardId::for_directory(self.lookup_region)
     }

@@ -20,7 +20,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 struct Peer {
     /// The read in flight, and when it was sent.
     read: Option<(CallId, Instant)>,
-    /// The oldest answer whose control sequence this directory has not reached, and when its read was sent.
+    /// The oldest response whose control sequence this directory has not reached, and when its read was sent.
     unreached_report: Option<(u64, Instant)>,
     /// This directory holds all that the peer held at this time.
     reached_time: Option<Instant>,
@@ -54,8 +54,8 @@ impl Peers {
         })
     }
 
-    /// Forgets the reports of the previous history, whose sequence numbers may never be reached.
-    pub fn forget_unreached_reports(&mut self) {
+    /// Discards the reports of the previous history, whose sequence numbers may never be reached.
+    pub fn discard_unreached_reports(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.unreached_report = None);
     }
 

@@ -1,7 +1,7 @@
 //! Obtains the next changes of one feed.
 //!
-//! The catalog pushes each batch once. A directory that stays behind what it has heard of pulls the rest: from the
-//! catalog, from another directory while the catalog is silent, and as a snapshot if the feed has been trimmed.
+//! The catalog pushes each batch once. A directory that stays behind what it knows of pulls the rest: from the
+//! catalog, from another directory while the catalog is unresponsive, and as a snapshot if the feed has been trimmed.
 
 use crate::replica::Replica;
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use std::time::Duration;
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 const FEED_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const SNAPSHOT_READ_TIMEOUT: Duration = Duration::from_secs(20);
-/// A source that has been silent for this long is not asked.
+/// A source that has been unresponsive for this long is not queried.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 struct Source {
@@ -83,7 +83,7 @@ impl Replicator {
         }
     }
 
-    /// Asks for what follows `state`, unless nothing is overdue or a pull is in flight.
+    /// Requests what follows `state`, unless nothing is overdue or a pull is in flight.
     pub fn start_pull(&mut self, context: &mut dyn LeaderContext, feed: Feed, state: &Replica) {
         let sequence = state.feeds[feed].log.sequence;
         if self.pull.is_some() || sequence >= self.overdue_sequence {

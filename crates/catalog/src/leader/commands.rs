@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hearthdb_base::RegionId;
 use hearthdb_document::{ErrorCode, StoredSchema};
 use hearthdb_protocol::catalog::{
-    Command, CommandId, CommandOrder, Entry, EntryKey, Feed, Refusal, Reply, Schema, UserChange,
+    Command, CommandId, CommandOrder, Entry, EntryKey, Feed, Rejection, Reply, Schema, UserChange,
 };
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
@@ -29,7 +29,7 @@ const UNREACHABLE_REGION_WAIT: Duration = Duration::from_millis(1500);
 
 pub enum Failure {
     Blocked(Blocked),
-    Refused(Refusal),
+    Rejected(Rejection),
     Unreachable(RegionId),
 }
 
@@ -42,12 +42,12 @@ impl From<Blocked> for Failure {
 /// A function that fails has written nothing.
 pub type CommandResult = Result<Outcome, Failure>;
 
-pub fn build_refusal(code: ErrorCode, message: String) -> Refusal {
-    Refusal { code: code.get_number(), message }
+pub fn build_rejection(code: ErrorCode, message: String) -> Rejection {
+    Rejection { code: code.get_number(), message }
 }
 
-pub fn refuse_command<T>(code: ErrorCode, message: String) -> Result<T, Failure> {
-    Err(Failure::Refused(build_refusal(code, message)))
+pub fn reject_command<T>(code: ErrorCode, message: String) -> Result<T, Failure> {
+    Err(Failure::Rejected(build_rejection(code, message)))
 }
 
 pub fn defer_command<T>(reason: String) -> Result<T, Failure> {
@@ -88,18 +88,18 @@ impl Catalog {
         let mut outcome = match self.execute_command_in_order(context, order, command) {
             Ok(outcome) => outcome,
             Err(Failure::Blocked(blocked)) => return Err(blocked),
-            Err(Failure::Refused(refusal)) => Outcome::from_refusal(refusal),
+            Err(Failure::Rejected(rejection)) => Outcome::from_rejection(rejection),
             Err(Failure::Unreachable(region)) => {
                 let reason = format!("region {:?} is unreachable", self.get_region_name(region));
                 if age < UNREACHABLE_REGION_WAIT {
                     return Err(Blocked::Temporarily(reason));
                 }
                 let message = format!("{reason}: the command was not executed");
-                Outcome::from_refusal(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message))
+                Outcome::from_rejection(build_rejection(ErrorCode::FailedToSatisfyReadPreference, message))
             }
         };
         if is_user_change && !matches!(outcome.result, Ok(Reply::Resubmit(_))) {
-            // A refusal waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
+            // A rejection waits too: a client that repeats `dropUser` takes "not found" as its acknowledgement.
             outcome.conditions.push(Condition::ControlAcknowledged(self.state.get_last_sequence(Feed::Control)));
         }
         self.record_drop_during_scan(&outcome);
@@ -145,7 +145,7 @@ impl Catalog {
             return defer_command("an earlier command on the same name is in progress".to_owned());
         }
         let result = self.execute_command(context, command);
-        if matches!(result, Ok(_) | Err(Failure::Refused(_))) {
+        if matches!(result, Ok(_) | Err(Failure::Rejected(_))) {
             self.ordering.record_command(name, order);
         }
         result
@@ -190,7 +190,7 @@ impl Catalog {
             && !may_revoke_credential(command)
         {
             let message = "the catalog's disk is full: the command was not executed".to_owned();
-            return refuse_command(ErrorCode::OutOfDiskSpace, message);
+            return reject_command(ErrorCode::OutOfDiskSpace, message);
         }
         match command {
             Command::CreateDatabase { name, region, schema } => {
@@ -235,7 +235,7 @@ impl Catalog {
         let topology = &self.state.metadata.topology;
         let Some(region) = topology.find_region(name) else {
             let names: Vec<_> = topology.regions.iter().map(|region| &region.name).collect();
-            return refuse_command(ErrorCode::BadValue, format!("unknown region {name:?}: the regions are {names:?}"));
+            return reject_command(ErrorCode::BadValue, format!("unknown region {name:?}: the regions are {names:?}"));
         };
         Ok(region.id)
     }
@@ -253,7 +253,7 @@ impl Catalog {
     ) -> CommandResult {
         if collections.len() > MAX_SCHEMA_BYTES {
             let message = format!("schema {name:?} has {} bytes; the limit is {MAX_SCHEMA_BYTES}", collections.len());
-            return refuse_command(ErrorCode::BadValue, message);
+            return reject_command(ErrorCode::BadValue, message);
         }
         let key = EntryKey::Schema(name.to_owned());
         let schema = self.state.read_entry(context, &key)?.and_then(Entry::into_schema);
@@ -267,10 +267,10 @@ impl Catalog {
         {
             let message =
                 format!("schema {name:?} has version {current_version}, but expectedVersion is {expected_version}");
-            return refuse_command(ErrorCode::WriteConflict, message);
+            return reject_command(ErrorCode::WriteConflict, message);
         }
         if let Some(Err(error)) = current.map(|current| current.check_successor(collections)) {
-            return refuse_command(error.code, error.message);
+            return reject_command(error.code, error.message);
         }
         let version = current_version + u64::from(!is_unchanged);
         if !is_unchanged {
@@ -285,7 +285,7 @@ impl Catalog {
         let mut topology = Topology::clone(&self.state.metadata.topology);
         if let Some(region) = topology.find_region(name) {
             if !stores.iter().any(|store| region.stores.contains(store)) {
-                return refuse_command(
+                return reject_command(
                     ErrorCode::BadValue,
                     format!("region {name:?} already exists with other stores"),
                 );
@@ -298,25 +298,25 @@ impl Catalog {
                      `hearthdb init --region {name} --lost-nodes`",
                     store.name
                 );
-                return refuse_command(ErrorCode::BadValue, message);
+                return reject_command(ErrorCode::BadValue, message);
             }
             return Ok(self.await_control_feed(Reply::Done));
         }
         if stores.is_empty() || stores.iter().any(|store| store.role != NodeRole::Store || store.region != name) {
             let message = format!("stores must list at least one node, and each must be a store of region {name:?}");
-            return refuse_command(ErrorCode::BadValue, message);
+            return reject_command(ErrorCode::BadValue, message);
         }
         if let Some(node) = topology.iterate_nodes().find(|node| stores.iter().any(|store| store.name == node.name)) {
-            return refuse_command(ErrorCode::BadValue, format!("a node named {:?} already exists", node.name));
+            return reject_command(ErrorCode::BadValue, format!("a node named {:?} already exists", node.name));
         }
         if topology.removed_regions.iter().any(|region| region.name == name) {
-            return refuse_command(
+            return reject_command(
                 ErrorCode::BadValue,
                 format!("region {name:?} has been removed; choose another name"),
             );
         }
         if topology.count_region_ids() >= MAX_REGIONS {
-            return refuse_command(
+            return reject_command(
                 ErrorCode::BadValue,
                 format!("a cluster has at most {MAX_REGIONS} regions, removed ones included"),
             );
@@ -327,8 +327,8 @@ impl Catalog {
         // The new region counts in every majority from now on, but its stores may start much later.
         let is_responsive = |region| self.regions.is_responsive(region, context.get_time());
         if find_majority_value(&topology, is_responsive) != Some(true) {
-            let silent_region = topology.regions.iter().find(|region| !is_responsive(region.id));
-            return Err(Failure::Unreachable(silent_region.map_or(id, |region| region.id)));
+            let unresponsive_region = topology.regions.iter().find(|region| !is_responsive(region.id));
+            return Err(Failure::Unreachable(unresponsive_region.map_or(id, |region| region.id)));
         }
         self.state.metadata.region_addition_sequence = self.state.publish_topology(topology);
         Ok(self.await_control_feed(Reply::Done))

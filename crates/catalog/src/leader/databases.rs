@@ -1,4 +1,4 @@
-//! Creates and drops databases, and advances tasks as data shards answer their steps.
+//! Creates and drops databases, and advances tasks as data shards respond to their steps.
 //!
 //! # Invariants
 //! - A route is published with the intent to create, so the shard and the directories learn of it in parallel.
@@ -7,7 +7,7 @@
 //! - The source of a move deletes its copy only after the target and the catalog both hold the decision.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, build_refusal, defer_command, get_region_name, refuse_command};
+use super::commands::{CommandResult, Failure, build_rejection, defer_command, get_region_name, reject_command};
 use super::dropped_sessions::DropRecord;
 use super::moves::Database;
 use super::state::Blocked;
@@ -16,7 +16,7 @@ use super::waiters::{Condition, Outcome};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Refusal, Reply, Route, StagedName};
+use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Feed, Rejection, Reply, Route, StagedName};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::LifecycleResponse;
 use hearthdb_protocol::message::CallId;
@@ -39,8 +39,8 @@ pub fn describe_database(
     }
 }
 
-pub fn build_not_found_refusal(name: &str) -> Refusal {
-    build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} does not exist"))
+pub fn build_not_found_rejection(name: &str) -> Rejection {
+    build_rejection(ErrorCode::NamespaceNotFound, format!("database {name:?} does not exist"))
 }
 
 impl Catalog {
@@ -65,7 +65,7 @@ impl Catalog {
     ) -> CommandResult {
         if name.contains('*') {
             let message = format!("database {name:?} does not exist, and only the catalog creates names with '*'");
-            return refuse_command(ErrorCode::InvalidNamespace, message);
+            return reject_command(ErrorCode::InvalidNamespace, message);
         }
         if self.read_route(context, name)?.is_some() {
             let database = self.read_existing_database(context, name)?;
@@ -91,7 +91,7 @@ impl Catalog {
         {
             if self.state.read_entry(context, &EntryKey::Schema(schema.to_owned()))?.is_none() {
                 let message = format!("unknown schema {schema:?}: define it with applySchema first");
-                return refuse_command(ErrorCode::BadValue, message);
+                return reject_command(ErrorCode::BadValue, message);
             }
             self.last_used_schema = Some(schema.into());
         }
@@ -133,12 +133,12 @@ impl Catalog {
         let description = describe_database(&self.state.metadata.topology, name, route, None);
         let message = format!("database {name:?} already exists in region {:?}", description.region);
         if description.route.home.shard.region != region {
-            return refuse_command(ErrorCode::NamespaceExists, message);
+            return reject_command(ErrorCode::NamespaceExists, message);
         }
         let current_schema = description.route.schema.as_deref();
         if schema.is_some() && schema != current_schema {
             let suffix = current_schema.map_or("without a schema".to_owned(), |name| format!("with schema {name:?}"));
-            return refuse_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
+            return reject_command(ErrorCode::NamespaceExists, format!("{message} {suffix}"));
         }
         let metadata = &self.state.metadata;
         let last_sequence = self.state.get_last_sequence(Feed::Names);
@@ -162,7 +162,7 @@ impl Catalog {
             _ => self.read_existing_database(context, name)?,
         };
         self.check_reachable(context, database.route.home.shard.region)?;
-        let cause = build_refusal(ErrorCode::NamespaceNotFound, format!("database {name:?} was dropped"));
+        let cause = build_rejection(ErrorCode::NamespaceNotFound, format!("database {name:?} was dropped"));
         self.cancel_moves(context, &mut database, None, &cause);
         Ok(Outcome::new(Reply::Done, [Condition::TaskFinished(self.start_drop(name, &database.route))]))
     }
@@ -212,7 +212,7 @@ impl Catalog {
                     "shard {} does not hold database {:?}, or has cancelled its move",
                     task.home.shard, task.name
                 );
-                let cause = build_refusal(ErrorCode::NamespaceNotFound, message);
+                let cause = build_rejection(ErrorCode::NamespaceNotFound, message);
                 self.tasks
                     .put_task(&mut self.state, Task { step: Step::CancelMove { move_id, target, cause }, ..task });
             }
@@ -264,7 +264,7 @@ impl Catalog {
             // The move would otherwise bring the database back from the region to which a client has moved it.
             _ if is_rebalancing => {
                 let cause =
-                    build_refusal(ErrorCode::Interrupted, format!("database {:?} has left the region", task.name));
+                    build_rejection(ErrorCode::Interrupted, format!("database {:?} has left the region", task.name));
                 self.end_running_move(context, &mut database, Some(&cause));
             }
             Step::Activate { .. } => self.fail_move_waiters(context, &task),
@@ -286,7 +286,7 @@ impl Catalog {
         for mut waiter in self.waiters.take_waiters(condition..=condition) {
             if let Ok(Reply::Database(_)) = waiter.outcome.result {
                 let message = format!("the target lost commits: the move of database {:?} was rolled back", task.name);
-                waiter.outcome = Outcome::from_refusal(build_refusal(ErrorCode::Interrupted, message));
+                waiter.outcome = Outcome::from_rejection(build_rejection(ErrorCode::Interrupted, message));
             }
             self.reply_when_applied(context, waiter);
         }
@@ -314,11 +314,11 @@ impl Catalog {
     }
 
     /// Deletes the route and the queued moves of a database that has no task, and that its shard has already dropped.
-    pub(super) fn forget_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
+    pub(super) fn remove_database_route(&mut self, context: &mut dyn LeaderContext, name: &str) -> Result<(), Blocked> {
         let Some(mut database) = self.read_database(context, name)? else { return Ok(()) };
         let schema_rows = self.read_schema_rows(context, name)?;
         self.delete_schema_rows(name, &schema_rows);
-        self.cancel_moves(context, &mut database, None, &build_not_found_refusal(name));
+        self.cancel_moves(context, &mut database, None, &build_not_found_rejection(name));
         self.delete_route(name);
         Ok(())
     }

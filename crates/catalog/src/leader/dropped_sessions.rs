@@ -2,7 +2,7 @@
 //! write to its predecessor does not run again.
 
 use super::Catalog;
-use super::commands::{Failure, refuse_command};
+use super::commands::{Failure, reject_command};
 use super::state::Blocked;
 use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::DatabaseId;
@@ -64,7 +64,7 @@ impl Catalog {
     ) -> Result<(), Failure> {
         if self.read_drop_record(context, name)?.is_some_and(|record| record.sessions.may_contain_write(write)) {
             let message = format!("txnNumber {} precedes the drop of database {name:?}", write.number);
-            return refuse_command(ErrorCode::TransactionTooOld, message);
+            return reject_command(ErrorCode::TransactionTooOld, message);
         }
         Ok(())
     }

@@ -98,7 +98,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(
         decode_row::<MoveOutcome>,
         &format!("01 {description} 01 34 0162 01 09"),
-        &format!(r#"MoveOutcome {described} Some Refusal 26 "b" Some TaskId 9"#),
+        &format!(r#"MoveOutcome {described} Some Rejection 26 "b" Some TaskId 9"#),
     );
     for (result, values) in [
         ("0000".to_owned(), "Ok Done".to_owned()),
@@ -106,7 +106,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("0002 05 {description}"), format!("Ok MovePending MoveId 5 {described}")),
         ("0003 05".to_owned(), "Ok SchemaVersion 5".to_owned()),
         ("0004 05 01".to_owned(), "Ok Resubmit CommandOrder 5 true false".to_owned()),
-        ("01 34 0162".to_owned(), r#"Err Refusal 26 "b""#.to_owned()),
+        ("01 34 0162".to_owned(), r#"Err Rejection 26 "b""#.to_owned()),
     ] {
         let conditions = "TaskFinished TaskId 5 InDirectory RegionId 6 7 InMajority 8 ControlAcknowledged 9";
         let hex = format!("01 {result} 04 0005 010607 0208 0309");
@@ -118,7 +118,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         ("01 01".to_owned(), "Drop Drop".to_owned()),
         (format!("01 02 0162 {route}"), format!(r#"Drop Replace "b" {ROUTE}"#)),
         ("02 09060708 00".to_owned(), format!("Move {target} Keep")),
-        ("03 09060708 340162 01".to_owned(), format!(r#"CancelMove {target} Refusal 26 "b" Drop"#)),
+        ("03 09060708 340162 01".to_owned(), format!(r#"CancelMove {target} Rejection 26 "b" Drop"#)),
         (format!("04 {home} 00"), format!("Activate {HOME} Keep")),
         (format!("05 {home} 00"), format!("Release {HOME} Keep")),
         ("06 09060708 00".to_owned(), format!("Discard {target} Keep")),

@@ -210,7 +210,7 @@ impl Catalog {
                     running_moves.insert(task.name.clone(), move_id);
                     (task.home, build_lost_move_cancellation(&task.name, move_id, target))
                 }
-                // An earlier home would answer with its successor, which may be earlier than the route too.
+                // An earlier home would respond with its successor, which may be earlier than the route too.
                 (Some(route), step @ (Step::Activate { .. } | Step::Drop), None)
                     if route.home.epoch > task.home.epoch =>
                 {

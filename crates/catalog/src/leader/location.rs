@@ -1,7 +1,7 @@
 //! Tells a data shard that may have lost commits where one of its databases lives.
 
 use super::Catalog;
-use super::commands::build_refusal;
+use super::commands::build_rejection;
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::{Step, Task};
@@ -47,17 +47,17 @@ impl Catalog {
         let Some(database) = database.filter(|_| !matches!(task, Some(Task { step: Step::Drop, .. }))) else {
             if task.is_none() && !self.state.metadata.history.has_created_database(id) {
                 let message = format!("the catalog has lost the creation of database {name:?}");
-                return Ok(Outcome::from_refusal(build_refusal(ErrorCode::NamespaceNotFound, message)));
+                return Ok(Outcome::from_rejection(build_rejection(ErrorCode::NamespaceNotFound, message)));
             }
             // The merge of a lost switch deletes the staged name before it gives the database its final one.
-            if task.is_none() && self.regions.iterate_salvages().next().is_some() {
+            if task.is_none() && self.regions.iterate_divergence_merges().next().is_some() {
                 return Err(Blocked::Temporarily("the catalog is merging changes that it had lost".to_owned()));
             }
             return Ok(Outcome::new(Reply::Location(None), []));
         };
         if let Some(source) = self.find_unread_source(database.route.home.shard.region) {
             let message = format!("the catalog has lost commits too, and has not yet read {source}");
-            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message)));
+            return Ok(Outcome::from_rejection(build_rejection(ErrorCode::FailedToSatisfyReadPreference, message)));
         }
         let location = DatabaseLocation {
             home: database.route.home,

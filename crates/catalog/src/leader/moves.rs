@@ -10,15 +10,15 @@
 //!   source and the catalog would leave the moved database without a name.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
-use super::databases::{build_not_found_refusal, describe_database};
+use super::commands::{CommandResult, Failure, build_rejection, reject_command};
+use super::databases::{build_not_found_rejection, describe_database};
 use super::state::{Blocked, RegionPair};
 use super::tasks::{Step, Task, TaskId};
 use super::waiters::{Condition, Outcome, Waiter};
 use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Refusal, Reply, Route};
+use hearthdb_protocol::catalog::{DatabaseDescription, Entry, EntryKey, Rejection, Reply, Route};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
 use hearthdb_protocol::message::Request;
 use hearthdb_protocol::service::LeaderContext;
@@ -57,7 +57,7 @@ pub struct Database {
 #[derive(Debug)]
 pub struct MoveOutcome {
     description: Box<DatabaseDescription>,
-    failure: Option<Refusal>,
+    failure: Option<Rejection>,
     /// The task that tells the new home to serve.
     activation: Option<TaskId>,
 }
@@ -88,7 +88,7 @@ pub fn find_last_client_move<'a>(moves: &'a [Move], route: &Route) -> Option<&'a
 impl MoveOutcome {
     fn build_outcome(&self, is_cancelling: bool) -> Outcome {
         match &self.failure {
-            Some(refusal) if !is_cancelling => Outcome::from_refusal(refusal.clone()),
+            Some(rejection) if !is_cancelling => Outcome::from_rejection(rejection.clone()),
             _ => Outcome::new(Reply::Database(self.description.clone()), self.activation.map(Condition::TaskFinished)),
         }
     }
@@ -96,7 +96,7 @@ impl MoveOutcome {
 
 pub fn build_lost_move_cancellation(name: &str, move_id: MoveId, target: ShardId) -> Step {
     let message = format!("the catalog lost commits, and cancelled the move of {name:?}");
-    Step::CancelMove { move_id, target, cause: build_refusal(ErrorCode::Interrupted, message) }
+    Step::CancelMove { move_id, target, cause: build_rejection(ErrorCode::Interrupted, message) }
 }
 
 /// Tells the target of `task`'s move to delete the copy of an attempt below `attempt_bound`. That copy may hold documents
@@ -140,7 +140,8 @@ impl Catalog {
         context: &mut dyn LeaderContext,
         name: &str,
     ) -> Result<Database, Failure> {
-        let route = self.read_route(context, name)?.ok_or_else(|| Failure::Refused(build_not_found_refusal(name)))?;
+        let route =
+            self.read_route(context, name)?.ok_or_else(|| Failure::Rejected(build_not_found_rejection(name)))?;
         Ok(self.read_moves(context, name, route)?)
     }
 
@@ -177,7 +178,7 @@ impl Catalog {
         self.check_not_draining(to_region)?;
         if database.moves.len() >= MAX_MOVES_PER_DATABASE {
             let message = format!("database {name:?} already has {MAX_MOVES_PER_DATABASE} queued moves");
-            return refuse_command(ErrorCode::ConflictingOperationInProgress, message);
+            return reject_command(ErrorCode::ConflictingOperationInProgress, message);
         }
         if should_wait {
             self.check_reachable(context, home_region)?;
@@ -214,7 +215,7 @@ impl Catalog {
     pub(super) fn cancel_database_moves(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
         let mut database = self.read_existing_database(context, name)?;
         self.confirm_home(context, &database)?;
-        let cause = build_refusal(ErrorCode::Interrupted, format!("the move of database {name:?} was cancelled"));
+        let cause = build_rejection(ErrorCode::Interrupted, format!("the move of database {name:?} was cancelled"));
         self.cancel_moves(context, &mut database, None, &cause);
         Ok(self.reply_with_last_move(&database))
     }
@@ -224,7 +225,7 @@ impl Catalog {
         &mut self,
         context: &mut dyn LeaderContext,
         database: &mut Database,
-        cause: &Refusal,
+        cause: &Rejection,
     ) {
         let region = database.moves.first().map_or("", |running_move| self.get_region_name(running_move.to_region));
         let reason = match ErrorCode::from_number(cause.code) {
@@ -232,7 +233,7 @@ impl Catalog {
             _ => format!("the copy to region {region:?} has failed"),
         };
         let message = format!("{reason} ({}): the move of database {:?} was rolled back", cause.message, database.name);
-        let cause = Refusal { code: cause.code, message };
+        let cause = Rejection { code: cause.code, message };
         for waiting_move in database.moves.clone().into_iter().filter(|other| other.should_wait) {
             self.cancel_moves(context, database, Some(waiting_move.id), &cause);
         }
@@ -244,7 +245,7 @@ impl Catalog {
         context: &mut dyn LeaderContext,
         database: &mut Database,
         only_move: Option<MoveId>,
-        cause: &Refusal,
+        cause: &Rejection,
     ) {
         for index in (0..database.moves.len()).rev() {
             let move_id = database.moves[index].id;
@@ -277,7 +278,7 @@ impl Catalog {
         &mut self,
         context: &mut dyn LeaderContext,
         database: &mut Database,
-        failure: Option<&Refusal>,
+        failure: Option<&Rejection>,
     ) {
         let result = if failure.is_some() { "cancelled" } else { "moved" };
         metrics::counter!("hearthdb_catalog_moves_total", "result" => result).increment(1);
@@ -290,7 +291,7 @@ impl Catalog {
         context: &mut dyn LeaderContext,
         database: &mut Database,
         index: usize,
-        failure: Option<&Refusal>,
+        failure: Option<&Rejection>,
     ) {
         let move_id = database.moves.remove(index).id;
         self.state.metadata.move_count -= 1;
@@ -404,8 +405,8 @@ impl Catalog {
         (now >= wait.deadline && self.tasks.find_task(database.route.database).is_none()).then_some(target)
     }
 
-    /// Returns the outcome of a move, or one that waits for it. Gives up on a move that needs an unreachable region,
-    /// or whose queue has waited `DIRECTORY_WAIT_TIMEOUT` for a directory.
+    /// Returns the outcome of a move, or one that waits for it. Stops waiting for a move that needs an unreachable
+    /// region, or whose queue has waited `DIRECTORY_WAIT_TIMEOUT` for a directory.
     pub(super) fn await_move(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -429,13 +430,13 @@ impl Catalog {
         let state = if unreachable_region.is_some() { "is unreachable" } else { "accepts no data or is still loading" };
         let reason = format!("region {:?} {state}", self.get_region_name(region));
         let message = format!("{reason}: the move of database {name:?} was rolled back");
-        let cause = build_refusal(ErrorCode::FailedToSatisfyReadPreference, message);
+        let cause = build_rejection(ErrorCode::FailedToSatisfyReadPreference, message);
         self.cancel_moves(context, &mut database, Some(move_id), &cause);
         Ok(if database.moves.iter().all(|other| other.id != move_id) {
-            Outcome::from_refusal(cause)
+            Outcome::from_rejection(cause)
         } else if region == home_region {
             let message = format!("{reason}: the move of database {name:?} finishes or rolls back when it returns");
-            Outcome::from_refusal(build_refusal(ErrorCode::HostUnreachable, message))
+            Outcome::from_rejection(build_rejection(ErrorCode::HostUnreachable, message))
         } else {
             pending_outcome
         })
@@ -455,14 +456,14 @@ impl Catalog {
         }
         let Some(outcome) = outcome else {
             let message = format!("the move of database {name:?} has ended, and its outcome has expired");
-            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::ExceededTimeLimit, message)));
+            return Ok(Outcome::from_rejection(build_rejection(ErrorCode::ExceededTimeLimit, message)));
         };
         if let Some(task) = outcome.activation.and_then(|id| self.tasks.get_task(id))
             && !self.regions.is_reachable(task.home.shard.region, context.get_time())
         {
             let region = &outcome.description.region;
             let message = format!("database {name:?} has moved to region {region:?}, which is unreachable");
-            return Ok(Outcome::from_refusal(build_refusal(ErrorCode::HostUnreachable, message)));
+            return Ok(Outcome::from_rejection(build_rejection(ErrorCode::HostUnreachable, message)));
         }
         Ok(outcome.build_outcome(is_cancelling))
     }

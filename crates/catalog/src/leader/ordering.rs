@@ -37,7 +37,7 @@ pub struct CommandOrdering {
     /// No position in `older_positions` is above this.
     max_older_position: u64,
     /// No position of a name that is in neither map is above this.
-    max_forgotten_position: u64,
+    max_discarded_position: u64,
     /// When each unused reservation expires.
     reservations: BTreeMap<(EntryKey, u64), Instant>,
 }
@@ -47,7 +47,7 @@ impl CommandOrdering {
         Self {
             last_position: first_position,
             max_older_position: first_position,
-            max_forgotten_position: first_position,
+            max_discarded_position: first_position,
             ..Self::default()
         }
     }
@@ -62,7 +62,7 @@ impl CommandOrdering {
 
     pub fn admit_command(&self, name: &EntryKey, order: CommandOrder) -> Admission {
         let last_position = self.recent_positions.get(name).or_else(|| self.older_positions.get(name));
-        if order.position < last_position.copied().unwrap_or(self.max_forgotten_position) {
+        if order.position < last_position.copied().unwrap_or(self.max_discarded_position) {
             return Admission::Conflict;
         }
         match order.is_reserved {
@@ -94,7 +94,7 @@ impl CommandOrdering {
         if self.recent_positions.len() >= MAX_RECENT_NAMES {
             std::mem::swap(&mut self.older_positions, &mut self.recent_positions);
             self.recent_positions.clear();
-            self.max_forgotten_position = std::mem::replace(&mut self.max_older_position, self.last_position);
+            self.max_discarded_position = std::mem::replace(&mut self.max_older_position, self.last_position);
         }
         self.last_position += 1;
         let name = self.release_reservation(name, order);
@@ -119,7 +119,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_command_conflicts_also_after_the_later_one_is_forgotten() {
+    fn a_command_conflicts_also_after_the_later_one_is_discarded() {
         let mut ordering = CommandOrdering::new(0);
         let order = CommandOrder::from_position(0);
         let build_name = |index: usize| EntryKey::Route(index.to_string());

@@ -1,4 +1,4 @@
-//! Asks data shards whether they hold a database, for a change of a route that the catalog has lost.
+//! Queries data shards whether they hold a database, for a change of a route that the catalog has lost.
 //!
 //! A deletion in the feed does not say which database it removed, and a creation does not say whether the database
 //! still exists. Only its home knows.
@@ -19,7 +19,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Presence {
     Present,
     Absent,
-    /// The home has not answered within `QUERY_TIMEOUT`.
+    /// The home has not responded within `QUERY_TIMEOUT`.
     Unknown,
 }
 

@@ -1,7 +1,7 @@
 //! Reads of the catalog's applied state: lookups, listings, the status, and the feeds.
 
 use super::commands::get_region_name;
-use super::databases::{build_not_found_refusal, describe_database};
+use super::databases::{build_not_found_rejection, describe_database};
 use super::moves::{Move, find_last_client_move};
 use super::state::Metadata;
 use super::tasks::Step;
@@ -66,7 +66,7 @@ fn list_entries<T>(
 }
 
 impl Catalog {
-    pub(super) fn answer_directory_request(
+    pub(super) fn serve_directory_request(
         &mut self,
         context: &mut dyn LeaderContext,
         caller: Caller,
@@ -77,7 +77,7 @@ impl Catalog {
         let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
         match request {
             DirectoryRequest::Lookup { history_number, keys } => {
-                self.reader.answer_point_reads(context, caller, move |mode| {
+                self.reader.serve_point_reads(context, caller, move |mode| {
                     let entries = keys.iter().map(|key| read_entry(&*snapshots[get_entry_feed(key)], key, mode));
                     let entries = entries.collect::<Result<_, _>>()?;
                     Ok(Response::Directory(DirectoryResponse::Entries {
@@ -96,7 +96,7 @@ impl Catalog {
                 context.send_response(caller, Response::Directory(DirectoryResponse::OtherHistory));
             }
             DirectoryRequest::ReadFeed { feed, after_sequence, .. } => {
-                self.reader.answer_feed_read(context, caller, feed, after_sequence, &applied.feeds[feed].log);
+                self.reader.serve_feed_read(context, caller, feed, after_sequence, &applied.feeds[feed].log);
             }
             DirectoryRequest::ReadSnapshot { feed, start_key, .. } => {
                 let position = SnapshotPosition {
@@ -104,7 +104,7 @@ impl Catalog {
                     max_sequence: sequences[feed],
                     last_user_change_sequence: self.state.applied_metadata.last_user_change_sequence,
                 };
-                self.reader.answer_snapshot_read(context, caller, snapshots[feed].clone(), start_key, position);
+                self.reader.serve_snapshot_read(context, caller, snapshots[feed].clone(), start_key, position);
             }
             DirectoryRequest::GetProof { .. }
             | DirectoryRequest::GetPosition { .. }
@@ -113,16 +113,18 @@ impl Catalog {
         }
     }
 
-    pub(super) fn answer_query(&mut self, context: &mut dyn LeaderContext, caller: Caller, query: Query) {
+    pub(super) fn serve_query(&mut self, context: &mut dyn LeaderContext, caller: Caller, query: Query) {
         let topology = self.state.applied_metadata.topology.clone();
         let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
         match query {
             Query::DescribeDatabase { name } => {
                 let moves = context.get_snapshot(Table::Moves.get_keyspace());
-                self.reader.answer_point_reads(context, caller, move |mode| {
+                self.reader.serve_point_reads(context, caller, move |mode| {
                     let entry = read_entry(&*snapshots.names, &EntryKey::Route(name.clone()), mode)?;
                     let Some(Entry::Route(route)) = entry else {
-                        return Ok(Response::Catalog(CatalogResponse::Completed(Err(build_not_found_refusal(&name)))));
+                        return Ok(Response::Catalog(CatalogResponse::Completed(Err(build_not_found_rejection(
+                            &name,
+                        )))));
                     };
                     let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
                     let moving_to = find_last_client_move(&moves, &route).map(|last_move| last_move.to_region);
@@ -131,21 +133,21 @@ impl Catalog {
                     Ok(build_response(Reply::Database(Box::new(description))))
                 });
             }
-            Query::ListArchives => self.reader.answer_point_reads(context, caller, move |mode| {
+            Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),
-            Query::ListDatabases(request) => self.reader.answer_scan(context, caller, move || {
+            Query::ListDatabases(request) => self.reader.serve_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
                     let route = entry.into_route().filter(|_| !name.starts_with(STAGED_NAME_PREFIX))?;
                     Some(describe_database(&topology, &name, route, None))
                 })?;
                 Ok(build_response(Reply::Databases(page)))
             }),
-            Query::ListUsers(request) => self.reader.answer_scan(context, caller, move || {
+            Query::ListUsers(request) => self.reader.serve_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::User, &request, |_, entry| entry.into_user())?;
                 Ok(build_response(Reply::Users(page)))
             }),
-            Query::ListSchemas(request) => self.reader.answer_scan(context, caller, move || {
+            Query::ListSchemas(request) => self.reader.serve_scan(context, caller, move || {
                 let build_item = |name, entry: Entry| {
                     let mut schema = entry.into_schema()?;
                     let collections = hearthdb_document::StoredSchema::decode_bytes(&schema.collections).collections;
@@ -157,7 +159,7 @@ impl Catalog {
             Query::ListMoves(request) => self.list_moves(context, caller, snapshots.names, request),
             Query::ListSchemaFailures(request) => {
                 let failures = context.get_snapshot(Table::SchemaFailures.get_keyspace());
-                self.reader.answer_scan(context, caller, move || {
+                self.reader.serve_scan(context, caller, move || {
                     Ok(build_response(Reply::SchemaFailures(read_page(&*failures, &[], &request)?)))
                 });
             }
@@ -202,7 +204,7 @@ impl Catalog {
             Some(region) => (MoveState::Queued, format!("region {:?} is unreachable", region.name)),
             None => (MoveState::Queued, "waiting for earlier moves".to_owned()),
         };
-        self.reader.answer_scan(context, caller, move || {
+        self.reader.serve_scan(context, caller, move || {
             let page = read_page::<Vec<Move>>(&*moves, &[], &request)?;
             let mut items = Vec::new();
             for (name, moves) in page.items {

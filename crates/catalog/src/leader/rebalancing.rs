@@ -3,12 +3,12 @@
 //! Such a *rebalancing move* is in its database's list like any other, with the home's region as its target region.
 //!
 //! # Invariants
-//! - It has no queue row: it starts at once, as the only operation of its database, or it is refused.
+//! - It has no queue row: it starts at once, as the only operation of its database, or it is rejected.
 //! - It yields to clients. A move, a drop or a restore cancels it, and the reply to a command does not wait for it.
 //! - A request names the home that its sender saw, so a delayed one never takes a database from a later home.
 
 use super::Catalog;
-use super::commands::build_refusal;
+use super::commands::build_rejection;
 use super::moves::Database;
 use super::state::Blocked;
 use super::tasks::Step;
@@ -26,22 +26,22 @@ impl Catalog {
         request: &RebalancingMove,
     ) -> Result<Outcome, Blocked> {
         let RebalancingMove { ref name, database: id, source, target } = *request;
-        let refuse_move = |reason: &str| {
+        let reject_move = |reason: &str| {
             let message = format!("database {name:?} does not move to shard {target}: {reason}");
-            Ok(Outcome::from_refusal(build_refusal(ErrorCode::ConflictingOperationInProgress, message)))
+            Ok(Outcome::from_rejection(build_rejection(ErrorCode::ConflictingOperationInProgress, message)))
         };
         let Some(mut database) = self.read_database(context, name)?.filter(|database| database.route.database == id)
         else {
-            return refuse_move("it is staged or dropped");
+            return reject_move("it is staged or dropped");
         };
         let route = database.route.clone();
         let move_id = match self.tasks.find_task(id).map(|task| &task.step) {
             _ if route.home.shard == target => return Ok(Outcome::new(Reply::Done, [])),
-            _ if route.home != source => return refuse_move("it has another home"),
+            _ if route.home != source => return reject_move("it has another home"),
             Some(&Step::Move { move_id, target: running_target }) if running_target == target => move_id,
             None if database.get_first_move().is_none() => {
-                if let Some(reason) = self.explain_refusal(context, &database, target) {
-                    return refuse_move(reason);
+                if let Some(reason) = self.explain_rejection(context, &database, target) {
+                    return reject_move(reason);
                 }
                 let move_id = self.append_move(&mut database, target.region, true);
                 // From this change in the directories, a catalog on old disks can tell that it has lost the move.
@@ -49,12 +49,12 @@ impl Catalog {
                 self.tasks.start_task(&mut self.state, name, id, source, Step::Move { move_id, target });
                 move_id
             }
-            _ => return refuse_move("it has another operation"),
+            _ => return reject_move("it has another operation"),
         };
         Ok(Outcome::new(Reply::Done, [Condition::MoveEnded { move_id, is_cancelling: false }]))
     }
 
-    fn explain_refusal(
+    fn explain_rejection(
         &self,
         context: &dyn LeaderContext,
         database: &Database,
@@ -88,7 +88,7 @@ impl Catalog {
         let is_running = self.tasks.find_task(database.route.database).is_some_and(|task| task.get_move().is_some());
         if is_running && database.is_only_rebalancing() {
             let cause =
-                build_refusal(ErrorCode::Interrupted, format!("a client has changed database {:?}", database.name));
+                build_rejection(ErrorCode::Interrupted, format!("a client has changed database {:?}", database.name));
             self.cancel_moves(context, database, None, &cause);
         }
     }

@@ -12,14 +12,14 @@
 //! - A directory that reported an empty feed may have been created again, and may have lost what it acknowledged. It
 //!   counts toward the majority only once it has the newest reported position, or if all directories have reported.
 //!   A snapshot of that position need not be complete if the catalog holds all its changes.
-//! - A catalog that was empty or overridden hears from every region that the operator has not declared lost. A directory
-//!   that was created again can look complete although it has copied only a lagging one.
+//! - A catalog that was empty or overridden awaits a report from every region that the operator has not declared lost.
+//!   A directory that was created again can look complete although it has copied only a lagging one.
 //! - A history starts without a user only with the permission of `hearthdb init`, because `root` then gets its initial
 //!   password.
 
+pub mod divergence_merge;
 pub mod lost_moves;
 pub mod lost_shards;
-pub mod salvage;
 
 use super::state::{Metadata, read_metadata};
 use crate::quorum::{find_majority_value, get_last_override_term};
@@ -50,7 +50,7 @@ const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 const UNVERIFIED_MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Summarizes the answers to all claims of this term, including the rejections.
+/// Summarizes the responses to all claims of this term, including the rejections.
 #[derive(Default)]
 struct ReportSummary {
     /// The highest history number and sequence number.
@@ -167,10 +167,10 @@ impl Recovery {
     fn list_awaited_regions(&self, context: &dyn LeaderContext) -> Vec<String> {
         let Stage::Claiming { reports, .. } = &self.stage else { return Vec::new() };
         let topology = self.metadata.get_known_topology(context);
-        let silent_regions = topology.regions.iter().filter(|region| !reports.contains_key(&region.id));
+        let unresponsive_regions = topology.regions.iter().filter(|region| !reports.contains_key(&region.id));
         let unknown_names = context.list_configured_regions().into_iter().skip(topology.count_region_ids());
         let lost_regions = context.get_catalog_permission().lost_regions;
-        let names = silent_regions.map(|region| region.name.clone()).chain(unknown_names);
+        let names = unresponsive_regions.map(|region| region.name.clone()).chain(unknown_names);
         names.filter(|name| !lost_regions.contains(name)).collect()
     }
 
@@ -313,10 +313,10 @@ impl Recovery {
                 find_majority_value(&topology, has_report) == Some(true)
             };
             // A round that follows a pull can show no loss although another feed is still missing.
-            let is_loss_evident = has_lost_commits || self.metadata.has_lost_commits;
+            let is_loss_detected = has_lost_commits || self.metadata.has_lost_commits;
             let is_counted = |region, report: &ClaimReport| {
                 !summary.is_incomplete(region, report)
-                    || (!is_loss_evident && summary.is_load_covered(report, &replica))
+                    || (!is_loss_detected && summary.is_load_covered(report, &replica))
             };
             if !awaited_regions.is_empty() && !has_majority(&is_counted) {
                 return;
@@ -326,7 +326,7 @@ impl Recovery {
             {
                 return;
             }
-            if is_loss_evident && now < *deadline.get_or_insert(now + REMAINING_REPORTS_TIMEOUT) {
+            if is_loss_detected && now < *deadline.get_or_insert(now + REMAINING_REPORTS_TIMEOUT) {
                 return;
             }
         }
@@ -397,7 +397,7 @@ impl Recovery {
             && replica.last_user_change_sequence == 0
             && !context.get_catalog_permission().may_create_root;
         if self.is_cluster_empty {
-            // The stage has no reports left, so the next tick asks the directories again.
+            // The stage has no reports left, so the next tick queries the directories again.
             return;
         }
         // The lost commits of an override may have changed only tasks and moves, of which no directory knows.

@@ -13,7 +13,7 @@
 //! - The id and the name of a removed region are never used again.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, defer_command, refuse_command};
+use super::commands::{CommandResult, Failure, defer_command, reject_command};
 use super::loader::find_row;
 use super::moves::Move;
 use super::tasks::{Completion, Step, Task};
@@ -30,7 +30,7 @@ use std::time::Duration;
 /// A single catalog node could not tell whether its disk is an old copy.
 const MIN_REMAINING_CATALOG_NODES: usize = 2;
 const MAX_CATALOG_NODES: usize = 7;
-/// A scan that has found a use of the region answers only the commands of this period, because the use may end.
+/// A scan that has found a use of the region responds only to the commands of this period, because the use may end.
 const FINDING_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -109,14 +109,14 @@ impl Catalog {
             return Ok(());
         }
         let message = format!("region {:?} is draining, and takes no further database", self.get_region_name(region));
-        refuse_command(ErrorCode::IllegalOperation, message)
+        reject_command(ErrorCode::IllegalOperation, message)
     }
 
     pub(super) fn set_draining(&mut self, name: &str, is_draining: bool) -> CommandResult {
         let (region, mut topology) = (self.find_region(name)?, Topology::clone(&self.state.metadata.topology));
         if topology.draining_regions.contains(&region) != is_draining {
             if topology.leaving_region == Some(region) {
-                return refuse_command(ErrorCode::IllegalOperation, format!("region {name:?} is being removed"));
+                return reject_command(ErrorCode::IllegalOperation, format!("region {name:?} is being removed"));
             }
             topology.draining_regions.retain(|other| *other != region);
             topology.draining_regions.extend(is_draining.then_some(region));
@@ -133,8 +133,8 @@ impl Catalog {
         }
         let region = self.find_region(name)?;
         if topology.leaving_region != Some(region) {
-            if let Some(cause) = self.explain_removal_refusal(context, region, name)? {
-                return refuse_command(
+            if let Some(cause) = self.explain_removal_rejection(context, region, name)? {
+                return reject_command(
                     ErrorCode::IllegalOperation,
                     format!("region {name:?} cannot be removed: {cause}"),
                 );
@@ -145,7 +145,7 @@ impl Catalog {
         Ok(Outcome::new(Reply::Done, [Condition::RegionRemoved(region)]))
     }
 
-    fn explain_removal_refusal(
+    fn explain_removal_rejection(
         &mut self,
         context: &mut dyn LeaderContext,
         region: RegionId,
@@ -192,7 +192,7 @@ impl Catalog {
 
     /// The catalog may then find databases of which it has no route yet.
     fn is_recovering_entries(&mut self) -> bool {
-        !self.state.metadata.unscanned_regions.is_empty() || self.regions.iterate_salvages().next().is_some()
+        !self.state.metadata.unscanned_regions.is_empty() || self.regions.iterate_divergence_merges().next().is_some()
     }
 
     /// Defers a change of the regions until the previous one is complete.
@@ -247,13 +247,13 @@ impl Catalog {
         defer_command(format!("the catalog is checking that region {name:?} is empty"))
     }
 
-    /// Takes step 2 when it is safe, and answers the commands that wait for it.
+    /// Takes step 2 when it is safe, and responds to the commands that wait for it.
     pub(super) fn advance_region_removal(&mut self, context: &mut dyn LeaderContext) {
         let last_sequences = PerFeed::from_fn(|feed| self.state.get_last_sequence(feed));
         for region in
             Vec::from_iter(self.state.applied_metadata.topology.removed_regions.iter().map(|region| region.id))
         {
-            self.regions.forget_region(region);
+            self.regions.remove_region_state(region);
             for mut waiter in
                 self.waiters.take_waiters(Condition::RegionRemoved(region)..=Condition::RegionRemoved(region))
             {
@@ -316,7 +316,7 @@ impl Catalog {
             _ => None,
         };
         if let Some(problem) = problem {
-            return refuse_command(ErrorCode::BadValue, format!("cannot add catalog node {:?}: {problem}", node.name));
+            return reject_command(ErrorCode::BadValue, format!("cannot add catalog node {:?}: {problem}", node.name));
         }
         match replaced_index {
             Some(index) => topology.catalog_nodes[index] = node.clone(),

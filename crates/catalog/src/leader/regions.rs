@@ -5,7 +5,7 @@
 //! majority. After a region is added, a majority of the previous regions must hold the addition first: a directory
 //! that still counts only those regions then learns of the addition before it can complete a proof.
 
-use super::recovery::salvage::Salvage;
+use super::recovery::divergence_merge::DivergenceMerge;
 use super::state::{Metadata, State};
 use crate::client::POLL_INTERVAL;
 use crate::quorum::{find_majority_among, find_majority_value};
@@ -26,7 +26,7 @@ use std::time::Duration;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than the election of a directory's leader.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A directory that has been silent for this long does not delay acknowledgements of the control feed.
+/// A directory that has been unresponsive for this long does not delay acknowledgements of the control feed.
 const SLOW_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(750);
 const SHARD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A directory that is further behind loads a snapshot. This covers such a load at the highest rate of creates.
@@ -40,12 +40,12 @@ struct RegionLink {
     is_in_other_cluster: bool,
     is_unconfirmed: bool,
     /// Set while the directory holds changes that the catalog has lost.
-    salvage: Option<Salvage>,
-    /// Counts the pushes, so that the answer to an earlier one does not replace that to a later one.
+    merge: Option<DivergenceMerge>,
+    /// Counts the pushes, so that the response to an earlier one does not replace that to a later one.
     push_count: u64,
-    answered_push_number: u64,
-    /// When the oldest push since the last answer was sent.
-    silence_start_time: Option<Instant>,
+    acknowledged_push_number: u64,
+    /// When the oldest push since the last response was sent.
+    unresponsive_start_time: Option<Instant>,
     open_shards: Vec<ShardId>,
     assigned_database_count: usize,
     shard_call: Option<CallId>,
@@ -53,8 +53,8 @@ struct RegionLink {
 }
 
 impl RegionLink {
-    fn get_silence(&self, now: Instant) -> Duration {
-        now - self.silence_start_time.unwrap_or(now)
+    fn get_unresponsive_duration(&self, now: Instant) -> Duration {
+        now - self.unresponsive_start_time.unwrap_or(now)
     }
 
     fn record_position(&mut self, applied: &Metadata, region: RegionId, position: DirectoryPosition) {
@@ -69,15 +69,15 @@ impl RegionLink {
         let is_diverged = |history: &Arc<History>| {
             tag.number < applied.history.get_number() && !applied.history.continues(history, highest_sequences)
         };
-        let Some(history) = tag.history.filter(is_diverged) else { return self.salvage = None };
+        let Some(history) = tag.history.filter(is_diverged) else { return self.merge = None };
         if self
-            .salvage
+            .merge
             .as_ref()
             .is_none_or(|old| (old.history.get_number(), old.end_sequences) != (tag.number, sequences))
         {
             let fork_sequences = applied.history.find_common_prefix(&history);
             tracing::warn!(region = region.0, ?fork_sequences, ?sequences, "a directory has diverged from the catalog");
-            self.salvage = Some(Salvage::new(history, fork_sequences.unwrap_or(sequences), sequences));
+            self.merge = Some(DivergenceMerge::new(history, fork_sequences.unwrap_or(sequences), sequences));
         }
     }
 }
@@ -97,29 +97,31 @@ impl Regions {
     pub fn is_reachable(&self, region: RegionId, now: Instant) -> bool {
         self.links
             .get(&region)
-            .is_none_or(|link| !link.is_in_other_cluster && link.get_silence(now) < UNREACHABLE_TIMEOUT)
+            .is_none_or(|link| !link.is_in_other_cluster && link.get_unresponsive_duration(now) < UNREACHABLE_TIMEOUT)
     }
 
-    /// Unlike `is_reachable`, requires that the directory has answered recently, and in the current history.
+    /// Unlike `is_reachable`, requires that the directory has responded recently, and in the current history.
     pub fn is_responsive(&self, region: RegionId, now: Instant) -> bool {
         let link = self.links.get(&region);
-        link.is_some_and(|link| link.is_in_current_history && link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT)
+        link.is_some_and(|link| {
+            link.is_in_current_history && link.get_unresponsive_duration(now) < SLOW_DIRECTORY_TIMEOUT
+        })
     }
 
     pub fn is_in_current_history(&self, region: RegionId) -> bool {
         self.links.get(&region).is_some_and(|link| link.is_in_current_history)
     }
 
-    pub fn forget_region(&mut self, region: RegionId) {
+    pub fn remove_region_state(&mut self, region: RegionId) {
         self.links.remove(&region);
     }
 
-    pub fn get_salvage(&mut self, region: RegionId) -> Option<&mut Salvage> {
-        self.links.get_mut(&region)?.salvage.as_mut()
+    pub fn get_divergence_merge(&mut self, region: RegionId) -> Option<&mut DivergenceMerge> {
+        self.links.get_mut(&region)?.merge.as_mut()
     }
 
-    pub fn iterate_salvages(&mut self) -> impl Iterator<Item = (RegionId, &mut Salvage)> {
-        self.links.iter_mut().filter_map(|(region, link)| Some((*region, link.salvage.as_mut()?)))
+    pub fn iterate_divergence_merges(&mut self) -> impl Iterator<Item = (RegionId, &mut DivergenceMerge)> {
+        self.links.iter_mut().filter_map(|(region, link)| Some((*region, link.merge.as_mut()?)))
     }
 
     /// Returns what the directory of `region` is known to hold.
@@ -153,7 +155,7 @@ impl Regions {
         self.links.get(&shard.region).is_some_and(|link| link.open_shards.contains(&shard))
     }
 
-    /// Returns the shard for the next database in `region`, or `None` until its placement has answered.
+    /// Returns the shard for the next database in `region`, or `None` until its placement has responded.
     pub fn choose_shard(&mut self, region: RegionId) -> Option<ShardId> {
         let link = self.links.get_mut(&region).filter(|link| !link.open_shards.is_empty())?;
         let index = compute_shard_index(link.assigned_database_count, link.open_shards.len());
@@ -173,10 +175,9 @@ impl Regions {
         let trim_sequences = self.get_trim_sequences(applied);
         for region in &applied.topology.regions {
             let link = self.links.entry(region.id).or_default();
-            link.silence_start_time.get_or_insert(context.get_time());
+            link.unresponsive_start_time.get_or_insert(context.get_time());
             link.push_count += 1;
-            let salvage =
-                link.salvage.as_ref().filter(|salvage| salvage.is_finished(state.get_applied_commit_number()));
+            let merge = link.merge.as_ref().filter(|merge| merge.is_finished(state.get_applied_commit_number()));
             let receiver_number = if link.is_in_current_history { applied.history.get_number() } else { 0 };
             let push = FeedPush {
                 history: HistoryTag::new(&applied.history, receiver_number),
@@ -184,7 +185,7 @@ impl Regions {
                 sequences: applied.get_sequences(),
                 trim_sequences,
                 clock: CatalogClock { position: command_position, generation: applied.generation },
-                salvaged_position: salvage.map(|salvage| (salvage.history.get_number(), salvage.end_sequences)),
+                merged_position: merge.map(|merge| (merge.history.get_number(), merge.end_sequences)),
             };
             let request = Request::Directory(DirectoryRequest::Push(Box::new(push)));
             let call = context.start_call(ShardId::for_directory(region.id), request, CALL_TIMEOUT);
@@ -205,7 +206,7 @@ impl Regions {
         }
     }
 
-    /// Returns the region that answered, and its stores if its placement reported them.
+    /// Returns the region that responded, and its stores if its placement reported them.
     pub fn handle_response(
         &mut self,
         applied: &Metadata,
@@ -228,11 +229,11 @@ impl Regions {
                 None
             }
             Response::Directory(DirectoryResponse::Position(position)) => {
-                if push_number > link.answered_push_number {
-                    link.answered_push_number = push_number;
+                if push_number > link.acknowledged_push_number {
+                    link.acknowledged_push_number = push_number;
                     link.record_position(applied, region, position);
                 }
-                (link.silence_start_time, link.is_in_other_cluster) = (None, false);
+                (link.unresponsive_start_time, link.is_in_other_cluster) = (None, false);
                 let sequence = find_majority_value(&applied.topology, |id| self.get_sequences(id).names);
                 self.majority_names_sequence = self.majority_names_sequence.max(sequence.unwrap_or(0));
                 Some((region, Vec::new()))
@@ -262,7 +263,7 @@ impl Regions {
             let responsive_links = self
                 .links
                 .values()
-                .filter(|link| link.salvage.is_none() && link.get_silence(now) < SLOW_DIRECTORY_TIMEOUT);
+                .filter(|link| link.merge.is_none() && link.get_unresponsive_duration(now) < SLOW_DIRECTORY_TIMEOUT);
             let majority_sequence = find_majority_value(&applied.topology, get_sequence).unwrap_or(0);
             let sequence = responsive_links.map(|link| link.sequences.control).fold(majority_sequence, u64::min);
             let last_entry = self.replicated_control_sequences.back();

@@ -1,7 +1,7 @@
 //! Staged databases, which are filled under a generated name and then take their final name in one step.
 //!
 //! The switch drops the live database at its home, and then replaces its route with that of the staged one. Between
-//! the two a front finds the old route, is answered `NotHere`, and asks again: the name is never absent.
+//! the two a front finds the old route, receives `NotHere`, and retries: the name is never absent.
 //!
 //! # Invariants
 //! - The new route is published only after the old home has logged the drop, so the two never both accept writes.
@@ -9,7 +9,7 @@
 //! - A staged database has a lease, or a task that drops it. It is not dropped once its switch has started.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, defer_command, refuse_command};
+use super::commands::{CommandResult, Failure, defer_command, reject_command};
 use super::databases::describe_database;
 use super::state::Blocked;
 use super::tasks::{Completion, Step};
@@ -25,16 +25,16 @@ const MAX_STAGED_DATABASES: usize = 100_000;
 fn parse_staged_name(name: &str) -> Result<StagedName<'_>, Failure> {
     match StagedName::parse(name) {
         Some(staged_name) if !staged_name.omits_schema => Ok(staged_name),
-        _ => refuse_command(ErrorCode::InvalidNamespace, format!("{name:?} is not a stagedName of stageDatabase")),
+        _ => reject_command(ErrorCode::InvalidNamespace, format!("{name:?} is not a stagedName of stageDatabase")),
     }
 }
 
-fn refuse_missing_database<T>(staged_name: StagedName<'_>) -> Result<T, Failure> {
+fn reject_missing_database<T>(staged_name: StagedName<'_>) -> Result<T, Failure> {
     let message = format!(
         "the staged copy of database {:?} does not exist: it was aborted, or not renewed within {STAGING_LEASE:?}",
         staged_name.final_name
     );
-    refuse_command(ErrorCode::NamespaceNotFound, message)
+    reject_command(ErrorCode::NamespaceNotFound, message)
 }
 
 impl Catalog {
@@ -48,13 +48,13 @@ impl Catalog {
         let region = match (replaced, &request.region, &request.default_region) {
             (Some((_, region)), ..) if !request.should_replace => {
                 let message = format!("database {name:?} already exists in region {:?}", self.get_region_name(region));
-                return refuse_command(ErrorCode::NamespaceExists, message);
+                return reject_command(ErrorCode::NamespaceExists, message);
             }
             (_, Some(region), _) | (None, None, Some(region)) => self.find_region(region)?,
             (Some((_, region)), None, _) => region,
             (None, None, None) => {
                 let message = format!("database {name:?} does not exist, so region or defaultRegion is required");
-                return refuse_command(ErrorCode::BadValue, message);
+                return reject_command(ErrorCode::BadValue, message);
             }
         };
         if self.staging_leases.len() >= MAX_STAGED_DATABASES {
@@ -73,7 +73,7 @@ impl Catalog {
 
     pub(super) fn renew_staged_database(&mut self, context: &mut dyn LeaderContext, name: &str) -> CommandResult {
         let staged_name = parse_staged_name(name)?;
-        let Some(expiry_time) = self.staging_leases.get_mut(name) else { return refuse_missing_database(staged_name) };
+        let Some(expiry_time) = self.staging_leases.get_mut(name) else { return reject_missing_database(staged_name) };
         *expiry_time = context.get_time() + STAGING_LEASE;
         Ok(Outcome::new(Reply::Done, []))
     }
@@ -86,9 +86,9 @@ impl Catalog {
             return Ok(Outcome::new(self.build_database_reply(final_name, route), []));
         }
         if !self.staging_leases.contains_key(name) {
-            return refuse_missing_database(staged_name);
+            return reject_missing_database(staged_name);
         }
-        let Some(route) = self.read_route(context, name)? else { return refuse_missing_database(staged_name) };
+        let Some(route) = self.read_route(context, name)? else { return reject_missing_database(staged_name) };
         // The copy has not inherited the sessions of a database that was both created and dropped in the meantime.
         let has_later_drop = self
             .read_drop_record(context, final_name)?
@@ -97,7 +97,7 @@ impl Catalog {
             || live_route.as_ref().map(|live| (live.database, live.home.shard.region)) != staged_name.replaced
         {
             let message = format!("database {final_name:?} was created, dropped or moved after its copy was staged");
-            return refuse_command(ErrorCode::WriteConflict, message);
+            return reject_command(ErrorCode::WriteConflict, message);
         }
         self.check_reachable(context, route.home.shard.region)?;
         let reply = self.build_database_reply(final_name, route.clone());
@@ -111,7 +111,7 @@ impl Catalog {
         self.cancel_rebalancing_move(context, &mut live_database);
         if live_database.get_first_move().is_some() && !live_database.is_only_rebalancing() {
             let message = format!("database {final_name:?} has an unfinished move: wait for it, or cancel it");
-            return refuse_command(ErrorCode::ConflictingOperationInProgress, message);
+            return reject_command(ErrorCode::ConflictingOperationInProgress, message);
         }
         if self.tasks.find_task(live_route.database).is_some() {
             return defer_command(format!("the last move of database {final_name:?} is being completed"));

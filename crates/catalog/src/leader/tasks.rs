@@ -10,7 +10,7 @@ use super::regions::Regions;
 use super::state::{RegionPair, State};
 use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Refusal, Route};
+use hearthdb_protocol::catalog::{Rejection, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::dropped_sessions::DroppedSessions;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
@@ -39,7 +39,7 @@ pub enum Step {
     CancelMove {
         move_id: MoveId,
         target: ShardId,
-        cause: Refusal,
+        cause: Rejection,
     },
     Activate {
         source: Home,
@@ -219,7 +219,7 @@ impl Tasks {
         self.tasks.values().map(|running| &running.task)
     }
 
-    /// Lists the tasks whose step has failed, or has been unanswered for `min_age`. Such a step is durable.
+    /// Lists the tasks whose step has failed, or has been outstanding for `min_age`. Such a step is durable.
     pub fn list_slow_tasks(&self, now: Instant, min_age: Duration) -> impl Iterator<Item = &Task> {
         let is_slow = move |running: &&RunningTask| {
             running.reason.is_some()

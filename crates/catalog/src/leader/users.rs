@@ -1,7 +1,7 @@
 //! Creates, changes and drops users, on behalf of an actor whose roles are read in the same atomic step.
 
 use super::Catalog;
-use super::commands::{CommandResult, Failure, build_refusal, refuse_command};
+use super::commands::{CommandResult, Failure, build_rejection, reject_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
@@ -100,7 +100,7 @@ impl Catalog {
         let is_current = |user: &Arc<User>| (user.id, user.revocation_count) == (actor.id, actor.revocation_count);
         let Some(actor) = self.read_user(context, &actor.name)?.filter(is_current) else {
             let message = format!("the credential of user {:?} has been revoked", actor.name);
-            return refuse_command(ErrorCode::Unauthorized, message);
+            return reject_command(ErrorCode::Unauthorized, message);
         };
         let is_authorized = match change {
             UserChange::Create { roles, auto_create_region, .. } => {
@@ -123,7 +123,7 @@ impl Catalog {
              read, readWrite or dbOwner roles that {0:?} has itself, within a pattern of its userAdmin role",
             actor.name
         );
-        refuse_command(ErrorCode::Unauthorized, message)
+        reject_command(ErrorCode::Unauthorized, message)
     }
 
     pub(super) fn change_user(
@@ -134,11 +134,11 @@ impl Catalog {
     ) -> CommandResult {
         match (self.read_user(context, name)?, change) {
             (Some(_), UserChange::Create { .. }) => {
-                // A client that repeats `createUser` takes this refusal as its acknowledgement.
-                let refusal =
-                    build_refusal(ErrorCode::from_number(USER_EXISTS_CODE), format!("user {name:?} already exists"));
+                // A client that repeats `createUser` takes this rejection as its acknowledgement.
+                let rejection =
+                    build_rejection(ErrorCode::from_number(USER_EXISTS_CODE), format!("user {name:?} already exists"));
                 let condition = Condition::InMajority(self.state.get_last_sequence(Feed::Names));
-                Ok(Outcome { result: Err(refusal), conditions: [condition].into_iter().collect() })
+                Ok(Outcome { result: Err(rejection), conditions: [condition].into_iter().collect() })
             }
             (None, UserChange::Create { verifier, roles, auto_create_region }) => {
                 auto_create_region.as_ref().map(|region| self.find_region(region)).transpose()?;
@@ -151,7 +151,7 @@ impl Catalog {
                 if matches!(change, UserChange::Drop) {
                     self.state.publish_user_change(name, None);
                 }
-                refuse_command(ErrorCode::UserNotFound, format!("user {name:?} not found"))
+                reject_command(ErrorCode::UserNotFound, format!("user {name:?} not found"))
             }
             (Some(old_user), _) => {
                 let user = build_updated_user(&old_user, change, &self.state.metadata.history);
@@ -162,7 +162,7 @@ impl Catalog {
                 {
                     let message =
                         format!("a user may have {MAX_ROLE_COUNT} roles, and user {name:?} would have {count}");
-                    return refuse_command(ErrorCode::BadValue, message);
+                    return reject_command(ErrorCode::BadValue, message);
                 }
                 self.replace_user(&old_user, user)
             }
@@ -199,7 +199,7 @@ impl Catalog {
             metadata.root_user_count + u64::from(user.as_ref().is_some_and(is_root)) - u64::from(is_root(old_user));
         if root_user_count == 0 {
             let message = format!("user {:?} is the last one with the root role: create another first", old_user.name);
-            return refuse_command(ErrorCode::IllegalOperation, message);
+            return reject_command(ErrorCode::IllegalOperation, message);
         }
         metadata.root_user_count = root_user_count;
         metadata.user_count -= u64::from(user.is_none());

@@ -3,14 +3,14 @@
 use super::tasks::TaskId;
 use crate::rows::{Row, define_enum_layout, define_struct_layout};
 use hearthdb_base::{Instant, RegionId};
-use hearthdb_protocol::catalog::{Refusal, Reply};
+use hearthdb_protocol::catalog::{Rejection, Reply};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::service::Caller;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-/// A waiter is answered at a time when all its conditions hold.
+/// A waiter gets a response at a time when all its conditions hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     TaskFinished(TaskId),
@@ -35,7 +35,7 @@ pub enum Condition {
 /// The result of a command, which is stored so that a duplicate gets the same one.
 #[derive(Clone, Debug)]
 pub struct Outcome {
-    pub result: Result<Reply, Refusal>,
+    pub result: Result<Reply, Rejection>,
     pub conditions: SmallVec<[Condition; 3]>,
 }
 
@@ -56,8 +56,8 @@ impl Outcome {
         Self { result: Ok(reply), conditions: conditions.into_iter().collect() }
     }
 
-    pub fn from_refusal(refusal: Refusal) -> Self {
-        Self { result: Err(refusal), conditions: SmallVec::new() }
+    pub fn from_rejection(rejection: Rejection) -> Self {
+        Self { result: Err(rejection), conditions: SmallVec::new() }
     }
 }
 

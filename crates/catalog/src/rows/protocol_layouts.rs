@@ -4,7 +4,7 @@ use super::{Layout, Row, define_enum_layout, define_struct_layout};
 use hearthdb_base::{DatabaseId, RegionId, ShardId};
 use hearthdb_protocol::catalog::{
     Change, CommandOrder, DatabaseDescription, Entry, EntryKey, FeedBatch, History, HistoryClaim, HistoryStart,
-    PerFeed, Refusal, Reply, Role, RoleGrant, Route, Schema, SchemaFailure, ScramVerifier, SnapshotPosition, User,
+    PerFeed, Rejection, Reply, Role, RoleGrant, Route, Schema, SchemaFailure, ScramVerifier, SnapshotPosition, User,
     UserFieldVersions, UserId,
 };
 use hearthdb_protocol::data::{Home, SessionKey, TransactionId};
@@ -121,7 +121,7 @@ define_struct_layout!(History { start, earlier_starts });
 define_struct_layout!(HistoryClaim { number, nonce });
 
 define_struct_layout!(CommandOrder { position, is_reserved; skips_reservation });
-define_struct_layout!(Refusal { code, message });
+define_struct_layout!(Rejection { code, message });
 define_enum_layout!(Reply {
     0 => Done,
     1 => Database(description),
@@ -205,7 +205,7 @@ fn read_user_of_version_1(input: &mut &[u8]) -> Option<User> {
     Some(User { id, name, revocation_count, verifier, roles, auto_create_region, field_versions })
 }
 
-/// The status comes from the database's home and is never stored. A zero byte stands in its position.
+/// The status comes from the database's home and is never stored. A zero byte takes its position.
 impl Layout for DatabaseDescription {
     fn write(&self, output: &mut Vec<u8>) {
         self.name.write(output);

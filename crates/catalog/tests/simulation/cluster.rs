@@ -4,7 +4,9 @@ use crate::data_shards::DataShards;
 use crate::shard::{Output, Shard};
 use bytes::Bytes;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
-use hearthdb_catalog::{CatalogService, CatalogSettings, DirectoryClient, DirectoryEvent, DirectoryService, Ticket};
+use hearthdb_catalog::{
+    CatalogService, CatalogSettings, CorrelationId, DirectoryClient, DirectoryEvent, DirectoryService,
+};
 use hearthdb_protocol::catalog::{Actor, Command, Reply, ScramVerifier, User};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse, RegionStatus, ShardStatus};
@@ -37,9 +39,9 @@ pub struct Front {
     /// The users of the open connections.
     pub logins: Vec<Arc<User>>,
     pub fenced_shards: Vec<ShardId>,
-    pub results: BTreeMap<Ticket, DirectoryEvent>,
-    /// The commands in progress by the ticket of their last submission, each with the ticket of its first.
-    pub commands: BTreeMap<Ticket, (Ticket, Command)>,
+    pub results: BTreeMap<CorrelationId, DirectoryEvent>,
+    /// The commands in progress by the correlation id of their last submission, each with that of its first.
+    pub commands: BTreeMap<CorrelationId, (CorrelationId, Command)>,
     flush_time: Instant,
 }
 
@@ -308,7 +310,7 @@ impl Cluster {
                 Response::Lifecycle(self.data_shards.handle_request(shard, request, can_finish_copy))
             }
             Request::Placement(request @ (PlacementRequest::Describe | PlacementRequest::DescribeConfirmed)) => {
-                // A store may answer `Describe` with only its own shards.
+                // A store may respond to `Describe` with only its own shards.
                 let shard_count =
                     if matches!(request, PlacementRequest::Describe) { 3 } else { self.listed_shard_count };
                 let shard_count = if self.region_without_data_shards == Some(shard.region.0) { 2 } else { shard_count };
@@ -386,20 +388,23 @@ impl Cluster {
                 front.logins.push(user.clone());
             }
             match event {
-                DirectoryEvent::RouteResolved { ticket, .. }
-                | DirectoryEvent::UserResolved { ticket, .. }
-                | DirectoryEvent::SchemaResolved { ticket, .. } => {
-                    assert!(front.results.insert(ticket, event).is_none())
+                DirectoryEvent::RouteResolved { correlation_id, .. }
+                | DirectoryEvent::UserResolved { correlation_id, .. }
+                | DirectoryEvent::SchemaResolved { correlation_id, .. } => {
+                    assert!(front.results.insert(correlation_id, event).is_none())
                 }
-                DirectoryEvent::Completed { ticket, result: Ok(Reply::Resubmit(order)) } => {
-                    let (first_ticket, command) = front.commands.remove(&ticket).unwrap();
-                    let ticket = front.client.resubmit_command(self.now, order, command.clone());
-                    front.commands.insert(ticket, (first_ticket, command));
+                DirectoryEvent::Completed { correlation_id, result: Ok(Reply::Resubmit(order)) } => {
+                    let (first_correlation_id, command) = front.commands.remove(&correlation_id).unwrap();
+                    let correlation_id = front.client.resubmit_command(self.now, order, command.clone());
+                    front.commands.insert(correlation_id, (first_correlation_id, command));
                     front.flush_time = self.now;
                 }
-                DirectoryEvent::Completed { ticket, .. } => {
-                    let ticket = front.commands.remove(&ticket).map_or(ticket, |(first_ticket, _)| first_ticket);
-                    assert!(front.results.insert(ticket, event).is_none());
+                DirectoryEvent::Completed { correlation_id, .. } => {
+                    let correlation_id = front
+                        .commands
+                        .remove(&correlation_id)
+                        .map_or(correlation_id, |(first_correlation_id, _)| first_correlation_id);
+                    assert!(front.results.insert(correlation_id, event).is_none());
                 }
                 DirectoryEvent::UserRevoked(id) => front.logins.retain(|user| user.id != id),
                 DirectoryEvent::UserUpdated(user) => {

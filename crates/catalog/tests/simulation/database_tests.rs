@@ -14,8 +14,9 @@ use std::rc::Rc;
 #[test]
 fn concurrent_creates_in_different_regions_leave_one_home() {
     let mut cluster = Cluster::new(3, 1);
-    let tickets = [1, 2, 3].map(|region| (region, cluster.start_command(region, build_create("journal", region))));
-    let results = tickets.map(|(region, ticket)| cluster.wait_for_reply(region, ticket));
+    let correlation_ids =
+        [1, 2, 3].map(|region| (region, cluster.start_command(region, build_create("journal", region))));
+    let results = correlation_ids.map(|(region, correlation_id)| cluster.wait_for_reply(region, correlation_id));
     let home_region = cluster.check_converged().remove(0).region;
     let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
     assert_eq!(errors.len(), 2);

@@ -41,7 +41,7 @@ fn check_recovered_entries(cluster: &mut Cluster) {
 }
 
 #[test]
-fn an_empty_catalog_reads_a_directory_that_answers_after_an_empty_majority() {
+fn an_empty_catalog_reads_a_directory_that_responds_after_an_empty_majority() {
     for region_count in [2, 3] {
         let (mut cluster, _) = create_populated_cluster(region_count);
         cluster.isolated_regions.insert(region_count);
@@ -115,7 +115,7 @@ fn an_intact_catalog_fills_the_directories_if_all_are_empty() {
 }
 
 #[test]
-fn a_new_cluster_starts_once_all_its_regions_answer() {
+fn a_new_cluster_starts_once_all_its_regions_respond() {
     for (region_count, should_elect) in [(2, false), (2, true), (3, false), (3, true)] {
         let (mut cluster, _) = create_populated_cluster(region_count);
         (1..=region_count).for_each(|region| cluster.start_region(region, region_count));
@@ -154,7 +154,7 @@ fn a_lost_database_gets_its_name_back_although_its_first_home_does_not_know_it()
 
     cluster.isolated_regions = [2].into();
     cluster.start_region(1, 3);
-    // The data shards of the recreated region answer `NotHere`.
+    // The data shards of the recreated region respond with `NotHere`.
     cluster.filter_request = Box::new(|shard, request| {
         if let Request::Lifecycle(LifecycleRequest { database, operation: LifecycleOperation::Describe { .. } }) =
             request

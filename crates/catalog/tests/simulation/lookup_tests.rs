@@ -1,4 +1,4 @@
-//! Answers to lookups that arrive out of order.
+//! Responses to lookups that arrive out of order.
 
 use crate::cluster::Cluster;
 use crate::requests::build_create_user;
@@ -21,7 +21,7 @@ fn send_lookup(client: &mut DirectoryClient, call: u64) -> ShardId {
     destination.expect("a lookup is queued")
 }
 
-fn answer_lookup(
+fn respond_to_lookup(
     client: &mut DirectoryClient,
     call: u64,
     entry: Option<Entry>,
@@ -39,7 +39,7 @@ fn answer_lookup(
 }
 
 #[test]
-fn an_answer_from_before_a_user_was_created_does_not_revoke_it() {
+fn a_response_from_before_a_user_was_created_does_not_revoke_it() {
     let mut cluster = Cluster::new(1, 1);
     cluster.run_command(1, build_create_user("app", 1)).unwrap();
     let user = cluster.resolve_user(1, "app").unwrap().unwrap();
@@ -47,13 +47,13 @@ fn an_answer_from_before_a_user_was_created_does_not_revoke_it() {
         let mut client = DirectoryClient::new(RegionId(1), Topology::default(), 1);
         client.resolve_user("app");
         send_lookup(&mut client, 1);
-        answer_lookup(&mut client, 1, None, 5, 10);
+        respond_to_lookup(&mut client, 1, None, 5, 10);
         assert_eq!(send_lookup(&mut client, 2), ShardId::CATALOG);
         client.resolve_user("app");
         send_lookup(&mut client, 3);
-        answer_lookup(&mut client, 3, Some(Entry::User(user.clone())), 5, 11);
+        respond_to_lookup(&mut client, 3, Some(Entry::User(user.clone())), 5, 11);
 
-        answer_lookup(&mut client, 2, None, catalog_control_sequence, 10);
+        respond_to_lookup(&mut client, 2, None, catalog_control_sequence, 10);
         assert_eq!(client.get_cached_user("app"), Some(user.clone()));
         assert!(
             !std::iter::from_fn(|| client.poll_event()).any(|event| matches!(event, DirectoryEvent::UserRevoked(_)))

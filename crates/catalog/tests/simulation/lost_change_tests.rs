@@ -35,7 +35,8 @@ pub fn execute_commands(cluster: &mut Cluster, region: u16, commands: impl IntoI
     }
 }
 
-/// Wipes the catalog, which recovers from the regions that are not isolated. The front of `region` forgets its commands.
+/// Wipes the catalog, which recovers from the regions that are not isolated. The front of `region` discards its
+/// commands.
 fn wipe_catalog(cluster: &mut Cluster, region: u16) {
     cluster.restart_front(region, cluster.fronts.len() as u16);
     stop_catalog(cluster);
@@ -215,7 +216,7 @@ fn a_repeated_creation_fails_if_the_catalog_has_lost_the_first_midway() {
 }
 
 #[test]
-fn the_scan_does_not_wait_for_a_shard_that_its_region_has_given_up() {
+fn the_scan_does_not_wait_for_a_shard_that_its_region_has_abandoned() {
     let mut cluster = Cluster::new(2, 8);
     let database = get_description(&mut cluster, 1, build_create("journal", 1)).route.database;
     wipe_catalog(&mut cluster, 1);
@@ -305,7 +306,7 @@ fn a_drop_waits_for_a_listed_shard_without_a_leader() {
     assert_eq!(cluster.data_shards.databases[&route.database].get_home(), None);
 }
 
-/// Drops a database during its move from region 1 to region 2, after `lost_region` has given up its data shards.
+/// Drops a database during its move from region 1 to region 2, after `lost_region` has abandoned its data shards.
 fn drop_moving_database(lost_region: Option<u16>, is_decided: bool) {
     let mut cluster = Cluster::new(2, 8);
     cluster.copy_completion_probability = f64::from(is_decided);
@@ -496,7 +497,8 @@ fn the_directories_learn_that_a_move_has_started() {
 
 #[test]
 fn a_home_is_confirmed_only_once_every_possible_target_has_been_read() {
-    for (is_catalog_wiped, silent_region, is_confirmed) in [(true, 1, true), (true, 2, false), (false, 2, false)] {
+    for (is_catalog_wiped, unresponsive_region, is_confirmed) in [(true, 1, true), (true, 2, false), (false, 2, false)]
+    {
         let mut cluster = Cluster::new(2, 8);
         let database = get_description(&mut cluster, 1, build_create("journal", 1)).route.database;
         if is_catalog_wiped {
@@ -512,7 +514,7 @@ fn a_home_is_confirmed_only_once_every_possible_target_has_been_read() {
             if let Request::Catalog(request) = request {
                 *request = CatalogRequest::LocateDatabase { name: "journal".to_owned(), database };
             }
-            (shard.region, shard.index) != (RegionId(silent_region), 4)
+            (shard.region, shard.index) != (RegionId(unresponsive_region), 4)
         });
         assert!(cluster.run_command(1, build_drop("replaced by the filter")).is_err());
         cluster.run_for_ms(20_000);

@@ -84,9 +84,9 @@ fn an_order_from_an_earlier_leader_always_conflicts() {
             _ => true,
         });
         let (now, front) = (cluster.now, cluster.get_front(3));
-        let ticket = front.client.resubmit_command(now, order, build_create(name, 1));
-        front.commands.insert(ticket, (ticket, build_create(name, 1)));
-        cluster.wait_for_reply(3, ticket).unwrap();
+        let correlation_id = front.client.resubmit_command(now, order, build_create(name, 1));
+        front.commands.insert(correlation_id, (correlation_id, build_create(name, 1)));
+        cluster.wait_for_reply(3, correlation_id).unwrap();
         assert!(receiver.try_iter().any(|is_reserved| is_reserved), "{name} {loses_commits}");
     }
 }
@@ -115,12 +115,13 @@ fn a_command_of_another_cluster_is_not_executed() {
 fn a_stream_of_commands_on_one_name_does_not_starve_another_command() {
     let mut cluster = Cluster::new(3, 2);
     cluster.run_command(1, build_create_user("app", 0)).unwrap();
-    let mut ticket = None;
+    let mut correlation_id = None;
     for password in 0..200 {
         cluster.start_command(1, build_password_change("app", password));
-        ticket = ticket.or_else(|| (password == 50).then(|| cluster.start_command(3, build_drop_user("app"))));
+        correlation_id =
+            correlation_id.or_else(|| (password == 50).then(|| cluster.start_command(3, build_drop_user("app"))));
         cluster.run_for_ms(20);
     }
-    let event = cluster.get_front(3).results.remove(&ticket.unwrap());
+    let event = cluster.get_front(3).results.remove(&correlation_id.unwrap());
     assert!(matches!(event, Some(hearthdb_catalog::DirectoryEvent::Completed { result: Ok(Reply::Done), .. })));
 }

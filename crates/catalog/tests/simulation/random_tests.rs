@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::requests::{build_create, build_create_user, build_drop_user, build_move, build_password_change};
 use hearthdb_base::{Instant, RegionId, ShardId};
-use hearthdb_catalog::{DirectoryEvent, MAX_PROOF_AGE, Ticket};
+use hearthdb_catalog::{CorrelationId, DirectoryEvent, MAX_PROOF_AGE};
 use hearthdb_protocol::catalog::{Command, User, UserChange, UserId};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -76,7 +76,7 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
     run_seeds(|cluster, region_count| {
         let mut newest_credentials = BTreeMap::<String, Credential>::new();
         // Each names the newest credential that a front had accepted when the revocation started.
-        let mut started_revocations = Vec::<(u16, Ticket, String, Credential)>::new();
+        let mut started_revocations = Vec::<(u16, CorrelationId, String, Credential)>::new();
         let mut revocations = Vec::<(Instant, String, Credential)>::new();
         while revocations.len() < 60 {
             let name = format!("app_{}", cluster.random.random_range(0..8));
@@ -91,8 +91,8 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
                 let credential = newest_credentials
                     .get(&name)
                     .filter(|_| !matches!(command, Command::ChangeUser { change: UserChange::Create { .. }, .. }));
-                let ticket = cluster.start_command(region, command);
-                started_revocations.extend(credential.map(|credential| (region, ticket, name, *credential)));
+                let correlation_id = cluster.start_command(region, command);
+                started_revocations.extend(credential.map(|credential| (region, correlation_id, name, *credential)));
             } else if let Some(user) = cluster.get_front(region).client.get_cached_user(&name) {
                 cluster.get_front(region).logins.push(user);
             } else {
@@ -101,8 +101,8 @@ fn no_front_serves_a_credential_after_its_revocation_and_the_proof_age() {
             inject_random_fault(cluster, region_count);
 
             let now = cluster.now;
-            started_revocations.retain(|(region, ticket, name, credential)| {
-                let event = cluster.get_front(*region).results.remove(ticket);
+            started_revocations.retain(|(region, correlation_id, name, credential)| {
+                let event = cluster.get_front(*region).results.remove(correlation_id);
                 if let Some(DirectoryEvent::Completed { result: Ok(_), .. }) = event {
                     revocations.push((now + MAX_PROOF_AGE, name.clone(), *credential));
                 }

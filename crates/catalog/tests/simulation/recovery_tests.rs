@@ -186,7 +186,7 @@ fn a_step_from_before_the_loss_addresses_the_recovered_home() {
     cluster.run_for_ms(1000);
     stop_catalog(&mut cluster);
 
-    // An earlier home would answer with its successor, which the catalog would publish in place of the later route.
+    // An earlier home would respond with its successor, which the catalog would publish in place of the later route.
     let (sender, receiver) = std::sync::mpsc::channel();
     cluster.filter_request =
         Box::new(move |_, request| get_activated_epoch(request).is_none_or(|epoch| sender.send(epoch).is_ok()));
@@ -252,7 +252,7 @@ fn commands_that_only_a_replaced_leader_logged_are_neither_acknowledged_nor_carr
     cluster.run_for_ms(3000);
     for request in receiver.try_iter() {
         let Request::Catalog(CatalogRequest::Command { id, order, .. }) = request else { panic!() };
-        // A new command with the old id and order is answered from the stored outcome, if that is still trusted.
+        // A new command with the old id and order is served from the stored outcome, if that is still trusted.
         cluster.filter_request = Box::new(move |_, request| {
             if let Request::Catalog(CatalogRequest::Command { id: new_id, order: new_order, .. }) = request
                 && !new_order.is_reserved
@@ -293,7 +293,7 @@ fn a_revocation_survives_if_only_the_control_feed_has_it() {
 }
 
 #[test]
-fn an_overridden_directory_takes_no_part_in_proofs_until_the_catalog_has_answered() {
+fn an_overridden_directory_takes_no_part_in_proofs_until_the_catalog_has_responded() {
     let mut cluster = Cluster::new(3, 4);
     let directory = ShardId::for_directory(RegionId(2));
     cluster.run_command(1, build_create_user("app", 1)).unwrap();

@@ -65,12 +65,12 @@ fn add_loading_region(region_count: u16) -> Cluster {
 /// Runs `command` while region 2 needs 3 s more to load. Erases region 1 and the catalog as soon as it has succeeded.
 fn lose_first_region_after_command(command: Command) -> Cluster {
     let mut cluster = add_loading_region(2);
-    let ticket = cluster.start_command(1, command);
+    let correlation_id = cluster.start_command(1, command);
     cluster.run_for_ms(3000);
-    if !cluster.get_front(1).results.contains_key(&ticket) {
+    if !cluster.get_front(1).results.contains_key(&correlation_id) {
         cluster.filter_request = Box::new(|_, _| true);
     }
-    cluster.wait_for_reply(1, ticket).unwrap();
+    cluster.wait_for_reply(1, correlation_id).unwrap();
     cluster.start_region(1, 2);
     cluster.restore_former_group(ShardId::CATALOG, Vec::new());
     cluster.filter_request = Box::new(|_, _| true);
@@ -104,16 +104,19 @@ fn waiting_moves_fail_if_their_queue_waits_20_s_for_a_directory() {
     for name in ["habits", "notes"] {
         cluster.run_command(1, build_create(name, 1)).unwrap();
     }
-    let first_ticket = cluster.start_command(1, build_move("journal", 2, true));
+    let first_correlation_id = cluster.start_command(1, build_move("journal", 2, true));
     cluster.run_for_ms(500);
     cluster.run_command(1, build_move("habits", 2, false)).unwrap();
-    let tickets = [first_ticket, cluster.start_command(1, build_move("notes", 2, true))];
+    let correlation_ids = [first_correlation_id, cluster.start_command(1, build_move("notes", 2, true))];
     cluster.run_for_ms(18_000);
-    assert!(tickets.iter().all(|ticket| !cluster.get_front(1).results.contains_key(ticket)));
+    assert!(correlation_ids.iter().all(|correlation_id| !cluster.get_front(1).results.contains_key(correlation_id)));
     cluster.run_for_ms(7000);
-    for ticket in tickets {
-        assert!(cluster.get_front(1).results.contains_key(&ticket));
-        assert_eq!(cluster.wait_for_reply(1, ticket).unwrap_err().code, ErrorCode::FailedToSatisfyReadPreference);
+    for correlation_id in correlation_ids {
+        assert!(cluster.get_front(1).results.contains_key(&correlation_id));
+        assert_eq!(
+            cluster.wait_for_reply(1, correlation_id).unwrap_err().code,
+            ErrorCode::FailedToSatisfyReadPreference
+        );
     }
     cluster.filter_request = Box::new(|_, _| true);
     cluster.run_for_ms(30_000);
@@ -185,8 +188,8 @@ fn a_deferred_creation_is_confirmed_only_after_its_shard_has_the_database() {
     cluster.stop_leader(ShardId::CATALOG);
     cluster.elect_leader(ShardId::CATALOG);
     let now = cluster.now;
-    let ticket = cluster.get_front(1).client.start_query(now, query.clone());
-    assert_eq!(cluster.wait_for_reply(1, ticket).unwrap_err().code, ErrorCode::ExceededTimeLimit);
+    let correlation_id = cluster.get_front(1).client.start_query(now, query.clone());
+    assert_eq!(cluster.wait_for_reply(1, correlation_id).unwrap_err().code, ErrorCode::ExceededTimeLimit);
     cluster.filter_request = Box::new(|_, _| true);
     assert!(matches!(cluster.run_query(query), Reply::Done));
     assert_eq!(count_serving_databases(&cluster), 2);

@@ -17,7 +17,7 @@ fn build_removal(region: u16) -> Command {
     Command::RemoveRegion { name: region.to_string() }
 }
 
-fn expect_refusal(cluster: &mut Cluster, command: Command, expected: &str) {
+fn expect_rejection(cluster: &mut Cluster, command: Command, expected: &str) {
     let error = cluster.run_command(1, command).unwrap_err();
     assert!(error.code == ErrorCode::IllegalOperation && error.message.contains(expected), "{error:?}");
 }
@@ -28,17 +28,17 @@ fn a_region_is_removed_only_when_no_route_or_queued_move_names_it() {
     for command in [build_create("alice", 3), build_create("bob", 2)] {
         cluster.run_command(1, command).unwrap();
     }
-    expect_refusal(&mut cluster, build_removal(3), "not draining");
+    expect_rejection(&mut cluster, build_removal(3), "not draining");
     cluster.isolated_regions.insert(2);
     cluster.run_for_ms(5000);
     for command in [build_move("bob", 1, false), build_move("bob", 3, false), build_drain(3)] {
         cluster.run_command(1, command).unwrap();
     }
-    expect_refusal(&mut cluster, build_create("carol", 3), "is draining");
-    expect_refusal(&mut cluster, build_removal(3), "home of database \"alice\"");
+    expect_rejection(&mut cluster, build_create("carol", 3), "is draining");
+    expect_rejection(&mut cluster, build_removal(3), "home of database \"alice\"");
     cluster.run_command(1, build_move("alice", 1, true)).unwrap();
-    expect_refusal(&mut cluster, build_move("alice", 3, true), "is draining");
-    expect_refusal(&mut cluster, build_removal(3), "\"bob\" is moving there");
+    expect_rejection(&mut cluster, build_move("alice", 3, true), "is draining");
+    expect_rejection(&mut cluster, build_removal(3), "\"bob\" is moving there");
     cluster.isolated_regions.clear();
     cluster.run_for_ms(5000);
     for command in [build_move("bob", 1, true), build_removal(3), build_removal(3)] {

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, build_verifier};
 use hearthdb_base::Instant;
-use hearthdb_catalog::{DirectoryClient, DirectoryEvent, Ticket};
+use hearthdb_catalog::{CorrelationId, DirectoryClient, DirectoryEvent};
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{
     Actor, CatalogStatus, Command, DatabaseDescription, PageRequest, Query, Reply, Route, User, UserChange, UserId,
@@ -53,20 +53,20 @@ impl Cluster {
     pub fn run_request(
         &mut self,
         region: u16,
-        start: impl FnOnce(&mut DirectoryClient, Instant) -> Ticket,
+        start: impl FnOnce(&mut DirectoryClient, Instant) -> CorrelationId,
     ) -> DirectoryEvent {
         let now = self.now;
-        let ticket = start(&mut self.get_front(region).client, now);
+        let correlation_id = start(&mut self.get_front(region).client, now);
         for _ in 0..10_000 {
             self.run_for_ms(5);
-            if let Some(event) = self.get_front(region).results.remove(&ticket) {
+            if let Some(event) = self.get_front(region).results.remove(&correlation_id) {
                 return event;
             }
         }
-        panic!("{ticket:?} of region {region} got no event within 50 s");
+        panic!("{correlation_id:?} of region {region} got no event within 50 s");
     }
 
-    pub fn start_command(&mut self, region: u16, mut command: Command) -> Ticket {
+    pub fn start_command(&mut self, region: u16, mut command: Command) -> CorrelationId {
         if let Command::ChangeUser { actor, .. } = &mut command
             && actor.name.is_empty()
         {
@@ -74,25 +74,27 @@ impl Cluster {
         }
         let now = self.now;
         let front = self.get_front(region);
-        let ticket = front.client.start_command(now, command.clone());
-        front.commands.insert(ticket, (ticket, command));
-        ticket
+        let correlation_id = front.client.start_command(now, command.clone());
+        front.commands.insert(correlation_id, (correlation_id, command));
+        correlation_id
     }
 
-    pub fn wait_for_reply(&mut self, region: u16, ticket: Ticket) -> Result<Reply, CommandError> {
-        let DirectoryEvent::Completed { result, .. } = self.run_request(region, |_, _| ticket) else { panic!() };
+    pub fn wait_for_reply(&mut self, region: u16, correlation_id: CorrelationId) -> Result<Reply, CommandError> {
+        let DirectoryEvent::Completed { result, .. } = self.run_request(region, |_, _| correlation_id) else {
+            panic!()
+        };
         result
     }
 
     pub fn run_command(&mut self, region: u16, command: Command) -> Result<Reply, CommandError> {
-        let ticket = self.start_command(region, command);
-        self.wait_for_reply(region, ticket)
+        let correlation_id = self.start_command(region, command);
+        self.wait_for_reply(region, correlation_id)
     }
 
     pub fn run_query(&mut self, query: Query) -> Reply {
         let now = self.now;
-        let ticket = self.get_front(1).client.start_query(now, query);
-        self.wait_for_reply(1, ticket).unwrap()
+        let correlation_id = self.get_front(1).client.start_query(now, query);
+        self.wait_for_reply(1, correlation_id).unwrap()
     }
 
     pub fn get_status(&mut self) -> CatalogStatus {

@@ -55,7 +55,7 @@ fn the_name_always_has_one_of_the_two_copies_while_leaders_fail() {
 }
 
 #[test]
-fn a_switch_is_refused_after_the_live_database_has_changed() {
+fn a_switch_is_rejected_after_the_live_database_has_changed() {
     let mut cluster = Cluster::new(3, 1);
     let changes = [
         vec![build_create("journal", 1)],
@@ -149,15 +149,15 @@ fn a_copy_that_was_placed_on_an_unlisted_shard_is_staged_again() {
     for should_elect in [false, true] {
         let mut cluster = Cluster::new(1, 8);
         remove_last_shard(&mut cluster);
-        let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
+        let correlation_ids = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
         cluster.run_for_ms(1000);
         assert_eq!(cluster.data_shards.databases.len(), 2, "one of the three copies waits for shard 4");
         cluster.filter_request = Box::new(|shard, _| shard.index != 4);
         if should_elect {
             cluster.elect_leader(ShardId::CATALOG);
         }
-        let routes = tickets.map(|ticket| {
-            let Reply::Database(staged) = cluster.wait_for_reply(1, ticket).unwrap() else { panic!() };
+        let routes = correlation_ids.map(|correlation_id| {
+            let Reply::Database(staged) = cluster.wait_for_reply(1, correlation_id).unwrap() else { panic!() };
             cluster.run_command(1, build_commit(&staged)).unwrap();
             staged.route
         });
@@ -177,29 +177,29 @@ fn a_copy_that_was_placed_on_an_unlisted_shard_is_staged_again() {
 fn a_copy_that_waits_for_a_listed_shard_is_staged_once() {
     let mut cluster = Cluster::new(1, 8);
     cluster.filter_request = Box::new(|shard, _| shard.index != 4);
-    let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
+    let correlation_ids = ["a", "b", "c"].map(|name| cluster.start_command(1, build_stage(name, true)));
     cluster.run_for_ms(10_000);
     cluster.filter_request = Box::new(|_, _| true);
-    for ticket in tickets {
-        cluster.wait_for_reply(1, ticket).unwrap();
+    for correlation_id in correlation_ids {
+        cluster.wait_for_reply(1, correlation_id).unwrap();
     }
     cluster.run_for_ms(2000);
     assert_eq!(cluster.data_shards.databases.len(), 3);
 }
 
 #[test]
-fn no_database_is_placed_on_a_former_shard_after_an_empty_directory_has_answered() {
+fn no_database_is_placed_on_a_former_shard_after_an_empty_directory_has_responded() {
     let mut cluster = Cluster::new(2, 8);
     remove_last_shard(&mut cluster);
     // No response with the former shards is in flight after this.
     cluster.run_for_ms(500);
     cluster.roll_back(ShardId::for_directory(RegionId(2)), 0);
     cluster.run_for_ms(2000);
-    let tickets = ["a", "b", "c"].map(|name| cluster.start_command(1, build_create(name, 2)));
+    let correlation_ids = ["a", "b", "c"].map(|name| cluster.start_command(1, build_create(name, 2)));
     cluster.run_for_ms(1000);
     cluster.filter_request = Box::new(|shard, _| shard.index != 4);
-    for ticket in tickets {
-        cluster.wait_for_reply(1, ticket).unwrap();
+    for correlation_id in correlation_ids {
+        cluster.wait_for_reply(1, correlation_id).unwrap();
     }
     assert_eq!(cluster.check_converged().len(), 3);
 }

@@ -113,7 +113,7 @@ fn is_c_numeral(text: &[u8]) -> bool {
     (has_prefix(b"0x") && !text.starts_with(b"0x")) || has_prefix(b"nan(")
 }
 
-/// Refuses digits that overflow or underflow.
+/// Rejects digits that overflow or underflow.
 fn parse_double(text: &str) -> Option<f64> {
     let mut digits = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
     text.parse().ok().filter(|number: &f64| number.is_normal() || !digits.any(|byte| matches!(byte, b'1'..=b'9')))

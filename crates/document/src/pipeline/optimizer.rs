@@ -93,12 +93,12 @@ impl<'a> Pipeline<'a> {
     fn move_sorts(&mut self, scope: &Scope<'_>) -> Result<()> {
         for mut index in 1..self.stages.len() {
             while let [.., previous, Stage::Sort(sort)] = &self.stages[..=index] {
-                let is_worthwhile = match previous {
+                let is_beneficial = match previous {
                     Stage::Lookup(_) | Stage::GraphLookup(_) => true,
                     Stage::Transform(_) => self.compute_demand(index + 1) <= MAX_MOVED_SORT_LIMIT,
                     _ => false,
                 };
-                if !is_worthwhile || !try_all(&sort.fields, |field| previous.keeps_path(field.path, scope))? {
+                if !is_beneficial || !try_all(&sort.fields, |field| previous.keeps_path(field.path, scope))? {
                     break;
                 }
                 self.stages.swap(index - 1, index);

@@ -1,4 +1,4 @@
-//! Makes a backtracking match polynomial, so that a pattern such as `^(a+)+$` gets its answer instead of an error.
+//! Makes a backtracking match polynomial, so that a pattern such as `^(a+)+$` gets its result instead of an error.
 //!
 //! Whether the rest of a pattern matches usually depends only on the offsets in the pattern and in the text. A match
 //! that reaches such a state for the second time has already failed from there, so its callout can backtrack at once.

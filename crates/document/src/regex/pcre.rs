@@ -27,7 +27,7 @@ struct CalloutBlock {
 
 /// How a match proceeds after a callout.
 #[repr(i32)]
-pub(super) enum Verdict {
+pub(super) enum CalloutDecision {
     Continue = 0,
     Backtrack = 1,
     /// The match fails with `PCRE2_ERROR_CALLOUT`.
@@ -166,13 +166,13 @@ impl Matcher {
     }
 
     /// Returns whether `code` matches. `callout` receives the offsets of the next item and of the next character.
-    pub fn run_search<F: FnMut(usize, usize) -> Verdict>(
+    pub fn run_search<F: FnMut(usize, usize) -> CalloutDecision>(
         &mut self,
         code: &Code,
         search: Search<'_>,
         callout: &mut F,
     ) -> Result<bool, PcreError> {
-        unsafe extern "C" fn run_callout<F: FnMut(usize, usize) -> Verdict>(
+        unsafe extern "C" fn run_callout<F: FnMut(usize, usize) -> CalloutDecision>(
             block: *const CalloutBlock,
             data: *mut c_void,
         ) -> c_int {

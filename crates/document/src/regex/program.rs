@@ -9,7 +9,7 @@ use std::ops::Range;
 use pcre2_sys::*;
 
 use super::memoization::{VisitedStates, is_memoizable};
-use super::pcre::{Code, MATCH_LIMIT, Matcher, PcreError, Search, Verdict};
+use super::pcre::{CalloutDecision, Code, MATCH_LIMIT, Matcher, PcreError, Search};
 use crate::{CommandError, Environment, Result, Value};
 
 /// Compiling a longer pattern, or to larger code, is a blocking call.
@@ -187,14 +187,14 @@ impl Program {
             let mut callout = |pattern_offset, text_offset| {
                 if let Err(error) = environment.charge_work(callout_ns) {
                     meter_result = Err(error);
-                    return Verdict::Stop;
+                    return CalloutDecision::Stop;
                 }
                 let is_inside_line = || text_offset > offset && text.as_bytes()[text_offset - 1] != b'\n';
                 if self.matches_at_line_start && pattern_offset == 0 && is_inside_line() {
-                    return Verdict::Backtrack;
+                    return CalloutDecision::Backtrack;
                 }
                 let is_new = visited_states.as_mut().is_none_or(|states| states.insert(pattern_offset, text_offset));
-                if is_new { Verdict::Continue } else { Verdict::Backtrack }
+                if is_new { CalloutDecision::Continue } else { CalloutDecision::Backtrack }
             };
             match matcher.run_search(&self.code, search, &mut callout) {
                 Ok(false) if is_anchored && search.offset < text.len() => {
@@ -219,7 +219,7 @@ impl Program {
     }
 }
 
-/// MongoDB's filters treat these errors as no match, which is a wrong answer.
+/// MongoDB's filters treat these errors as no match, which is an incorrect result.
 fn convert_match_error(error: PcreError) -> CommandError {
     build_error!(51156, "the regular expression is not supported on this text: {error}")
 }

@@ -23,7 +23,7 @@ impl FrontWorker {
         route: Route,
     ) {
         let is_new_write = matches!(operation.action, DataOperation::Write { .. }) && !operation.delivery.was_sent;
-        if is_new_write && self.admission.take_refused_write(route.home.shard) {
+        if is_new_write && self.admission.take_rejected_write(route.home.shard) {
             return self.shed_operation(context, operation);
         }
         if !self.is_admission_controlled(&route) {
@@ -33,7 +33,7 @@ impl FrontWorker {
         operation.route = Some(route);
         match self.admission.submit_operation(self.now, database, operation) {
             Decision::Admitted(operation) => self.send_admitted_operation(context, operation),
-            Decision::Refused(operation, _) => self.shed_operation(context, operation),
+            Decision::Rejected(operation, _) => self.shed_operation(context, operation),
             Decision::Queued => {}
         }
     }
@@ -101,9 +101,9 @@ impl FrontWorker {
         shard: ShardId,
     ) {
         if matches!(operation.action, DataOperation::Write { .. })
-            && !std::mem::replace(&mut operation.delivery.was_refused, true)
+            && !std::mem::replace(&mut operation.delivery.was_rejected, true)
         {
-            self.admission.record_refused_write(self.now, shard);
+            self.admission.record_rejected_write(self.now, shard);
         }
         self.shed_operation(context, operation);
     }
@@ -120,7 +120,7 @@ impl FrontWorker {
                 Failure::for_shed_transaction(CAUSE)
             }
             Some((user, number)) => {
-                self.sessions.forget_transaction(user, number);
+                self.sessions.discard_transaction(user, number);
                 Failure::for_overload(kind, CAUSE)
             }
             None => Failure::for_overload(kind, CAUSE),

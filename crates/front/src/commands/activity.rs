@@ -1,4 +1,4 @@
-//! `currentOp`, `killOp` and `listTopDatabases`. The shards' leaders answer them, so they cover every front.
+//! `currentOp`, `killOp` and `listTopDatabases`. The shards' leaders respond to them, so they cover every front.
 
 use super::arguments::Arguments;
 use super::operation_listing::{MAX_OPERATIONS_PER_SHARD, OperationListing, parse_operation_id};

@@ -8,13 +8,13 @@ use hearthdb_document::{CommandError, ErrorCode};
 pub struct Arguments<'a>(pub &'a RawDocument);
 
 impl<'a> Arguments<'a> {
-    /// Refuses any field, after the command's name, that is repeated or not in `known_fields`.
+    /// Rejects any field, after the command's name, that is repeated or not in `known_fields`.
     pub fn from_command(command: &'a RawDocument, known_fields: &[&str]) -> Result<Self, CommandError> {
         let mut names = list_field_names(command);
         check_field_names(names.next().unwrap_or_default(), names, known_fields).map(|()| Self(command))
     }
 
-    /// Refuses any field that is repeated or not in `known_fields`. `path` names `document` in the error.
+    /// Rejects any field that is repeated or not in `known_fields`. `path` names `document` in the error.
     pub fn from_document(path: &str, document: &'a RawDocument, known_fields: &[&str]) -> Result<Self, CommandError> {
         check_field_names(path, list_field_names(document), known_fields).map(|()| Self(document))
     }

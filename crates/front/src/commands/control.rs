@@ -1,4 +1,4 @@
-//! The control commands, which the catalog or a region's placement shard answers.
+//! The control commands, which the catalog or a region's placement shard responds.
 //! `docs/reference/commands.md` describes them.
 
 mod archive;
@@ -105,7 +105,7 @@ impl FrontWorker {
         self.directory.get_topology()
     }
 
-    /// The caller logs an error, with `prepare_refusal_record`.
+    /// The caller logs an error, with `prepare_rejection_record`.
     pub(crate) fn run_control_command(
         &mut self,
         context: &mut dyn Context,
@@ -159,7 +159,7 @@ impl FrontWorker {
     }
 
     /// Each submission has an order that was obtained while the client was waiting, so none can follow a command that
-    /// started after the client gave up.
+    /// started after the client stopped waiting.
     fn submit_in_order(
         &mut self,
         context: &mut dyn Context,
@@ -171,14 +171,14 @@ impl FrontWorker {
         if self.is_command_abandoned(context, &client) {
             return receive(self, context, Err(build_abandoned_error()));
         }
-        let ticket = match order {
+        let correlation_id = match order {
             Some(order) => self.directory.resubmit_command(self.now, order, command.clone()),
             None => self.directory.start_command(self.now, command.clone()),
         };
-        self.continuations.await_ticket(ticket, move |worker, context, result| match result {
+        self.continuations.await_directory_event(correlation_id, move |worker, context, result| match result {
             Ok(Reply::Resubmit(order)) => match (worker.now, worker.find_checked_request(&client)) {
                 (now, Some(checked)) => {
-                    let error = checked.refuse_command(now, Some(order));
+                    let error = checked.reject_command(now, Some(order));
                     receive(worker, context, Err(error));
                 }
                 (_, None) => worker.submit_in_order(context, client, command, Some(order), receive),
@@ -193,8 +193,8 @@ impl FrontWorker {
     }
 
     fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {
-        let ticket = self.directory.start_query(self.now, query);
-        self.continuations.await_ticket(ticket, |worker, context, result| {
+        let correlation_id = self.directory.start_query(self.now, query);
+        self.continuations.await_directory_event(correlation_id, |worker, context, result| {
             respond(worker, context, result.and_then(build_reply_fields));
         });
     }

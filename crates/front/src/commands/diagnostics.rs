@@ -78,7 +78,7 @@ impl FrontWorker {
         Ok(rawdoc! { "parsed": { "security": { "authorization": "enabled" }, "front": front, "limits": limits } })
     }
 
-    /// mongosh asks for the startup warnings. The log itself goes to standard error and is not kept in memory.
+    /// mongosh requests the startup warnings. The log itself goes to standard error and is not kept in memory.
     pub(crate) fn run_get_log(&mut self, _: &mut dyn Context, _: &User, command: &Command<'_>) -> ReplyFields {
         match Arguments(&command.body).get_required("getLog")? {
             "*" => Ok(rawdoc! { "names": ["startupWarnings"] }),

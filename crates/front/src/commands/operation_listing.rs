@@ -91,7 +91,7 @@ impl OperationListing {
         })
     }
 
-    /// Runs on a job thread. `errors` describes the shards that did not answer.
+    /// Runs on a job thread. `errors` describes the shards that did not respond.
     pub fn build_reply(
         &self,
         mut reports: Vec<(ShardId, OperationReport)>,

@@ -98,9 +98,9 @@ pub struct DriverProperties {
     pub reuses_numbers: bool,
     /// Writes share a `txnNumber` only after an unused one. PyMongo increments it once for all writes that begin a session.
     pub increments_for_each_write: bool,
-    /// The driver does not get `NoWritesPerformed`. So the application gets the refusal of a retry, although the first
-    /// attempt may have been applied.
-    pub reports_retry_refusal: bool,
+    /// The driver does not get `NoWritesPerformed`. So the application gets the rejection of a retry, although the
+    /// first attempt may have been applied.
+    pub reports_retry_rejection: bool,
 }
 
 impl DriverProperties {
@@ -120,7 +120,7 @@ impl DriverProperties {
             increments_for_each_write: name.split('|').next() == Some("nodejs"),
             mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
-            reports_retry_refusal: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
+            reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
         })
     }
 }

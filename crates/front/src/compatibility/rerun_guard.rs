@@ -5,7 +5,7 @@
 //! error. The first is prevented by removing the label. For the second, the reply to a write has a mark in its
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
-//! The rerun after an earlier failure is permitted. With Mongoose, it is refused at a save whose `PendingChanges` may
+//! The rerun after an earlier failure is permitted. With Mongoose, it is rejected at a save whose `PendingChanges` may
 //! include those of the failed attempt.
 //!
 //! # Invariants
@@ -80,7 +80,7 @@ pub struct RerunGuard {
     /// `ConnectionUse::last_request_time_us` of the latest statement's connection.
     last_request_time_us: Weak<AtomicU64>,
     last_statement_time: Instant,
-    unanswered_statement_count: u32,
+    outstanding_statement_count: u32,
 }
 
 fn forbid_rerun(Failure { mut error, .. }: Failure) -> Failure {
@@ -212,24 +212,24 @@ impl RerunGuard {
             mapper,
             transaction,
             start_time,
-            // Such a transaction is refused. Its other statements and its abort must not permit a rerun either.
+            // Such a transaction is rejected. Its other statements and its abort must not permit a rerun either.
             has_changed_objects: request.follows_interruption,
             is_interrupted: request.follows_interruption,
             loaded_documents: (mapper == ObjectMapper::Mongoose).then(LoadedDocuments::default),
             last_request_time_us: Weak::new(),
             last_statement_time: Instant::default(),
-            unanswered_statement_count: 0,
+            outstanding_statement_count: 0,
         }
     }
 
     pub fn record_statement(&mut self, now: Instant, connection: &mut ConnectionUse) {
         self.last_statement_time = now;
-        self.unanswered_statement_count += 1;
+        self.outstanding_statement_count += 1;
         self.last_request_time_us = Arc::downgrade(connection.last_request_time_us.get_or_insert_default());
         connection.record_request(now);
     }
 
-    /// Refuses a rerun's write that may add to the changes of a failed attempt.
+    /// Rejects a rerun's write that may add to the changes of a failed attempt.
     pub fn check_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) -> Result<(), Failure> {
         let Some(loaded_documents) = &mut self.loaded_documents else { return Ok(()) };
         request.collection_hash = hash_collection_name(command);
@@ -237,7 +237,7 @@ impl RerunGuard {
         let PendingChanges { may_be_doubled, amounts, .. } = request.pending_changes;
         let has_other_amounts =
             amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
-        // The refused write was the first one, so only the first write repeats it.
+        // The rejected write was the first one, so only the first write repeats it.
         if self.is_rerun() && (may_be_doubled || (has_other_amounts && !self.has_changed_objects)) {
             (self.has_changed_objects, self.is_interrupted) = (true, true);
             let message = "this rerun's update may include the unsaved changes of the previous attempt";
@@ -269,7 +269,7 @@ impl RerunGuard {
     ) -> Timestamp {
         self.has_changed_objects |= reply.is_some() && request.action == Action::Write;
         let is_statement = matches!(request.action, Action::Read | Action::Write);
-        self.unanswered_statement_count = self.unanswered_statement_count.saturating_sub(is_statement.into());
+        self.outstanding_statement_count = self.outstanding_statement_count.saturating_sub(is_statement.into());
         let is_open = reply.is_some() && is_statement;
         let needs_documents = is_open && (!self.has_changed_objects || self.is_rerun());
         match (&mut self.loaded_documents, reply.filter(|_| needs_documents)) {
@@ -307,6 +307,6 @@ impl RerunGuard {
 
     /// After a timeout a driver keeps its other connections, and its abort can overtake the disconnect.
     fn may_follow_timeout(&self, now: Instant) -> bool {
-        self.unanswered_statement_count > 0 && now - self.last_statement_time >= MIN_CLIENT_TIMEOUT
+        self.outstanding_statement_count > 0 && now - self.last_statement_time >= MIN_CLIENT_TIMEOUT
     }
 }

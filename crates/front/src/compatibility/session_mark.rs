@@ -90,7 +90,7 @@ fn truncate_hashes(amounts: Amounts) -> [u32; 2] {
     [amounts.document_hash as u32 % 16, amounts.amount_hash as u32 % 256]
 }
 
-/// Returns the time that shows a failure with a retry label. `amounts` are those of the refused write.
+/// Returns the time that shows a failure with a retry label. `amounts` are those of the rejected write.
 pub fn build_rerun_mark(start_time: Timestamp, transaction: SessionNumber, amounts: Option<Amounts>) -> Timestamp {
     let Some([document_bits, amount_bits]) = amounts.map(truncate_hashes) else {
         return add_mark(build_next_time(start_time), RERUN_KIND, transaction);
@@ -103,7 +103,7 @@ pub fn is_rerun(time: Timestamp, transaction: SessionNumber) -> bool {
     matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, SHORT_MARK_RANGE)
 }
 
-/// Returns whether the rerun mark `time` shows a refused write to the same document with other amounts.
+/// Returns whether the rerun mark `time` shows a rejected write to the same document with other amounts.
 pub fn has_other_amounts(time: Timestamp, amounts: Amounts) -> bool {
     let ([document_bits, amount_bits], previous_bits) = (truncate_hashes(amounts), time.increment >> MARK_BITS);
     get_kind(time) == AMOUNTS_KIND && previous_bits / 256 == document_bits && previous_bits % 256 != amount_bits
@@ -132,10 +132,13 @@ mod tests {
             foreign_count += usize::from(follows_write(mark, other_transaction, SHORT_MARK_RANGE));
 
             let amounts = [5, 10].map(|amount_hash| Amounts { document_hash: 1, amount_hash });
-            for refused_amounts in [None, Some(amounts[0])] {
-                let mark = build_rerun_mark(start_time, advance(0), refused_amounts);
+            for rejected_amounts in [None, Some(amounts[0])] {
+                let mark = build_rerun_mark(start_time, advance(0), rejected_amounts);
                 assert!(start_time < mark && !is_write_mark(mark) && is_rerun(mark, advance(1)));
-                assert_eq!(amounts.map(|amounts| has_other_amounts(mark, amounts)), [false, refused_amounts.is_some()]);
+                assert_eq!(
+                    amounts.map(|amounts| has_other_amounts(mark, amounts)),
+                    [false, rejected_amounts.is_some()]
+                );
             }
         }
         assert!(foreign_count < 5, "foreign_count={foreign_count}");

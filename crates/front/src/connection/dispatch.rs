@@ -45,7 +45,7 @@ type LocalHandler = fn(&mut FrontWorker, &mut dyn Context, &User, &Command<'_>) 
 
 #[derive(Clone, Copy)]
 enum Handler {
-    /// Needs no authentication, and is answered at once.
+    /// Needs no authentication, and gets a response at once.
     Public(PublicHandler),
     SaslStart,
     Authenticated(AuthenticatedHandler),
@@ -57,11 +57,11 @@ enum AuthenticatedHandler {
     EndTransaction {
         is_commit: bool,
     },
-    /// Is answered at once, for any user.
+    /// Gets an immediate response, for any user.
     Local(LocalHandler),
-    /// Is answered at once, for a user who may monitor the cluster.
+    /// Gets an immediate response, for a user who may monitor the cluster.
     LocalMonitor(LocalHandler),
-    /// Is answered at once, for a `root` user.
+    /// Gets an immediate response, for a `root` user.
     LocalRoot(LocalHandler),
     Activity(ActivityHandler),
     Control(RequestKind, ControlHandler),
@@ -280,9 +280,9 @@ impl FrontWorker {
         command: Command<'_>,
         should_check_fail_point: bool,
     ) {
-        let refusal_record = self.prepare_refusal_record(&request, &command);
+        let rejection_record = self.prepare_rejection_record(&request, &command);
         if let Err(failure) = self.try_dispatch_command(context, &mut request, command, should_check_fail_point) {
-            refusal_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
+            rejection_record.inspect(|record| record.log_outcome(&Err(failure.error.clone())));
             let failure = match (request.kind, failure.error.code) {
                 (RequestKind::RetryableWrite, ErrorCode::Unauthorized) => failure.mark_as_unwritten(),
                 _ => failure,
@@ -353,11 +353,11 @@ impl FrontWorker {
             && command.name == "getMore"
             && command.body.get_i64("getMore").is_ok_and(|id| !self.shared.cursors.has_query_cursor(user.id, id));
         if self.defer_until_shutdown(request, user.id, &command) {
-            let refusal_record = self.prepare_refusal_record(request, &command);
-            refusal_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
+            let rejection_record = self.prepare_rejection_record(request, &command);
+            rejection_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
             return Ok(());
         }
-        // The session is advanced before any check, so that a refused first statement leaves an aborted transaction.
+        // The session is advanced before any check, so that a rejected first statement leaves an aborted transaction.
         let id = match command.role {
             TransactionRole::First(number) => {
                 self.sessions.advance_session(self.now, &user, number, Some(command.database.into()))?

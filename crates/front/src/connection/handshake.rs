@@ -145,7 +145,7 @@ impl FrontWorker {
         };
         match self.directory.get_cached_user(&user_name) {
             Some(user) => send_challenge(self, context, Ok(Some(user))),
-            None => self.continuations.await_ticket(self.directory.resolve_user(&user_name), send_challenge),
+            None => self.continuations.await_directory_event(self.directory.resolve_user(&user_name), send_challenge),
         }
         Ok(())
     }

@@ -153,7 +153,7 @@ impl Connection {
 }
 
 impl FrontWorker {
-    /// Returns `None` if `request` has been answered.
+    /// Returns `None` if `request` has a response.
     pub(crate) fn find_connection(&mut self, request: &ClientRequest) -> Option<&mut Connection> {
         self.connections
             .get_mut(&request.connection)
@@ -275,8 +275,8 @@ impl FrontWorker {
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
         let mut failure = self.adjust_mapper_failure(request, failure);
-        if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_refusal {
-            failure = failure.replace_temporary_refusal();
+        if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_rejection {
+            failure = failure.replace_temporary_rejection();
         }
         let code = failure.error.code;
         let earliest_time = request.arrival_time + UNKNOWN_COMMIT_DELAY;

@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 pub const MECHANISM: &str = "SCRAM-SHA-256";
-/// Drivers refuse a lower count.
+/// Drivers reject a lower count.
 pub const MIN_ITERATION_COUNT: u32 = 4096;
 
 pub struct ClientFirstMessage {

@@ -79,7 +79,7 @@ impl FrontWorker {
         }
     }
 
-    /// Returns `None` if `request` has been answered.
+    /// Returns `None` if `request` has a response.
     pub(super) fn compute_operation_time(
         &mut self,
         context: &dyn Context,

@@ -1,6 +1,7 @@
 //! The framing of the MongoDB wire protocol: `OP_MSG`, and `OP_QUERY` with `OP_REPLY` for the handshake.
 //!
-//! Every message starts with four little-endian 32-bit integers: length, request id, id of the answered request, opcode.
+//! Every message starts with four little-endian 32-bit integers: length, request id, id of the corresponding request,
+//! opcode.
 
 use bson::raw::RawDocument;
 use bytes::Bytes;
@@ -20,7 +21,7 @@ const OP_MSG: i32 = 2013;
 
 const CHECKSUM_PRESENT: u32 = 1;
 const MORE_TO_COME: u32 = 2;
-/// A receiver must refuse a message that sets one of these flags unless it understands the flag.
+/// A receiver must reject a message that sets one of these flags unless it understands the flag.
 const REQUIRED_FLAGS: u32 = 0xffff;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@
 use super::cursors::{Cursor, StreamCursor};
 use super::empty_database::run_on_empty_database;
 use super::feed::{continue_feed, open_feed};
-use super::quarantine::Verdict;
+use super::quarantine::QuarantineDecision;
 use crate::authorization::is_reserved_database;
 use crate::commands::arguments::Arguments;
 use crate::commands::parser::{Command, SessionId};
@@ -25,7 +25,7 @@ use crate::origin::Origin;
 use crate::worker::{CallOwner, FrontWorker};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
-use hearthdb_catalog::{RefreshReason, Ticket};
+use hearthdb_catalog::{CorrelationId, RefreshReason};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, Role, Route, STAGED_NAME_PREFIX, User};
 use hearthdb_protocol::data::{CursorPosition, DataOperation, DataRequest, DataResponse, Home, Statement};
@@ -44,8 +44,8 @@ const DEFAULT_AWAIT_TIME_MS: u64 = 1000;
 const MAX_WAIT: Duration = Duration::from_millis(900);
 /// An empty batch is returned this much early, instead of starting another call.
 const MIN_FURTHER_WAIT: Duration = Duration::from_millis(150);
-/// After its wait, a call has this time to answer before the directory is asked for a newer home. It doubles with each
-/// unanswered call, so that a slow read can finish.
+/// After its wait, a call has this time to respond before the directory is queried for a newer home. It doubles with
+/// each outstanding call, so that a slow read can finish.
 const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_UNCHARGED_NAME_BYTES: usize = 4 << 10;
@@ -254,22 +254,24 @@ impl StreamRequest {
         match worker.directory.get_cached_route(&self.database_name) {
             Some(route) => self.handle_route(worker, context, Some(route)),
             None => {
-                let ticket = worker.directory.resolve_route(&self.database_name);
-                self.await_route(worker, ticket)
+                let correlation_id = worker.directory.resolve_route(&self.database_name);
+                self.await_route(worker, correlation_id)
             }
         }
     }
 
     fn refresh_route(mut self: Box<Self>, worker: &mut FrontWorker, route: Route, reason: RefreshReason) {
-        let ticket = worker.directory.refresh_route(&self.database_name, &route, reason);
+        let correlation_id = worker.directory.refresh_route(&self.database_name, &route, reason);
         self.route = Some(route);
-        self.await_route(worker, ticket);
+        self.await_route(worker, correlation_id);
     }
 
-    fn await_route(self: Box<Self>, worker: &mut FrontWorker, ticket: Ticket) {
-        worker.continuations.await_ticket::<Option<Route>>(ticket, |worker, context, result| match result {
-            Ok(route) => self.handle_route(worker, context, route),
-            Err(error) => self.retry_read(worker, context, &error.message),
+    fn await_route(self: Box<Self>, worker: &mut FrontWorker, correlation_id: CorrelationId) {
+        worker.continuations.await_directory_event::<Option<Route>>(correlation_id, |worker, context, result| {
+            match result {
+                Ok(route) => self.handle_route(worker, context, route),
+                Err(error) => self.retry_read(worker, context, &error.message),
+            }
         });
     }
 
@@ -350,9 +352,9 @@ impl StreamRequest {
         if worker.shutdown.is_some() && !self.is_first {
             return self.fail_request(worker, context, build_resumable_failure("the front is shutting down".into()));
         }
-        let verdict =
-            worker.shared.quarantine.judge_statement(worker.now, route.database, &self.state.statement.command);
-        let Verdict::Send { max_lost_leader_count } = verdict else {
+        let decision =
+            worker.shared.quarantine.classify_statement(worker.now, route.database, &self.state.statement.command);
+        let QuarantineDecision::Send { max_lost_leader_count } = decision else {
             return self.retry_read(worker, context, "an identical stream was being read when its leader failed");
         };
         let (statement, wait) = (self.state.statement.clone(), (self.await_deadline - worker.now).min(MAX_WAIT));
@@ -375,7 +377,7 @@ impl StreamRequest {
     ) {
         let route = self.route.take().expect("a sent read has a route");
         if was_withheld {
-            worker.shared.quarantine.convict_statement(worker.now, route.database, &self.state.statement.command);
+            worker.shared.quarantine.quarantine_statement(worker.now, route.database, &self.state.statement.command);
         }
         let (response, time) = match result {
             Ok(Response::Data(response)) => (response, CommitTime::default()),
@@ -402,7 +404,7 @@ impl StreamRequest {
                 self.refresh_route(worker, route, RefreshReason::NotHere)
             }
             DataResponse::NotHere | DataResponse::Lost => self.refresh_route(worker, route, RefreshReason::NotHere),
-            DataResponse::Refused { code, message } | DataResponse::Aborted { code, message } => {
+            DataResponse::Rejected { code, message } | DataResponse::Aborted { code, message } => {
                 self.fail_request(worker, context, Failure::new(ErrorCode::from_number(code), message))
             }
             _ => self.retry_read(worker, context, "its leader is overloaded"),

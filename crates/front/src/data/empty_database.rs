@@ -1,4 +1,4 @@
-//! Answers a command for a database that holds nothing: a reserved one, or a missing one under `autoCreateRegion`.
+//! Responds to a command for a database that holds nothing: a reserved one, or a missing one under `autoCreateRegion`.
 
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::worker::catch_panic;

@@ -172,7 +172,7 @@ impl FeedRequestState {
         check_stream_request(worker, &self.request, &self.user, self.state.cursor_id, self.is_first)
     }
 
-    /// Returns the reads of the next round, or else when to ask again.
+    /// Returns the reads of the next round, or else when to retry.
     fn plan_round(&self, worker: &mut FrontWorker) -> Result<Result<Vec<PlannedRead>, Instant>, Failure> {
         self.check_request(worker)?;
         if worker.shutdown.is_some() && !self.is_first {
@@ -183,7 +183,7 @@ impl FeedRequestState {
         let incomplete_region = update_shards(worker, cursor).map_err(build_stream_failure)?;
         let incomplete_region = incomplete_region.filter(|_| !cursor.is_open());
         if !cursor.is_open() && worker.now + MAP_POLL_INTERVAL >= worker.get_request_deadline(&self.request) {
-            let cause = match (incomplete_region, cursor.find_silent_shard()) {
+            let cause = match (incomplete_region, cursor.find_unresponsive_shard()) {
                 (None, Some(shard)) => {
                     format!("shard {shard} in region {} did not answer", worker.get_region_name(shard.region))
                 }

@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - Every delivery of an operation has the same id, and a store applies it at most once.
-//! - A statement that `Quarantine` suspects is not sent to another leader.
+//! - A candidate of `Quarantine` is not sent to another leader.
 //! - Routes come only from the directory and from stores' redirects, never from a client.
 //! - An operation that continues a transaction or cursor reaches only the database on which that began, and a write only
 //!   the database in which an earlier delivery may have taken effect.
@@ -10,7 +10,7 @@
 //! - Only a store that has its outcome record acknowledges a retryable write.
 
 use super::operation::{Operation, Stage};
-use super::quarantine::{Quarantine, Verdict};
+use super::quarantine::{Quarantine, QuarantineDecision};
 use crate::connection::reply::ClientRequest;
 use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, await_reply_memory, reserve_reply_memory};
 use crate::failure::{Failure, RequestKind};
@@ -18,7 +18,7 @@ use crate::session::coordinator::{Decision, build_reused_number_failure};
 use crate::worker::continuation::Continuation;
 use crate::worker::{CallOwner, FrontWorker, MISSING_PROOF_CAUSE};
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_catalog::{RefreshReason, Ticket};
+use hearthdb_catalog::{CorrelationId, RefreshReason};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
     self, CatalogRequest, CatalogResponse, Query, Reply, Role, Route, STAGED_NAME_PREFIX, Schema,
@@ -40,8 +40,8 @@ impl Operation {
         self.action.get_schema_hint_mut()
     }
 
-    /// Tells `quarantine` how the operation's call has ended. Returns whether that convicts its statement.
-    fn record_evidence(
+    /// Tells `quarantine` how the operation's call has ended. Returns whether that quarantines its statement.
+    fn record_observation(
         &self,
         quarantine: &Quarantine,
         now: Instant,
@@ -59,7 +59,7 @@ impl Operation {
             {
                 return quarantine.record_lost_transaction(now, database, command, id.session, *handle);
             }
-            _ if was_withheld => quarantine.convict_statement(now, database, command),
+            _ if was_withheld => quarantine.quarantine_statement(now, database, command),
             _ => {}
         }
         was_withheld
@@ -70,7 +70,7 @@ impl Operation {
 pub struct CallOutcome {
     pub result: Result<Response, CallError>,
     pub was_resent: bool,
-    pub has_unanswered_delivery: bool,
+    pub has_unacknowledged_delivery: bool,
     pub lost_leader_count: u8,
     pub was_withheld: bool,
 }
@@ -93,19 +93,20 @@ impl FrontWorker {
 
     /// `route` is from the cache or from a directory replica, and so may be stale.
     pub(crate) fn follow_route(&mut self, context: &mut dyn Context, operation: Box<Operation>, route: Option<Route>) {
-        let ticket = match route {
+        let correlation_id = match route {
             Some(route) if operation.delivery.required_database.is_none_or(|database| database == route.database) => {
                 return self.admit_operation(context, operation, route);
             }
             Some(route) => self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere),
             None => self.directory.resolve_route(&operation.database_name),
         };
-        self.await_route(ticket, operation);
+        self.await_route(correlation_id, operation);
     }
 
-    fn await_route(&mut self, ticket: Ticket, operation: Box<Operation>) {
-        self.continuations
-            .await_ticket(ticket, |worker, context, result| worker.handle_route(context, operation, result));
+    fn await_route(&mut self, correlation_id: CorrelationId, operation: Box<Operation>) {
+        self.continuations.await_directory_event(correlation_id, |worker, context, result| {
+            worker.handle_route(context, operation, result)
+        });
     }
 
     pub(super) fn handle_route(
@@ -147,7 +148,7 @@ impl FrontWorker {
         // Only an outcome record keeps a delayed attempt of an acknowledged write from running later.
         let needs_outcome_record = operation.request.kind == RequestKind::RetryableWrite;
         if !operation.adds_data && !may_write && !needs_outcome_record {
-            return self.answer_as_empty_database(context, operation);
+            return self.respond_as_empty_database(context, operation);
         }
         if let Err(failure) = self.recheck_credential(&operation.request) {
             return self.fail_operation(context, &operation, failure);
@@ -184,16 +185,16 @@ impl FrontWorker {
     /// Gives new work its schema version and passes it through overload control.
     pub(super) fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
         if operation.is_dump_write && route.schema.is_some() {
-            return super::dump_writes::refuse_dump_write(self, operation, route);
+            return super::dump_writes::reject_dump_write(self, operation, route);
         }
         let needs_definition = operation.delivery.needs_schema_definition;
         let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
         *hint = SchemaHint::default();
         if let Some(schema_name) = &route.schema {
             let Some(schema) = self.directory.get_cached_schema(schema_name) else {
-                let ticket = self.directory.resolve_schema(schema_name);
-                return self.continuations.await_ticket::<Option<Schema>>(
-                    ticket,
+                let correlation_id = self.directory.resolve_schema(schema_name);
+                return self.continuations.await_directory_event::<Option<Schema>>(
+                    correlation_id,
                     |worker, context, result| match result {
                         Ok(Some(_)) => worker.admit_operation(context, operation, route),
                         Ok(None) => worker.fail_undelivered_operation(context, &operation, "its schema is unknown"),
@@ -234,7 +235,7 @@ impl FrontWorker {
     pub(crate) fn send_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
         let timeout = self.get_deadline(&operation) - self.now;
         if timeout.is_zero() {
-            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+            return self.fail_operation_without_response(context, &operation, route.home.shard);
         }
         if self.should_await_proof() {
             return self.await_operation_proof(operation.with_stage(Stage::Send(route)));
@@ -254,13 +255,13 @@ impl FrontWorker {
         }
         let statement = operation.action.get_statement();
         let max_lost_leader_count = match statement
-            .map(|statement| self.shared.quarantine.judge_statement(self.now, route.database, &statement.command))
+            .map(|statement| self.shared.quarantine.classify_statement(self.now, route.database, &statement.command))
         {
             None => None,
-            Some(Verdict::Send { max_lost_leader_count }) => {
+            Some(QuarantineDecision::Send { max_lost_leader_count }) => {
                 Some(max_lost_leader_count.saturating_sub(operation.delivery.lost_leader_count).max(1))
             }
-            Some(Verdict::Reject { remaining_duration }) => {
+            Some(QuarantineDecision::Reject { remaining_duration }) => {
                 let cause = format!(
                     "an identical statement was running when a leader of the database failed, so this one is rejected for \
                      another {} ms",
@@ -282,7 +283,7 @@ impl FrontWorker {
             *term = self.router.get_leader_term(shard);
             operation.delivery.write_deliveries.record_call(&route, *term, self.now);
         }
-        // These are normally answered from a log entry.
+        // These are normally served from a log entry.
         let expects_claim =
             !matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. });
         self.record_request(&route);
@@ -300,7 +301,7 @@ impl FrontWorker {
         &mut self,
         context: &mut dyn Context,
         mut operation: Box<Operation>,
-        CallOutcome { result, was_resent, has_unanswered_delivery, lost_leader_count, was_withheld }: CallOutcome,
+        CallOutcome { result, was_resent, has_unacknowledged_delivery, lost_leader_count, was_withheld }: CallOutcome,
     ) {
         let route = operation.route.take().expect("a sent operation has a route");
         let result = result.map(|response| match response {
@@ -318,7 +319,7 @@ impl FrontWorker {
             (Err(CallError::NotSent), _)
                 | (Ok(Response::Data(DataResponse::StaleTerm)), DataOperation::Write { term: 0, .. })
         );
-        if (has_unanswered_delivery
+        if (has_unacknowledged_delivery
             || matches!(result, Ok(Response::Data(DataResponse::Executed { .. } | DataResponse::Replayed { .. }))))
             && matches!(operation.action, DataOperation::Write { term: 1.., .. } | DataOperation::Commit { .. })
         {
@@ -326,7 +327,7 @@ impl FrontWorker {
         }
         self.record_completion(&operation, &route, result.as_ref().ok());
         operation.delivery.lost_leader_count = operation.delivery.lost_leader_count.saturating_add(lost_leader_count);
-        if operation.record_evidence(
+        if operation.record_observation(
             &self.shared.quarantine,
             self.now,
             route.database,
@@ -344,7 +345,7 @@ impl FrontWorker {
         let Ok(Response::Data(response)) = result else {
             return self.handle_missing_response(context, operation, route);
         };
-        if let (DataResponse::Refused { code, .. }, DataOperation::Write { id, .. }) = (&response, &operation.action)
+        if let (DataResponse::Rejected { code, .. }, DataOperation::Write { id, .. }) = (&response, &operation.action)
             && *code == ErrorCode::ConflictingOperationInProgress.get_number()
         {
             return self.fail_operation(context, &operation, build_reused_number_failure(*id));
@@ -379,8 +380,9 @@ impl FrontWorker {
             DataResponse::NotHere | DataResponse::Lost => {
                 operation.delivery.lost_route =
                     matches!(response, DataResponse::Lost).then_some((route.database, route.home));
-                let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
-                self.await_route(ticket, operation);
+                let correlation_id =
+                    self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+                self.await_route(correlation_id, operation);
             }
             DataResponse::SchemaRequired => {
                 operation.delivery.needs_schema_definition = true;
@@ -404,7 +406,7 @@ impl FrontWorker {
             }
             DataResponse::Overloaded => self.shed_operation(context, operation),
             DataResponse::WorkerOverloaded => self.handle_leader_overload(context, operation, route.home.shard),
-            DataResponse::Refused { code, .. }
+            DataResponse::Rejected { code, .. }
                 if code == ErrorCode::OutOfDiskSpace.get_number()
                     && operation.delivery.write_deliveries.is_rejection_final(self.now) =>
             {
@@ -412,9 +414,9 @@ impl FrontWorker {
                 operation.delivery.may_have_applied = false;
                 self.finish_operation(context, operation, route, response);
             }
-            // Any other refusal is not recorded, so it says nothing about the write's other deliveries.
+            // Any other rejection is not recorded, so it says nothing about the write's other deliveries.
             // `Interrupted` promises nothing about them either, and a driver must not retry a write that `killOp` has ended.
-            DataResponse::Refused { code, message }
+            DataResponse::Rejected { code, message }
                 if has_other_delivery
                     && matches!(operation.action, DataOperation::Write { .. })
                     && !matches!(
@@ -449,8 +451,9 @@ impl FrontWorker {
             }
             operation.delivery.created_database = Some(route.database);
             // The database may have been dropped or moved since its creation.
-            let ticket = worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
-            worker.await_route(ticket, operation);
+            let correlation_id =
+                worker.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+            worker.await_route(correlation_id, operation);
         }));
         self.router.start_call(
             context,
@@ -464,9 +467,9 @@ impl FrontWorker {
     /// The database may have left an unreachable region, which cannot send a redirect.
     fn handle_missing_response(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
         // The request may end first, but the next one then has the new route.
-        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
+        let correlation_id = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::Unreachable);
         if self.now >= self.get_deadline(&operation) {
-            return self.fail_unanswered_operation(context, &operation, route.home.shard);
+            return self.fail_operation_without_response(context, &operation, route.home.shard);
         }
         if self.directory.has_revocation_proof(self.now)
             && let Err(failure) = self.recheck_credential(&operation.request)
@@ -475,18 +478,20 @@ impl FrontWorker {
         }
         let should_resend =
             operation.get_schema_hint().is_some() && self.should_await_restart(&operation, route.home.shard.region);
-        self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context, result| match &result {
-            Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
-                worker.handle_route(context, operation, result);
+        self.continuations.await_directory_event::<Option<Route>>(correlation_id, move |worker, context, result| {
+            match &result {
+                Ok(new_route) if new_route.as_ref().is_none_or(|new_route| new_route.is_newer_than(&route)) => {
+                    worker.handle_route(context, operation, result);
+                }
+                _ if should_resend => {
+                    worker.delay_operation(operation.with_stage(Stage::Admit(route)), worker.now + RETRY_DELAY)
+                }
+                _ => worker.fail_operation_without_response(context, &operation, route.home.shard),
             }
-            _ if should_resend => {
-                worker.delay_operation(operation.with_stage(Stage::Admit(route)), worker.now + RETRY_DELAY)
-            }
-            _ => worker.fail_unanswered_operation(context, &operation, route.home.shard),
         });
     }
 
-    /// The front's own region falls silent through a restart more often than through a partition.
+    /// The front's own region becomes unresponsive through a restart more often than through a partition.
     fn should_await_restart(&self, operation: &Operation, region: RegionId) -> bool {
         let connection = self.connections.get(&operation.request.connection);
         region == self.shared.settings.region
@@ -494,7 +499,7 @@ impl FrontWorker {
             && !connection.is_some_and(|connection| self.isolation.take_early_redirect(operation, connection.open_time))
     }
 
-    fn fail_unanswered_operation(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {
+    fn fail_operation_without_response(&mut self, context: &mut dyn Context, operation: &Operation, shard: ShardId) {
         let region_name = self.get_region_name(shard.region);
         let cause = if !self.router.is_region_reachable(shard.region) {
             format!("its home region {region_name} is unreachable")

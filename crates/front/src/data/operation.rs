@@ -27,16 +27,16 @@ pub enum Stage {
     /// Adds the schema version, and passes overload control.
     Admit(Route),
     Send(Route),
-    /// Answers the client with a response that needs no further delivery.
+    /// Responds to the client with a response that needs no further delivery.
     Finish(Route, DataResponse),
-    /// Answers the client with the result of a statement on a missing database.
+    /// Responds to the client with the result of a statement on a missing database.
     FinishEmpty(Box<StatementOutput>),
 }
 
 /// What the deliveries of an operation have shown so far.
 #[derive(Default)]
 pub struct DeliveryState {
-    /// Some delivery may have reached a store. Messages can be duplicated, so no later answer clears this.
+    /// Some delivery may have reached a store. Messages can be duplicated, so no later response clears this.
     pub was_sent: bool,
     /// A delivery or an earlier request of the client may have been applied, and its reply was lost.
     pub may_have_applied: bool,
@@ -44,14 +44,14 @@ pub struct DeliveryState {
     pub required_database: Option<DatabaseId>,
     /// The catalog has confirmed the staged name since the last delivery.
     pub is_name_confirmed: bool,
-    /// A store has refused this write for the load of its thread.
-    pub was_refused: bool,
+    /// A store has rejected this write for the load of its thread.
+    pub was_rejected: bool,
     pub first_send_time: Option<Instant>,
     pub(super) write_deliveries: WriteDeliveries,
     pub(super) needs_schema_definition: bool,
     /// Of the current home, over all calls. One machine can lead the old and the new home, so a move resets it.
     pub(super) lost_leader_count: u8,
-    /// The last route whose shard answered `Lost`.
+    /// The last route whose shard responded with `Lost`.
     pub(super) lost_route: Option<(DatabaseId, Home)>,
     /// The database whose creation the catalog had finished before the current delivery.
     pub(super) created_database: Option<DatabaseId>,

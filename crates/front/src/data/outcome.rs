@@ -1,4 +1,4 @@
-//! Ends an operation: records its outcome in the session and cursor tables, and then answers the client.
+//! Ends an operation: records its outcome in the session and cursor tables, and then responds to the client.
 
 use super::cursors::Cursor;
 use super::empty_database::execute_on_empty_database;
@@ -74,7 +74,7 @@ impl FrontWorker {
                 self.record_commit_outcome(&operation, Phase::Aborted);
                 Err(Failure::for_aborted_transaction(ErrorCode::from_number(code), message))
             }
-            DataResponse::Aborted { code, message } | DataResponse::Refused { code, message } => {
+            DataResponse::Aborted { code, message } | DataResponse::Rejected { code, message } => {
                 self.record_commit_outcome(&operation, Phase::Aborted);
                 Err(Failure::new(ErrorCode::from_number(code), message))
             }
@@ -116,7 +116,7 @@ impl FrontWorker {
         );
     }
 
-    pub(crate) fn answer_as_empty_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
+    pub(crate) fn respond_as_empty_database(&mut self, context: &mut dyn Context, operation: Box<Operation>) {
         let command =
             operation.action.get_statement().expect("only a statement reads a missing database").command.clone();
         let database_name = operation.database_name.clone();

@@ -1,16 +1,16 @@
 //! Keeps a statement that has stalled or killed a leader away from the next one.
 //!
-//! A front cannot see why a leader was lost, so it goes by what the statement had in common with the loss:
+//! A front cannot see why a leader was lost, so it classifies by what the statement had in common with the loss:
 //!
-//! | Evidence | Lost leaders that convict it |
+//! | Observation | Lost leaders that quarantine it |
 //! | --- | --- |
 //! | The leader reported that the statement hangs or holds much memory | 1 |
-//! | An identical statement was convicted, and none has been executed since | 1 that crashed |
+//! | An identical statement was quarantined, and none has been executed since | 1 that crashed |
 //! | None: any request can be in flight when a machine fails | 2 of one shard that crashed |
 //!
-//! A convicted statement gets an error that no driver retries, and identical ones are rejected for a period that grows
-//! with each conviction. A statement after a transaction's first cannot reach two leaders, but the driver's retry of
-//! the transaction does, so its losses are counted across the identical statements of one session.
+//! A quarantined statement gets an error that no driver retries, and identical ones are rejected for a period that
+//! grows with each quarantine. A statement after a transaction's first cannot reach two leaders, but the driver's retry
+//! of the transaction does, so its losses are counted across the identical statements of one session.
 
 use crate::sharded_map::ShardedMap;
 use hearthdb_base::{DatabaseId, Instant};
@@ -18,32 +18,32 @@ use hearthdb_protocol::data::{SessionKey, TransactionHandle};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-/// The first period of rejection. An innocent statement can be in flight at two failures, so it is short.
+/// The first period of rejection. An unrelated statement can be in flight at two failures, so it is short.
 const MIN_REJECTION_PERIOD: Duration = Duration::from_secs(5);
 const MAX_REJECTION_PERIOD: Duration = Duration::from_secs(320);
 const REJECTION_PERIOD_FACTOR: u32 = 4;
-/// How long a statement stays suspect after its last loss or rejection period.
-const SUSPICION_PERIOD: Duration = Duration::from_secs(60);
+/// How long a statement stays a candidate after its last loss or rejection period.
+const CANDIDATE_LIFETIME: Duration = Duration::from_secs(60);
 /// A fingerprint covers the command's length, and this many bytes from each of its ends.
 const SAMPLE_BYTES: usize = 4 << 10;
 
 type Fingerprint = (DatabaseId, u64);
 
 #[derive(Default)]
-struct Suspect {
+struct Candidate {
     /// The last transaction of the statement that the loss of a leader aborted.
     lost_transaction: Option<(SessionKey, TransactionHandle)>,
-    /// Zero until the first conviction.
+    /// Zero until the first quarantine.
     rejection_period: Duration,
     rejected_until: Instant,
 }
 
-impl Suspect {
+impl Candidate {
     fn is_expired(&self, now: Instant) -> bool {
-        now - self.rejected_until > SUSPICION_PERIOD
+        now - self.rejected_until > CANDIDATE_LIFETIME
     }
 
-    fn convict(&mut self, now: Instant) {
+    fn start_quarantine(&mut self, now: Instant) {
         // Identical statements that were in flight together count once.
         if now >= self.rejected_until {
             self.rejection_period =
@@ -54,32 +54,32 @@ impl Suspect {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum QuarantineDecision {
     Send { max_lost_leader_count: u8 },
     Reject { remaining_duration: Duration },
 }
 
 /// Empty unless a leader was recently lost, and then its methods cost one atomic load.
 #[derive(Default)]
-pub struct Quarantine(ShardedMap<Fingerprint, Suspect>);
+pub struct Quarantine(ShardedMap<Fingerprint, Candidate>);
 
 impl Quarantine {
-    pub fn judge_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) -> Verdict {
-        let conviction = (self.0.get_entry_count() > 0).then(|| {
+    pub fn classify_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) -> QuarantineDecision {
+        let quarantine_state = (self.0.get_entry_count() > 0).then(|| {
             let key = compute_fingerprint(database, command);
-            self.0.update_partition(&key, |suspects| {
-                let suspect = suspects
+            self.0.update_partition(&key, |candidates| {
+                let candidate = candidates
                     .get(&key)
-                    .filter(|suspect| !suspect.rejection_period.is_zero() && !suspect.is_expired(now));
-                suspect.map(|suspect| suspect.rejected_until)
+                    .filter(|candidate| !candidate.rejection_period.is_zero() && !candidate.is_expired(now));
+                candidate.map(|candidate| candidate.rejected_until)
             })
         });
-        match conviction.flatten() {
+        match quarantine_state.flatten() {
             Some(rejected_until) if now < rejected_until => {
-                Verdict::Reject { remaining_duration: rejected_until - now }
+                QuarantineDecision::Reject { remaining_duration: rejected_until - now }
             }
-            Some(_) => Verdict::Send { max_lost_leader_count: 1 },
-            None => Verdict::Send { max_lost_leader_count: 2 },
+            Some(_) => QuarantineDecision::Send { max_lost_leader_count: 1 },
+            None => QuarantineDecision::Send { max_lost_leader_count: 2 },
         }
     }
 
@@ -87,16 +87,16 @@ impl Quarantine {
     pub fn record_execution(&self, database: DatabaseId, command: &[u8]) {
         if self.0.get_entry_count() > 0 {
             let key = compute_fingerprint(database, command);
-            self.0.update_partition(&key, |suspects| suspects.remove(&key));
+            self.0.update_partition(&key, |candidates| candidates.remove(&key));
         }
     }
 
     /// Records that the statement was withheld from a new leader.
-    pub fn convict_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) {
-        self.update_suspect(now, database, command, |suspect| suspect.convict(now));
+    pub fn quarantine_statement(&self, now: Instant, database: DatabaseId, command: &[u8]) {
+        self.update_candidate(now, database, command, |candidate| candidate.start_quarantine(now));
     }
 
-    /// Records that the leader of `handle` was lost while it held the statement. Returns whether that convicts it.
+    /// Records that the leader of `handle` was lost while it held the statement. Returns whether that quarantines it.
     pub fn record_lost_transaction(
         &self,
         now: Instant,
@@ -105,39 +105,39 @@ impl Quarantine {
         session: SessionKey,
         handle: TransactionHandle,
     ) -> bool {
-        self.update_suspect(now, database, command, |suspect| {
-            let is_retry = suspect.lost_transaction.replace((session, handle)).is_some_and(|(lost_session, lost)| {
+        self.update_candidate(now, database, command, |candidate| {
+            let is_retry = candidate.lost_transaction.replace((session, handle)).is_some_and(|(lost_session, lost)| {
                 (lost_session, lost.epoch) == (session, handle.epoch) && lost.term < handle.term
             });
-            let is_convicted = is_retry || !suspect.rejection_period.is_zero();
-            if is_convicted {
-                suspect.convict(now);
+            let is_quarantined = is_retry || !candidate.rejection_period.is_zero();
+            if is_quarantined {
+                candidate.start_quarantine(now);
             }
-            suspect.rejected_until = suspect.rejected_until.max(now);
-            is_convicted
+            candidate.rejected_until = candidate.rejected_until.max(now);
+            is_quarantined
         })
     }
 
-    fn update_suspect<R>(
+    fn update_candidate<R>(
         &self,
         now: Instant,
         database: DatabaseId,
         command: &[u8],
-        update: impl FnOnce(&mut Suspect) -> R,
+        update: impl FnOnce(&mut Candidate) -> R,
     ) -> R {
         let key = compute_fingerprint(database, command);
-        self.0.update_partition(&key, |suspects| {
-            let suspect = suspects.entry(key).or_default();
-            if suspect.is_expired(now) {
-                *suspect = Suspect::default();
+        self.0.update_partition(&key, |candidates| {
+            let candidate = candidates.entry(key).or_default();
+            if candidate.is_expired(now) {
+                *candidate = Candidate::default();
             }
-            update(suspect)
+            update(candidate)
         })
     }
 
-    /// Forgets the expired suspects in a part of the table.
-    pub fn sweep_suspects(&self, now: Instant) {
-        self.0.sweep_next_partition(|_, suspect| !suspect.is_expired(now));
+    /// Discards the expired candidates in a part of the table.
+    pub fn sweep_candidates(&self, now: Instant) {
+        self.0.sweep_next_partition(|_, candidate| !candidate.is_expired(now));
     }
 }
 

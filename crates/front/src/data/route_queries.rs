@@ -1,5 +1,5 @@
 //! Takes the misses of the route cache to one worker of one directory replica, which each front worker draws at random.
-//! An operation that gets no route there asks the directory's leader.
+//! An operation that gets no route there queries the directory's leader.
 
 use super::operation::Operation;
 use hearthdb_base::{Address, Instant, RegionId, ShardId};
@@ -15,7 +15,8 @@ use std::time::Duration;
 /// Bounds the time for which one query occupies a store's worker.
 const MAX_QUERY_NAME_COUNT: usize = 64;
 const QUERY_TIMEOUT: Duration = Duration::from_millis(15);
-/// Another recipient is drawn after a timeout or a refusal, and after this time, so that a new replica gets its share.
+/// Another recipient is drawn after a timeout or a rejection, and after this time, so that a new replica gets its
+/// share.
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(10);
 
 struct SentQuery {
@@ -59,7 +60,7 @@ impl RouteQueries {
         self.unsent_operations.push_back(operation);
     }
 
-    /// Returns an operation with its route, or with `None` if it must ask the directory's leader.
+    /// Returns an operation with its route, or with `None` if it must query the directory's leader.
     pub fn poll_result(&mut self) -> Option<(Box<Operation>, Option<Route>)> {
         self.results.pop_front()
     }

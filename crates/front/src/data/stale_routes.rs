@@ -1,4 +1,4 @@
-//! Detects cached routes that no store corrects: those whose old home is silent, and those of staged names.
+//! Detects cached routes that no store corrects: those whose old home is unresponsive, and those of staged names.
 
 use super::operation::Operation;
 use crate::connection::reply::ClientRequest;
@@ -12,13 +12,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SLOW_OPERATION_AGE: Duration = Duration::from_millis(100);
-/// A write waits this long for the home of a dropped database, whose answer would show that it was not applied.
+/// A write waits this long for the home of a dropped database, whose response would show that it was not applied.
 const DROPPED_HOME_TIMEOUT: Duration = Duration::from_secs(3);
-/// A forgotten token costs one more delivery.
+/// A discarded token costs one more delivery.
 const MAX_COPY_TOKEN_COUNT: usize = 4096;
 
 impl FrontWorker {
-    /// Asks the directory about the databases of the slow operations, and ends the calls to homes that they have left.
+    /// Queries the directory about the databases of the slow operations, and ends the calls to homes that they have
+    /// left.
     pub(crate) fn refresh_slow_routes(&mut self) {
         let get_slow_route = |owner: &CallOwner| {
             let CallOwner::Operation(operation) = owner else { return None };
@@ -28,8 +29,8 @@ impl FrontWorker {
         };
         let routes: BTreeMap<_, _> = self.router.iterate_tokens().filter_map(get_slow_route).collect();
         for ((name, ..), route) in routes {
-            let ticket = self.directory.refresh_route(&name, &route, RefreshReason::Unreachable);
-            self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, _, result| {
+            let correlation_id = self.directory.refresh_route(&name, &route, RefreshReason::Unreachable);
+            self.continuations.await_directory_event::<Option<Route>>(correlation_id, move |worker, _, result| {
                 let Ok(new_route) = result else { return };
                 if new_route.as_ref().is_some_and(|new_route| !new_route.is_newer_than(&route)) {
                     return;
@@ -64,17 +65,20 @@ impl FrontWorker {
         {
             statement.copy_token = self.copy_tokens.get(&route.database).copied().unwrap_or(0);
         }
-        let ticket = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
-        self.continuations.await_ticket::<Option<Route>>(ticket, move |worker, context: &mut dyn Context, result| {
-            match result {
-                Ok(Some(new_route)) => {
-                    // A newer route may come from a directory, which can lag.
-                    operation.delivery.is_name_confirmed = !new_route.is_newer_than(&route);
-                    worker.send_operation(context, operation, new_route);
+        let correlation_id = self.directory.refresh_route(&operation.database_name, &route, RefreshReason::NotHere);
+        self.continuations.await_directory_event::<Option<Route>>(
+            correlation_id,
+            move |worker, context: &mut dyn Context, result| {
+                match result {
+                    Ok(Some(new_route)) => {
+                        // A newer route may come from a directory, which can lag.
+                        operation.delivery.is_name_confirmed = !new_route.is_newer_than(&route);
+                        worker.send_operation(context, operation, new_route);
+                    }
+                    Ok(None) => worker.fail_on_dropped_database(context, &operation),
+                    Err(error) => worker.retry_operation(context, operation, &error.message),
                 }
-                Ok(None) => worker.fail_on_dropped_database(context, &operation),
-                Err(error) => worker.retry_operation(context, operation, &error.message),
-            }
-        });
+            },
+        );
     }
 }

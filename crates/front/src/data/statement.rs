@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::origin::Origin;
 use crate::session::coordinator::{CheckState, CommitRecord, SessionFailure};
 use crate::session::table::{
-    EndAction, HeldClaim, StatementStart, Ticket, Transaction, Wait, build_unknown_transaction_failure,
+    EndAction, HeldClaim, StatementStart, Transaction, Wait, WaitPosition, build_unknown_transaction_failure,
     derive_transaction_id, derive_version_1_key,
 };
 use crate::worker::{FrontWorker, generate_random_bytes};
@@ -90,10 +90,10 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
         class: CommandClass,
-        ticket: Option<Ticket>,
+        position: Option<WaitPosition>,
     ) -> Result<(), Failure> {
         let number = command.role.get_transaction().expect("a later statement has a txnNumber");
-        match self.sessions.start_statement(self.now, &user, number, request.arrival_time, ticket)? {
+        match self.sessions.start_statement(self.now, &user, number, request.arrival_time, position)? {
             StatementStart::Ready(transaction) => {
                 transaction.claim.inspect(|claim| self.coordinator.refresh_claim(&self.router, claim, self.now));
                 self.run_statement(context, request, user, command, class, SessionUse::Continued(transaction))
@@ -105,8 +105,8 @@ impl FrontWorker {
                     number,
                     command,
                     wait,
-                    move |worker, context, command, ticket| {
-                        worker.continue_transaction(context, request, user, command, class, ticket)
+                    move |worker, context, command, position| {
+                        worker.continue_transaction(context, request, user, command, class, position)
                     },
                 );
                 Ok(())
@@ -121,19 +121,19 @@ impl FrontWorker {
         user: UserId,
         number: SessionNumber,
         command: Command<'_>,
-        Wait { ticket, delay }: Wait,
-        retry: impl FnOnce(&mut Self, &mut dyn Context, Command<'_>, Option<Ticket>) -> Result<(), Failure> + 'static,
+        Wait { position, delay }: Wait,
+        retry: impl FnOnce(&mut Self, &mut dyn Context, Command<'_>, Option<WaitPosition>) -> Result<(), Failure> + 'static,
     ) {
         let command = command.detach();
         self.continuations.await_time(self.now + delay, move |worker, context| {
             if worker.find_connection(&request).is_none() {
-                return worker.sessions.leave_queue(user, number, ticket);
+                return worker.sessions.leave_queue(user, number, position);
             }
             let result = worker.recheck_credential(&request);
             if let Err(failure) =
-                result.and_then(|()| command.attach(|command| retry(worker, context, command, ticket)))
+                result.and_then(|()| command.attach(|command| retry(worker, context, command, position)))
             {
-                worker.sessions.leave_queue(user, number, ticket);
+                worker.sessions.leave_queue(user, number, position);
                 worker.send_failure(context, &request, failure);
             }
         });
@@ -236,7 +236,7 @@ impl FrontWorker {
         operation.adds_data = class != CommandClass::Read && (adds_data(name) || name == "aggregate");
         match route {
             Some(route) => self.advance_operation(context, operation.with_stage(Stage::Send(route))),
-            None if is_empty => self.answer_as_empty_database(context, operation),
+            None if is_empty => self.respond_as_empty_database(context, operation),
             None => self.advance_operation(context, operation),
         }
         Ok(())
@@ -249,7 +249,7 @@ impl FrontWorker {
         user: Arc<User>,
         command: Command<'_>,
         is_commit: bool,
-        ticket: Option<Ticket>,
+        position: Option<WaitPosition>,
     ) -> Result<(), Failure> {
         let TransactionRole::Later(number) = command.role else {
             let message = format!("{} must be run within a transaction", command.name);
@@ -263,7 +263,7 @@ impl FrontWorker {
             number,
             token_handle,
             is_commit,
-            ticket,
+            position,
         )? {
             EndAction::Wait(wait) => {
                 self.await_transaction(
@@ -272,8 +272,8 @@ impl FrontWorker {
                     number,
                     command,
                     wait,
-                    move |worker, context, command, ticket| {
-                        worker.end_transaction(context, request, user, command, is_commit, ticket)
+                    move |worker, context, command, position| {
+                        worker.end_transaction(context, request, user, command, is_commit, position)
                     },
                 );
             }
@@ -310,7 +310,7 @@ impl FrontWorker {
                 let mut id = derive_transaction_id(&user.name, number);
                 if let Err(error) = require_role(&user, Role::Read, token.database_name, command.name) {
                     let is_own_token = token.session.is_none_or(|session| session == id.session);
-                    // A refusal would tell the application that its transaction has not committed.
+                    // A rejection would tell the application that its transaction has not committed.
                     return Err(match is_commit && is_own_token && error.code == ErrorCode::Unauthorized {
                         true => Failure::for_lost_reply(request.kind, &error.message),
                         false => error.into(),

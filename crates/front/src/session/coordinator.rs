@@ -8,9 +8,9 @@
 //! Each check returns a `Decision`. After `Wait`, the caller suspends the request and repeats the check when it resumes.
 //!
 //! # Invariants
-//! - A transaction does not commit on a request that was sent after another front had answered one of its statements,
-//!   unless one of the fronts could not reach the voters of the session's partition. If such a front's abort or first
-//!   statement has bypassed them, its error says so.
+//! - A transaction does not commit on a request that was sent after another front had responded to one of its
+//!   statements, unless one of the fronts could not reach the voters of the session's partition. If such a front's
+//!   abort or first statement has bypassed them, its error says so.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
@@ -51,7 +51,7 @@ const MAX_STATEMENT_DELAY: Duration = Duration::from_secs(60);
 const CLAIM_REFRESH_AGE: Duration = Duration::from_secs(5);
 /// After a pause this long, a store's reply can be handled before the client's disconnect.
 const DISCONNECT_CHECK_AGE: Duration = Duration::from_millis(250);
-/// Another attempt may have taken the front of an older write for failed.
+/// Another attempt may have treated the front of an older write as failed.
 const SLOW_WRITE_AGE: Duration = Duration::from_secs(1);
 
 /// The parts of a worker that the coordinator uses.
@@ -80,7 +80,7 @@ pub enum Decision<T = ()> {
 }
 
 pub enum SessionFailure {
-    /// No majority of a region's stores has answered.
+    /// No majority of a region's stores has responded.
     Unavailable,
     Rejected(Failure),
 }
@@ -138,7 +138,7 @@ fn convert_error(error: RegistryError, registration: &Registration) -> SessionFa
         Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, format!("the transaction was aborted: {cause}"))
     };
     SessionFailure::Rejected(match error {
-        RegistryError::Silent => return SessionFailure::Unavailable,
+        RegistryError::Unresponsive => return SessionFailure::Unavailable,
         RegistryError::Conflict if registration.split_count == 0 => abort("another of its statements has failed"),
         RegistryError::Conflict => build_split_failure(registration.split_count),
         RegistryError::Superseded => {
@@ -209,7 +209,7 @@ impl<T> SessionCoordinator<T> {
                         environment.table.record_write(operation.user.id, number, (attempt, database_hash));
                     (identity.attempt, identity.numbering) = (Some(attempt), numbering);
                     if let Some(previous) =
-                        previous_write.filter(|write| !self.attempts.is_answered(environment, &write.attempt))
+                        previous_write.filter(|write| !self.attempts.has_response(environment, &write.attempt))
                     {
                         let number_use = NumberUse { number: id.number, numbering, database_hash };
                         self.attempts.report_database_switch(id.session, number_use, !previous.is_finished);
@@ -325,8 +325,8 @@ impl<T> SessionCoordinator<T> {
     }
 
     /// Called before the client learns that a statement of the transaction `number` has failed. `state` starts as that
-    /// of the statement. `Proceed` tells whether another front may have answered a statement. `Fail` replaces an error
-    /// after which the driver would run the transaction again.
+    /// of the statement. `Proceed` tells whether another front may have responded to a statement. `Fail` replaces an
+    /// error after which the driver would run the transaction again.
     pub fn check_failure(
         &mut self,
         environment: &mut Environment<'_>,
@@ -366,7 +366,7 @@ impl<T> SessionCoordinator<T> {
         })
     }
 
-    /// Asks whether a front of `region` has acknowledged the commit of the transaction `id` by itself.
+    /// Checks whether a front of `region` has acknowledged the commit of the transaction `id` by itself.
     pub fn find_commit(
         &mut self,
         environment: &mut Environment<'_>,
@@ -404,7 +404,7 @@ impl<T> SessionCoordinator<T> {
         }
     }
 
-    /// Called when the latest request of `connection` is answered with an error, or the connection is closed.
+    /// Called when the latest request of `connection` receives an error, or the connection is closed.
     pub fn record_request_failure(&mut self, connection: &mut Connection, now: Instant) {
         self.attempts.record_failure(connection, now);
     }
@@ -584,10 +584,13 @@ impl<T> SessionCoordinator<T> {
 
     fn advance_inquiry(&mut self, environment: &mut Environment<'_>, key: u64) {
         let (Some(pending), now) = (self.inquiries.get_mut(&key), environment.now) else { return };
-        // This worker's own answer needs no relay.
+        // This worker's own response needs no relay.
         if pending.get_next_poll_time() <= now {
             let inquiry = *pending.get_inquiry();
-            pending.handle_answer(self.attempts.answer_inquiry(environment, &inquiry, &[inquiry.subject]), now);
+            pending.handle_worker_response(
+                self.attempts.build_inquiry_response(environment, &inquiry, &[inquiry.subject]),
+                now,
+            );
         }
         if pending.poll_outcome(now).is_some() {
             self.resume_waiters(WaitId::Inquiry(key));
@@ -623,10 +626,10 @@ impl<T> SessionCoordinator<T> {
     fn handle_inquiry_message(&mut self, environment: &mut Environment<'_>, relay: Address, message: InquiryMessage) {
         let inquirer = match &message {
             InquiryMessage::Report(report) => report.inquirer,
-            InquiryMessage::Answer { answer, .. } => answer.inquirer,
+            InquiryMessage::Response { response, .. } => response.inquirer,
             InquiryMessage::Forwarded { sender, inquiry, attempts } => {
-                let answer = self.attempts.answer_inquiry(environment, inquiry, attempts);
-                let message = build_message(InquiryMessage::Answer { recipient: *sender, answer });
+                let response = self.attempts.build_inquiry_response(environment, inquiry, attempts);
+                let message = build_message(InquiryMessage::Response { recipient: *sender, response });
                 return environment.context.send_message(relay, &message);
             }
             InquiryMessage::Heartbeat(_) | InquiryMessage::Inquiry(_) => return,
@@ -637,7 +640,9 @@ impl<T> SessionCoordinator<T> {
                 let relay_count = list_relays(environment, report.region).len();
                 pending.handle_report((relay.node, relay_count), report, environment.now);
             }
-            (Some(pending), InquiryMessage::Answer { answer, .. }) => pending.handle_answer(answer, environment.now),
+            (Some(pending), InquiryMessage::Response { response, .. }) => {
+                pending.handle_worker_response(response, environment.now)
+            }
             _ => return,
         }
         self.advance_inquiry(environment, inquirer.time_us);

@@ -1,8 +1,8 @@
-//! Counts the answers to one request to the session registries of one or more regions. Performs no I/O.
+//! Counts the responses to one request to the session registries of one or more regions. Performs no I/O.
 //!
-//! A region confirms a request with a majority of the voters of the session's partition. While those are silent, a
-//! majority of the region's stores or of the database's shard stands in for them. That majority need not overlap the
-//! voters that answer another front, so it keeps the region available but excludes no split.
+//! A region confirms a request with a majority of the voters of the session's partition. While those are unresponsive,
+//! a majority of the region's stores or of the database's shard substitutes for them. That majority need not overlap
+//! the voters that respond to another front, so it keeps the region available but excludes no split.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId, RegionId, ShardId};
@@ -17,7 +17,7 @@ use std::time::Duration;
 pub const LEASE_DURATION: Duration = Duration::from_millis(250);
 /// Every lease that has begun is over after this time, on a clock that may be 10% faster.
 const LEASE_EXPIRY_DELAY: Duration = Duration::from_millis(275);
-/// Other stores stand in for a partition that has no answering majority after this time.
+/// Other stores substitute for a partition that has no responsive majority after this time.
 pub const SUBSTITUTION_DELAY: Duration = Duration::from_millis(400);
 /// Ends the wait for an optional region, and for a majority of stores that have lost no record. An asynchronous driver sends a
 /// statement outside its transaction if that fails while the statement waits for a connection, so this is not shorter.
@@ -27,8 +27,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RegistryError {
-    /// No majority of a required region has answered.
-    Silent,
+    /// No majority of a required region has responded.
+    Unresponsive,
     /// No majority has `Registration::required_history`, or the claim of a `Verify`.
     Incomplete,
     Conflict,
@@ -56,7 +56,7 @@ pub struct Round {
     /// The stores that count, each with its `SessionResult::partition`.
     responders: SmallVec<[(NodeId, Option<u32>); 3]>,
     incomplete_responders: Vec<NodeId>,
-    /// The voters whose last answer may still change, as `RECOVERY_TIMEOUT` describes.
+    /// The voters whose last response may still change, as `RECOVERY_TIMEOUT` describes.
     recovering_voters: Vec<NodeId>,
 }
 
@@ -87,7 +87,7 @@ impl Round {
         if self.recovering_voters.is_empty() { ROUND_TIMEOUT } else { RECOVERY_TIMEOUT }
     }
 
-    /// A voter that may have lost a record is not silent, so nothing stands in for it.
+    /// A voter that may have lost a record is not unresponsive, so nothing substitutes for it.
     pub fn has_substitute_majority(&self, partition: Option<&Partition>, groups: &[NodeList]) -> bool {
         let has_responded = |node: NodeId| self.responders.iter().any(|(responder, _)| *responder == node);
         partition.is_none_or(|partition| partition.voters.iter().all(|node| !self.incomplete_responders.contains(node)))
@@ -157,7 +157,7 @@ impl Registration {
         for round in &mut self.rounds {
             if round.region == home.region || round.region == own_region {
                 round.is_required = true;
-                if matches!(round.state, RoundState::Skipped | RoundState::Failed(RegistryError::Silent))
+                if matches!(round.state, RoundState::Skipped | RoundState::Failed(RegistryError::Unresponsive))
                     && previous_region != Some(home.region)
                 {
                     *round = Round::new(round.region, true, now);
@@ -169,7 +169,7 @@ impl Registration {
         self.add_region(home.region, true, now);
     }
 
-    /// Discards the answers of the running rounds.
+    /// Discards the responses of the running rounds.
     pub fn advance_epoch(&mut self, now: Instant) {
         (self.epoch, self.epoch_time) = (self.epoch.wrapping_add(1), now);
         for round in &mut self.rounds {

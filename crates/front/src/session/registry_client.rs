@@ -1,4 +1,4 @@
-//! Sends a worker's requests to the session registries, and resends them until they are answered.
+//! Sends a worker's requests to the session registries, and resends them until they have a response.
 //!
 //! A request costs one slot of a slab, and a share of one message to each voter per iteration. It has no timer: a
 //! periodic tick visits the slots, and most requests end before the first tick.
@@ -23,7 +23,7 @@ const MIN_LOCAL_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(400);
 /// A slot whose operation has ended without removing it is freed this long after its deadline.
 const ABANDONMENT_DELAY: Duration = Duration::from_secs(2);
-/// Only a result corrects the map, so a commit's record asks for one if the region has sent none for this long.
+/// Only a result corrects the map, so a commit's record requests one if the region has sent none for this long.
 const MAX_MAP_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,7 +80,7 @@ fn update_partition_map<'a>(
     map
 }
 
-/// Returns the groups of stores of which a majority can stand in for a partition of `region`.
+/// Returns the groups of stores of which a majority can substitute for a partition of `region`.
 fn list_substitutes(
     context: &mut dyn Context,
     router: &mut Router<CallOwner>,
@@ -125,7 +125,7 @@ impl Outbox {
                 let worker = partition.map_or(0, |partition| partition.shard.worker);
                 self.requests.extend(nodes.into_iter().map(|node| (Address { node, worker }, region, request)));
             }
-            // The front's own region falls silent through a restart more often than through a partition.
+            // The front's own region becomes unresponsive through a restart more often than through a partition.
             let is_unreachable = !router.is_region_reachable(region)
                 && (!is_local || (home.is_some() && !has_remote_home && !router.may_region_be_restarting(region)));
             let is_incomplete = round.has_incomplete_responder();
@@ -139,7 +139,7 @@ impl Outbox {
                 _ if is_incomplete && (age >= round.get_incomplete_timeout() || now >= deadline) => {
                     RoundState::Failed(RegistryError::Incomplete)
                 }
-                _ if is_unreachable || now >= deadline => RoundState::Failed(RegistryError::Silent),
+                _ if is_unreachable || now >= deadline => RoundState::Failed(RegistryError::Unresponsive),
                 _ => RoundState::Running,
             };
             is_own_region_skipped |= is_local && round.state == RoundState::Skipped;
@@ -309,7 +309,8 @@ impl RegistryClient {
             };
             let (round_count, registration) = (slot.registration.rounds.len(), &mut slot.registration);
             if snapshot_age.is_some_and(|age| age < now - registration.epoch_time) {
-                // Another responder may have restarted after its answer, and copied this store before the request came.
+                // Another responder may have restarted after its response, and copied this store before the request
+                // came.
                 registration.advance_epoch(now);
                 self.outbox.advance_rounds(context, router, slot, now);
                 continue;

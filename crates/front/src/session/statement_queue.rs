@@ -1,6 +1,7 @@
 //! Orders the requests of one transaction that arrive at once on several connections, first come, first served.
 //!
-//! The connections may belong to different workers, so a waiting request polls. It holds a ticket between polls.
+//! The connections may belong to different workers, so a waiting request polls. It holds a `WaitPosition` between
+//! polls.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,56 +13,56 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BACKOFF_DIVISOR: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
+pub struct WaitPosition(u64);
 
-/// The request must ask again after `delay`, with `ticket`, or else leave the queue.
+/// The request must retry after `delay`, with `position`, or else leave the queue.
 #[derive(Debug)]
 pub struct Wait {
-    pub ticket: Option<Ticket>,
+    pub position: Option<WaitPosition>,
     pub delay: Duration,
 }
 
 impl Wait {
     /// The wait for a first statement that has not arrived, after `elapsed` of it.
     pub fn for_first_statement(elapsed: Duration) -> Self {
-        Self { ticket: None, delay: compute_poll_interval(0, elapsed) }
+        Self { position: None, delay: compute_poll_interval(0, elapsed) }
     }
 }
 
 #[derive(Default)]
 pub struct StatementQueue {
     /// Ascending.
-    tickets: VecDeque<Ticket>,
-    ticket_count: u64,
+    positions: VecDeque<WaitPosition>,
+    position_count: u64,
 }
 
 impl StatementQueue {
     /// Returns `None` if the request may start now. `busy_duration` is set while another statement runs.
-    pub fn poll_request(&mut self, ticket: Option<Ticket>, busy_duration: Option<Duration>) -> Option<Wait> {
-        let known_index = ticket.and_then(|ticket| self.tickets.binary_search(&ticket).ok());
-        let index = known_index.unwrap_or(self.tickets.len());
+    pub fn poll_request(&mut self, position: Option<WaitPosition>, busy_duration: Option<Duration>) -> Option<Wait> {
+        let known_index = position.and_then(|position| self.positions.binary_search(&position).ok());
+        let index = known_index.unwrap_or(self.positions.len());
         if index == 0 && busy_duration.is_none() {
-            self.tickets.pop_front();
+            self.positions.pop_front();
             return None;
         }
         if known_index.is_none() {
-            self.ticket_count += 1;
-            self.tickets.push_back(Ticket(self.ticket_count));
+            self.position_count += 1;
+            self.positions.push_back(WaitPosition(self.position_count));
         }
         Some(Wait {
-            ticket: Some(self.tickets[index]),
+            position: Some(self.positions[index]),
             delay: compute_poll_interval(index, busy_duration.unwrap_or_default()),
         })
     }
 
-    pub fn remove_ticket(&mut self, ticket: Ticket) {
-        if let Ok(index) = self.tickets.binary_search(&ticket) {
-            self.tickets.remove(index);
+    pub fn remove_position(&mut self, position: WaitPosition) {
+        if let Ok(index) = self.positions.binary_search(&position) {
+            self.positions.remove(index);
         }
     }
 
-    pub fn clear_tickets(&mut self) {
-        self.tickets = VecDeque::new();
+    pub fn clear_positions(&mut self) {
+        self.positions = VecDeque::new();
     }
 }
 

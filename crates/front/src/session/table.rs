@@ -2,11 +2,11 @@
 //!
 //! # Invariants
 //! - Only the front that ran every statement sends `Commit`. Until it has, it may abort the transaction by itself.
-//! - After `Commit` was sent, only the store's answer decides the outcome.
+//! - After `Commit` was sent, only the store's response decides the outcome.
 //! - A transaction has one statement in flight. Further ones, and the commit, wait in the order of their arrival.
-//! - Losing an entry is always safe: a commit is then answered through its `recoveryToken`.
+//! - Losing an entry is always safe: a commit is then resolved through its `recoveryToken`.
 
-pub use super::statement_queue::{Ticket, Wait};
+pub use super::statement_queue::{Wait, WaitPosition};
 
 use super::cache::{Key, SessionCache, SharedMap, SharedSession};
 use super::lease_revocations::LeaseRevocations;
@@ -74,7 +74,7 @@ pub struct Transaction {
     pub database_name: Arc<str>,
     /// `None` until the first statement has run, and while the transaction reads a missing database as empty.
     pub store: Option<StoreTransaction>,
-    /// Set before the first statement is answered, unless the driver is sequential.
+    /// Set before the first statement gets a response, unless the driver is sequential.
     pub claim: Option<HeldClaim>,
     /// The start of the latest statement before any write. `max_transaction_duration_ms` counts from here.
     timeout_start_time: Instant,
@@ -95,7 +95,7 @@ impl Transaction {
         if self.is_open() {
             self.phase = phase;
             if phase == Phase::Aborted {
-                // The name of a refused first statement can have any length.
+                // The name of a rejected first statement can have any length.
                 self.database_name = Arc::default();
             }
             releases.extend(self.store.clone());
@@ -117,7 +117,7 @@ pub struct LastWrite {
     /// As in `NumberUse`.
     database_hash: u64,
     pub attempt: WriteAttempt,
-    /// Its database has answered it.
+    /// Its database has responded to it.
     pub is_finished: bool,
 }
 
@@ -154,7 +154,7 @@ impl Session {
             return Err(Failure::new(ErrorCode::ConflictingOperationInProgress, message));
         }
         self.abort_transaction(releases);
-        self.queue.clear_tickets();
+        self.queue.clear_positions();
         self.numbering = self.numbering.derive_numbering(self.id.number, request.number);
         self.id.number = request.number;
         self.last_use_time = now;
@@ -175,12 +175,12 @@ impl Session {
     }
 
     /// Returns `None` if the request may use the transaction now, or must fail because it is not open.
-    fn poll_queue(&mut self, now: Instant, ticket: Option<Ticket>) -> Option<Wait> {
+    fn poll_queue(&mut self, now: Instant, position: Option<WaitPosition>) -> Option<Wait> {
         let Some(transaction) = self.transaction.as_ref().filter(|transaction| transaction.is_open()) else {
-            self.queue.clear_tickets();
+            self.queue.clear_positions();
             return None;
         };
-        self.queue.poll_request(ticket, (transaction.phase == Phase::Executing).then(|| now - self.last_use_time))
+        self.queue.poll_request(position, (transaction.phase == Phase::Executing).then(|| now - self.last_use_time))
     }
 
     fn abort_transaction(&mut self, releases: &mut Vec<StoreTransaction>) {
@@ -195,7 +195,7 @@ pub enum StatementStart {
     Wait(Wait),
 }
 
-/// How to answer `commitTransaction` or `abortTransaction`.
+/// How to respond to `commitTransaction` or `abortTransaction`.
 #[derive(Debug)]
 pub enum EndAction {
     /// Has the id of a transaction that is committed without writes.
@@ -296,18 +296,18 @@ impl SessionTable {
         self.entries.prefetch_session(session);
     }
 
-    /// Admits a statement after the first. `ticket` is from its previous `Wait`.
+    /// Admits a statement after the first. `position` is from its previous `Wait`.
     pub fn start_statement(
         &mut self,
         now: Instant,
         user: &User,
         request: SessionNumber,
         arrival_time: Instant,
-        ticket: Option<Ticket>,
+        position: Option<WaitPosition>,
     ) -> Result<StatementStart, Failure> {
         let max_duration = self.max_transaction_duration;
         let result = self.update_session(user.id, request, |session, releases| {
-            if let Some(wait) = session.poll_queue(now, ticket) {
+            if let Some(wait) = session.poll_queue(now, position) {
                 return Some(Ok(StatementStart::Wait(wait)));
             }
             let transaction = session.transaction.as_mut()?;
@@ -329,9 +329,10 @@ impl SessionTable {
     }
 
     /// Removes a request that has ended while it waited.
-    pub fn leave_queue(&mut self, user: UserId, request: SessionNumber, ticket: Option<Ticket>) {
-        let _ =
-            self.update_session(user, request, |session, _| ticket.map(|ticket| session.queue.remove_ticket(ticket)));
+    pub fn leave_queue(&mut self, user: UserId, request: SessionNumber, position: Option<WaitPosition>) {
+        let _ = self.update_session(user, request, |session, _| {
+            position.map(|position| session.queue.remove_position(position))
+        });
     }
 
     /// Records the success of a statement. Fails if the transaction was aborted in the meantime.
@@ -359,11 +360,11 @@ impl SessionTable {
         request: SessionNumber,
         token_handle: Option<TransactionHandle>,
         is_commit: bool,
-        ticket: Option<Ticket>,
+        position: Option<WaitPosition>,
     ) -> Result<EndAction, Failure> {
         let (max_duration, revocations) = (self.max_transaction_duration, &self.lease_revocations);
         let result = update_entry(&mut self.entries, &mut self.releases, user.id, request, |session, releases| {
-            if is_commit && let Some(wait) = session.poll_queue(now, ticket) {
+            if is_commit && let Some(wait) = session.poll_queue(now, position) {
                 return Some(Ok(EndAction::Wait(wait)));
             }
             let transaction = session.transaction.as_mut()?;
@@ -482,7 +483,7 @@ impl SessionTable {
         !matches!(phase, Ok(Some(Phase::Executing | Phase::Idle | Phase::Aborted)))
     }
 
-    /// Records the store's answer to `Commit`.
+    /// Records the store's response to `Commit`.
     pub fn record_outcome(&mut self, user: UserId, request: SessionNumber, phase: Phase) {
         let _ = self.update_session(user, request, |session, _| {
             session.transaction.as_mut().map(|transaction| transaction.phase = phase)
@@ -497,8 +498,8 @@ impl SessionTable {
         });
     }
 
-    /// Forgets a transaction whose first statement was shed, so that a sequential driver can send it again.
-    pub fn forget_transaction(&mut self, user: UserId, request: SessionNumber) {
+    /// Discards a transaction whose first statement was shed, so that a sequential driver can send it again.
+    pub fn discard_transaction(&mut self, user: UserId, request: SessionNumber) {
         let _ = self.update_session(user, request, |session, _| session.transaction.take());
     }
 

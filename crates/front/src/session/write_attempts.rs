@@ -1,7 +1,7 @@
-//! Remembers how this worker's attempts of retryable writes have ended, and tells the fronts that ask.
+//! Remembers how this worker's attempts of retryable writes have ended, and reports that to inquiring fronts.
 //!
 //! A write that succeeds costs no message and no entry: its connection shows its state. Periodic heartbeats let the
-//! relays answer for a worker that has fallen silent.
+//! relays respond for a worker that has become unresponsive.
 //!
 //! # Invariants
 //! - Every switch of databases is reported. It waits only after a heartbeat with `defers_switches`.
@@ -15,7 +15,7 @@ use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::worker::{ConnectionId, Context};
 use hearthdb_protocol::write_inquiry::{
-    AttemptState, Inquiry, InquiryAnswer, InquiryMessage, NumberUse, WorkerHeartbeat, WriteAttempt,
+    AttemptState, Inquiry, InquiryMessage, InquiryResponse, NumberUse, WorkerHeartbeat, WriteAttempt,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -113,7 +113,7 @@ impl WriteAttempts {
         self.early_heartbeat_count >= MAX_EARLY_HEARTBEAT_COUNT && !self.is_stopping
     }
 
-    /// Called when the latest request of `connection` is answered with an error, or the connection is closed.
+    /// Called when the latest request of `connection` receives an error, or the connection is closed.
     pub fn record_failure(&mut self, connection: &mut Connection, now: Instant) {
         if let Some(time_us) = connection.last_write_time_us.take() {
             let state = if connection.request.is_some() { AttemptState::Rejected } else { AttemptState::Disconnected };
@@ -125,15 +125,15 @@ impl WriteAttempts {
     }
 
     /// Reports the state of those of `attempts` that are this worker's.
-    pub fn answer_inquiry(
+    pub fn build_inquiry_response(
         &mut self,
         environment: &mut Environment<'_>,
         inquiry: &Inquiry,
         attempts: &[WriteAttempt],
-    ) -> InquiryAnswer {
+    ) -> InquiryResponse {
         let worker = self.worker;
         let own_attempts = attempts.iter().filter(|attempt| attempt.worker == worker);
-        InquiryAnswer {
+        InquiryResponse {
             inquirer: inquiry.inquirer.attempt,
             worker,
             states: own_attempts.map(|attempt| (*attempt, self.find_state(environment, attempt))).collect(),
@@ -142,7 +142,7 @@ impl WriteAttempts {
     }
 
     /// Returns false if `attempt` is another worker's, or if its client may lack the reply.
-    pub fn is_answered(&self, environment: &Environment<'_>, attempt: &WriteAttempt) -> bool {
+    pub fn has_response(&self, environment: &Environment<'_>, attempt: &WriteAttempt) -> bool {
         let connection = environment.connections.get(&ConnectionId(attempt.connection));
         attempt.worker == self.worker
             && connection.is_none_or(|connection| connection.last_write_time_us != Some(attempt.time_us))
@@ -159,7 +159,7 @@ impl WriteAttempts {
             }
             self.record_failure(connection, environment.now);
         }
-        self.failures.get(&attempt.time_us).map_or(AttemptState::Answered, |(state, _)| *state)
+        self.failures.get(&attempt.time_us).map_or(AttemptState::Replied, |(state, _)| *state)
     }
 
     /// Sends a heartbeat at once. A stopping front delivers its replies, so it no longer delays the watermark.

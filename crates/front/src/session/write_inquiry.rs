@@ -1,4 +1,5 @@
-//! Tells the retry of a write from a concurrent write of its session, from the answers of other fronts. Performs no I/O.
+//! Tells the retry of a write from a concurrent write of its session, from the responses of other fronts. Performs no
+//! I/O.
 //!
 //! Node.js and asynchronous Python give each attempt the session's current `txnNumber`. So two concurrent writes can
 //! share a number, and a retry can take that of a concurrent write. An outcome record exposes both, with two exceptions:
@@ -7,7 +8,7 @@
 //!   were rejected, or if the previous number was used and they have ended with a disconnect or their front's failure.
 //!   Node.js increments the number for each write, so there it suffices that no lower number is unused.
 //! - **A retry with the number of a write to another database.** It equals the database's previous write of the session.
-//!   It is refused if a front has seen its number with another database, and that previous write has failed. For
+//!   It is rejected if a front has seen its number with another database, and that previous write has failed. For
 //!   Node.js, it again suffices that no lower number is unused. A front that has failed while it deferred its reports
 //!   of database switches counts as having seen the number.
 
@@ -15,7 +16,7 @@ use crate::failure::{Failure, RequestKind};
 use hearthdb_base::{Instant, NodeId, RegionId};
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::write_inquiry::{
-    AttemptState, Inquiry, InquiryAnswer, NumberUse, Numbering, RelayReport, WriteAttempt,
+    AttemptState, Inquiry, InquiryResponse, NumberUse, Numbering, RelayReport, WriteAttempt,
 };
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,9 +25,9 @@ use std::time::Duration;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A driver closes the connection before it retries. A disconnect that comes this much later may be an idle timeout.
 const MAX_DISCONNECT_DELAY: Duration = Duration::from_millis(250);
-/// Added to that if an answer must come from another region.
+/// Added to that if a response must come from another region.
 const MAX_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(500);
-/// A front that has not answered after this time has failed.
+/// A front that has not responded after this time has failed.
 const FRONT_TIMEOUT: Duration = Duration::from_millis(2300);
 /// An outcome is discarded if its operation has not collected it after this time.
 const OUTCOME_RETENTION: Duration = Duration::from_secs(20);
@@ -35,7 +36,7 @@ const OUTCOME_RETENTION: Duration = Duration::from_secs(20);
 pub enum InquiryKind {
     /// The write has received the stored reply of the subject.
     Replay,
-    /// The write is the subject, and so slow that a replay may have taken its front for failed.
+    /// The write is the subject, and so slow that a replay may have treated its front as failed.
     SlowWrite,
     /// The write has not run. The subject has an equal command and a lower `txnNumber`.
     Repetition,
@@ -57,13 +58,13 @@ pub struct PendingInquiry {
     has_majority_report: bool,
     /// The recipients of the first broadcast that a relay of this front's region has reported.
     broadcast_workers: Option<Vec<u64>>,
-    answering_workers: BTreeSet<u64>,
+    responding_workers: BTreeSet<u64>,
     has_other_database: bool,
     /// The subject's front may have seen the number with another database, without a report to the relays.
     defers_switches: bool,
     is_superseded: bool,
-    /// A write with a lower `txnNumber` was refused as the subject's retry, so this one is no retry.
-    follows_refusal: bool,
+    /// A write with a lower `txnNumber` was rejected as the subject's retry, so this one is no retry.
+    follows_rejection: bool,
     outcome: Option<bool>,
 }
 
@@ -93,11 +94,11 @@ impl PendingInquiry {
             reporting_relays: BTreeSet::new(),
             has_majority_report: false,
             broadcast_workers: None,
-            answering_workers: BTreeSet::new(),
+            responding_workers: BTreeSet::new(),
             has_other_database: false,
             defers_switches: false,
             is_superseded: false,
-            follows_refusal: false,
+            follows_rejection: false,
             outcome: None,
         }
     }
@@ -116,7 +117,8 @@ impl PendingInquiry {
         let needs_broadcast = self.broadcast_workers.is_none()
             && match self.kind {
                 InquiryKind::Repetition => {
-                    !self.answering_workers.is_empty() && subject_state != AttemptState::Unknown || age >= POLL_INTERVAL
+                    !self.responding_workers.is_empty() && subject_state != AttemptState::Unknown
+                        || age >= POLL_INTERVAL
                 }
                 _ => self.numbering < Numbering::FollowsAll && subject_state != AttemptState::Rejected,
             };
@@ -145,7 +147,7 @@ impl PendingInquiry {
         self.defers_switches |= report.defers_switches && report.region == report.subject.region;
         for other in report.other_inquirers {
             if self.kind == InquiryKind::Repetition {
-                self.follows_refusal |= !other.is_replay && other.number < self.inquiry.id.number;
+                self.follows_rejection |= !other.is_replay && other.number < self.inquiry.id.number;
             } else if other.is_replay && other.attempt != self.inquiry.subject {
                 self.states.entry(other.attempt).or_insert(AttemptState::Unknown);
             }
@@ -155,10 +157,10 @@ impl PendingInquiry {
         }
     }
 
-    pub fn handle_answer(&mut self, answer: InquiryAnswer, now: Instant) {
-        self.answering_workers.insert(answer.worker);
-        answer.states.into_iter().for_each(|(attempt, state)| self.advance_state(attempt, state, now));
-        self.record_number_use(answer.number_use);
+    pub fn handle_worker_response(&mut self, response: InquiryResponse, now: Instant) {
+        self.responding_workers.insert(response.worker);
+        response.states.into_iter().for_each(|(attempt, state)| self.advance_state(attempt, state, now));
+        self.record_number_use(response.number_use);
     }
 
     fn record_number_use(&mut self, number_use: Option<NumberUse>) {
@@ -179,11 +181,11 @@ impl PendingInquiry {
         self.states.get(&self.inquiry.subject).copied().unwrap_or(AttemptState::Unknown)
     }
 
-    /// The workers of a front share its session table, so the answer of the subject's worker includes every switch.
+    /// The workers of a front share its session table, so the response of the subject's worker includes every switch.
     fn may_lack_switch(&self) -> bool {
         self.kind == InquiryKind::Repetition
             && self.defers_switches
-            && !self.answering_workers.contains(&self.inquiry.subject.worker)
+            && !self.responding_workers.contains(&self.inquiry.subject.worker)
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -218,14 +220,14 @@ impl PendingInquiry {
 
     fn decide_repetition(&self, has_unique_number: bool, now: Instant) -> Option<bool> {
         let state = self.get_subject_state();
-        let is_harmless = state == AttemptState::Answered
-            || (state == AttemptState::Open && !self.increments_for_each_write && !self.answering_workers.is_empty());
-        if is_harmless || self.follows_refusal {
+        let is_safe = state == AttemptState::Replied
+            || (state == AttemptState::Open && !self.increments_for_each_write && !self.responding_workers.is_empty());
+        if is_safe || self.follows_rejection {
             return Some(true);
         }
         let workers = self.broadcast_workers.as_ref();
         let is_complete =
-            workers.is_some_and(|workers| workers.iter().all(|worker| self.answering_workers.contains(worker)));
+            workers.is_some_and(|workers| workers.iter().all(|worker| self.responding_workers.contains(worker)));
         let may_be_retry = state >= AttemptState::Disconnected || has_unique_number;
         let is_retry = may_be_retry && (self.has_other_database || self.is_superseded);
         if may_be_retry && !is_retry && self.may_lack_switch() {
@@ -245,7 +247,7 @@ impl PendingInquiry {
         let decide_attempt = |(attempt, state): (&WriteAttempt, &AttemptState)| match state {
             AttemptState::Rejected => Some(true),
             AttemptState::Disconnected if may_be_retry => Some(true),
-            AttemptState::Answered => Some(false),
+            AttemptState::Replied => Some(false),
             AttemptState::Unknown if may_be_retry && *attempt == subject => has_timed_out.then_some(true),
             _ => is_late.then_some(false),
         };

@@ -6,7 +6,7 @@
 use super::FrontWorker;
 use crate::connection::reply::ClientRequest;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
-use hearthdb_catalog::{DirectoryEvent, Ticket};
+use hearthdb_catalog::{CorrelationId, DirectoryEvent};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Reply, Route, Schema, User};
 use hearthdb_protocol::worker::Context;
@@ -19,7 +19,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A front that has just started or resumed obtains a proof within this time. After it, requests are refused at once.
+/// A front that has just started or resumed obtains a proof within this time. After it, requests are rejected at once.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub type Continuation<T> = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, T)>;
@@ -34,7 +34,7 @@ pub struct RequestJob {
 
 #[derive(Default)]
 pub struct Continuations {
-    tickets: FxHashMap<Ticket, Continuation<DirectoryEvent>>,
+    directory_waiters: FxHashMap<CorrelationId, Continuation<DirectoryEvent>>,
     jobs: FxHashMap<JobId, Continuation<JobOutput>>,
     timers: BTreeMap<TimerId, Continuation<()>>,
     timer_count: u64,
@@ -43,14 +43,14 @@ pub struct Continuations {
     proof_deadline: Option<Instant>,
 }
 
-/// The value that the event for a ticket carries.
-pub trait TicketValue: Sized {
+/// The value that the event for a `CorrelationId` carries.
+pub trait DirectoryEventValue: Sized {
     fn from_event(event: DirectoryEvent) -> Result<Self, CommandError>;
 }
 
-macro_rules! implement_ticket_value {
+macro_rules! implement_directory_event_value {
     ($($variant:ident => $value:ty),*) => {$(
-        impl TicketValue for $value {
+        impl DirectoryEventValue for $value {
             fn from_event(event: DirectoryEvent) -> Result<Self, CommandError> {
                 let DirectoryEvent::$variant { result, .. } = event else {
                     unreachable!("expected {}, received {event:?}", stringify!($variant))
@@ -61,17 +61,18 @@ macro_rules! implement_ticket_value {
     )*};
 }
 
-implement_ticket_value! {
+implement_directory_event_value! {
     RouteResolved => Option<Route>, UserResolved => Option<Arc<User>>, SchemaResolved => Option<Schema>, Completed => Reply
 }
 
 impl Continuations {
-    pub fn await_ticket<T: TicketValue>(
+    pub fn await_directory_event<T: DirectoryEventValue>(
         &mut self,
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<T, CommandError>) + 'static,
     ) {
-        self.tickets.insert(ticket, Box::new(|worker, context, event| resume(worker, context, T::from_event(event))));
+        self.directory_waiters
+            .insert(correlation_id, Box::new(|worker, context, event| resume(worker, context, T::from_event(event))));
     }
 
     pub fn await_job<T: Send + 'static>(
@@ -182,8 +183,13 @@ impl FrontWorker {
             && self.now < *self.continuations.proof_deadline.get_or_insert(self.now + PROOF_TIMEOUT)
     }
 
-    pub(crate) fn resume_ticket(&mut self, context: &mut dyn Context, ticket: Ticket, event: DirectoryEvent) {
-        if let Some(continuation) = self.continuations.tickets.remove(&ticket) {
+    pub(crate) fn resume_directory_waiter(
+        &mut self,
+        context: &mut dyn Context,
+        correlation_id: CorrelationId,
+        event: DirectoryEvent,
+    ) {
+        if let Some(continuation) = self.continuations.directory_waiters.remove(&correlation_id) {
             continuation(self, context, event);
         }
     }

@@ -1,7 +1,7 @@
 //! Graceful shutdown.
 //!
 //! `ShutdownInProgress` makes a driver drop its connections to the front, which would fail the transactions that are
-//! pinned to it. So new work is held until those have ended, and only then refused, which sends it to another front.
+//! pinned to it. So new work is held until those have ended, and only then rejected, which sends it to another front.
 
 use super::FrontWorker;
 use crate::commands::control::find_control_handler;
@@ -22,8 +22,8 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 pub struct Shutdown {
     deadline: Instant,
     deferred_requests: Vec<(ClientRequest, Failure)>,
-    /// The refused statements whose replies await the registration of their transactions' aborts, which has a timeout.
-    refused_requests: Vec<ClientRequest>,
+    /// The rejected statements whose replies await the registration of their transactions' aborts, which has a timeout.
+    rejected_requests: Vec<ClientRequest>,
     has_drain_ended: bool,
     pub is_complete: bool,
 }
@@ -40,13 +40,13 @@ impl FrontWorker {
         self.shutdown.get_or_insert(Shutdown {
             deadline,
             deferred_requests: Vec::new(),
-            refused_requests: Vec::new(),
+            rejected_requests: Vec::new(),
             has_drain_ended: false,
             is_complete: false,
         });
     }
 
-    /// Returns whether `request` is new work that will be refused, after `DRAIN_TIMEOUT` at the latest.
+    /// Returns whether `request` is new work that will be rejected, after `DRAIN_TIMEOUT` at the latest.
     pub(crate) fn defer_until_shutdown(
         &mut self,
         request: &ClientRequest,
@@ -76,17 +76,17 @@ impl FrontWorker {
             || (self.now >= shutdown.deadline && !self.sessions.has_recent_writer(self.now, DRAIN_TIMEOUT));
         let had_drain_ended = shutdown.has_drain_ended;
         shutdown.has_drain_ended |= is_drained || has_timed_out;
-        let mut refused_requests = std::mem::take(&mut shutdown.refused_requests);
+        let mut rejected_requests = std::mem::take(&mut shutdown.rejected_requests);
         if shutdown.has_drain_ended || self.now >= shutdown.deadline {
             for (request, failure) in std::mem::take(&mut shutdown.deferred_requests) {
                 self.send_failure(context, &request, failure);
                 // Requests that arrive after the drain must not postpone the exit.
-                refused_requests.extend((!had_drain_ended).then_some(request));
+                rejected_requests.extend((!had_drain_ended).then_some(request));
             }
         }
-        refused_requests.retain(|request| self.find_connection(request).is_some());
+        rejected_requests.retain(|request| self.find_connection(request).is_some());
         let Some(shutdown) = &mut self.shutdown else { return };
-        shutdown.is_complete = shutdown.has_drain_ended && refused_requests.is_empty();
-        shutdown.refused_requests = refused_requests;
+        shutdown.is_complete = shutdown.has_drain_ended && rejected_requests.is_empty();
+        shutdown.rejected_requests = rejected_requests;
     }
 }

@@ -8,7 +8,7 @@ use hearthdb_protocol::data::{DataOperation, DataResponse};
 fn isolate_transaction_from_a_user_with_its_lsid_and_token() {
     let (mut front, alice) = start_front();
     front.send_command(alice, begin_transaction(build_insert(), 1));
-    let DataOperation::Begin { id: alice_id, .. } = front.answer_call(build_open(true)).operation else { panic!() };
+    let DataOperation::Begin { id: alice_id, .. } = front.respond_to_call(build_open(true)).operation else { panic!() };
     let token = doc! { "recoveryToken": front.poll_reply(alice).unwrap().get("recoveryToken") };
     let commit = add_fields(build_commit(1), token);
 
@@ -18,7 +18,7 @@ fn isolate_transaction_from_a_user_with_its_lsid_and_token() {
 
     let support = front.connect_user("support");
     front.send_command(support, commit.clone());
-    let call = front.answer_call(DataResponse::Aborted { code: 251, message: "aborted".into() });
+    let call = front.respond_to_call(DataResponse::Aborted { code: 251, message: "aborted".into() });
     assert!(matches!(call.operation, DataOperation::Recover { id, .. } if id.session != alice_id.session), "{call:?}");
     assert_success(&front.forward_command(alice, commit, DataResponse::Committed));
 }
@@ -41,7 +41,7 @@ fn withhold_reply_from_user_revoked_during_a_pause() {
     front.send_command(alice, build_find());
     front.catalog.dropped_users.push("alice");
     front.pause_process(9000);
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_failure(&front.poll_reply(alice).unwrap(), 13, &[]);
     assert!(front.context.closed_connections.contains(&alice));
 }
@@ -67,20 +67,20 @@ fn withhold_drop_whose_client_disconnected_during_a_pause() {
 }
 
 #[test]
-fn never_report_applied_write_of_revoked_user_as_refused() {
+fn never_report_applied_write_of_revoked_user_as_rejected() {
     for (delay_ms, expected_code) in [(500, None), (3000, Some(6))] {
         let (mut front, alice) = start_front();
         front.send_command(alice, build_insert());
         front.catalog.dropped_users.push("alice");
         front.advance_time(delay_ms);
-        front.answer_call(build_closed());
+        front.respond_to_call(build_closed());
         assert_eq!(front.poll_reply(alice).unwrap().get_i32("code").ok(), expected_code);
         assert_failure(&front.run_command(alice, build_insert()), 13, &[]);
     }
 }
 
 #[test]
-fn refuse_data_commands_but_not_logins_without_proof() {
+fn reject_data_commands_but_not_logins_without_proof() {
     let (mut front, alice) = start_front();
     front.unreachable_nodes = vec!["local", "remote", "catalog"];
     front.advance_time(8000);
@@ -116,14 +116,14 @@ fn let_drivers_resume_a_stream_whose_get_more_finds_no_proof() {
 fn complete_a_waiting_write_after_the_proof_has_expired_and_returned() {
     let (mut front, alice) = start_front();
     front.send_command(alice, build_insert());
-    front.catalog.is_silent = true;
+    front.catalog.is_unresponsive = true;
     front.advance_time(10_000);
     assert_eq!(front.poll_reply(alice), None);
     front.store_calls.clear();
     front.advance_time(5000);
     assert!(front.store_calls.is_empty(), "{:?}", front.store_calls);
-    front.catalog.is_silent = false;
+    front.catalog.is_unresponsive = false;
     front.advance_time(5000);
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_success(&front.poll_reply(alice).unwrap());
 }

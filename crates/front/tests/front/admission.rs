@@ -22,7 +22,7 @@ fn start_burst(command: &Document) -> (Fixture, Vec<ConnectionId>) {
     }
     front.context.queue_delay = std::time::Duration::from_millis(20);
     front.advance_time(1);
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     front.advance_time(200);
     connections.iter().for_each(|connection| submit_command(&mut front, *connection, command));
     assert!(front.store_calls.len() < BURST_REQUEST_COUNT / 2, "the front does not limit its rate");
@@ -47,7 +47,7 @@ fn discard_the_waiting_reads_of_closed_connections_but_not_the_writes() {
 }
 
 #[test]
-fn refuse_waiting_requests_before_the_front_stops() {
+fn reject_waiting_requests_before_the_front_stops() {
     let (mut front, connections) = start_burst(&build_insert());
     front.deliver_event(Event::ShutdownRequested);
     front.advance_time(2000);
@@ -56,11 +56,11 @@ fn refuse_waiting_requests_before_the_front_stops() {
 }
 
 #[test]
-fn repeat_a_write_that_an_overloaded_leader_refuses_and_refuse_a_new_one_instead() {
+fn repeat_a_write_that_an_overloaded_leader_rejects_and_reject_a_new_one_instead() {
     let (mut front, first_connection) = start_front();
     let second_connection = front.connect_user("alice");
     front.send_command(first_connection, build_insert());
-    front.answer_call(DataResponse::WorkerOverloaded);
+    front.respond_to_call(DataResponse::WorkerOverloaded);
     front.send_command(second_connection, build_insert());
     let reply = front.poll_reply(second_connection).expect("the new write is refused at once");
     assert_failure(&reply, 462, &["SystemOverloadedError", "RetryableError", "NoWritesPerformed"]);
@@ -71,12 +71,12 @@ fn repeat_a_write_that_an_overloaded_leader_refuses_and_refuse_a_new_one_instead
 }
 
 #[test]
-fn refuse_only_one_new_write_for_the_repeated_refusals_of_a_write() {
+fn reject_only_one_new_write_for_the_repeated_rejections_of_a_write() {
     let (mut front, first_connection) = start_front();
     let second_connection = front.connect_user("alice");
     front.send_command(first_connection, build_insert());
     for _ in 0..3 {
-        front.answer_call(DataResponse::WorkerOverloaded);
+        front.respond_to_call(DataResponse::WorkerOverloaded);
         front.advance_time(50);
     }
     front.send_command(second_connection, build_insert());
@@ -91,7 +91,7 @@ fn resend_a_request_that_a_leader_has_admitted() {
     front.send_command(connection, build_find());
     let get_cursor_id = |front: &Fixture| Some(front.store_calls.front()?.operation.get_statement()?.cursor_id);
     let cursor_id = get_cursor_id(&front).expect("the front has sent the statement");
-    front.answer_call(DataResponse::Admitted);
+    front.respond_to_call(DataResponse::Admitted);
     assert_eq!(get_cursor_id(&front), Some(cursor_id));
     assert!(front.poll_reply(connection).is_none());
 }

@@ -22,7 +22,7 @@ enum Ending {
 /// Runs a write, and returns the identity that the store would record.
 fn run_write(front: &mut Fixture, connection: ConnectionId, number: i64, response: DataResponse) -> RetryIdentity {
     front.send_command(connection, add_transaction_number(build_insert(), number));
-    let call = front.answer_call(response);
+    let call = front.respond_to_call(response);
     front.poll_reply(connection).unwrap();
     call.operation.get_statement().unwrap().retry_identity.unwrap()
 }
@@ -118,14 +118,14 @@ fn resend_a_repeated_write_unless_another_database_has_its_number() {
             assert_success(&other_front.forward_command(other_connection, sibling, build_closed()));
         }
         front.send_command(connections[1], add_transaction_number(build_insert(), 2));
-        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        front.respond_to_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
         other_front.advance_time(1);
         front.advance_time(1);
         if has_sibling {
             assert_failure(&front.poll_reply(connections[1]).unwrap(), 6, &[]);
             assert!(front.store_calls.is_empty());
         } else {
-            let DataOperation::Write { statement, .. } = front.answer_call(build_closed()).operation else {
+            let DataOperation::Write { statement, .. } = front.respond_to_call(build_closed()).operation else {
                 panic!("expected a write")
             };
             assert!(statement.retry_identity.unwrap().allows_repetition);
@@ -135,7 +135,7 @@ fn resend_a_repeated_write_unless_another_database_has_its_number() {
 }
 
 #[test]
-fn refuse_a_renumbered_retry_after_the_crash_of_the_front_of_both_writes() {
+fn reject_a_renumbered_retry_after_the_crash_of_the_front_of_both_writes() {
     for expected_code in [Some(6), None] {
         let (mut crashed_front, _) = start_front();
         let mut front = crashed_front.start_other_front();
@@ -147,7 +147,7 @@ fn refuse_a_renumbered_retry_after_the_crash_of_the_front_of_both_writes() {
             assert_success(&crashed_front.forward_command(connections[1], sibling, build_closed()));
         }
         front.send_command(connection, add_transaction_number(build_insert(), 2));
-        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        front.respond_to_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
         assert_eq!(await_reply(&mut [&mut front], connection, build_closed()).get_i32("code").ok(), expected_code);
     }
 }
@@ -176,7 +176,7 @@ fn switch_databases(front: &mut Fixture, session_count: u128) -> ConnectionId {
 }
 
 #[test]
-fn refuse_a_renumbered_retry_after_the_crash_of_a_busy_front() {
+fn reject_a_renumbered_retry_after_the_crash_of_a_busy_front() {
     // The front crashes `crash_delay_ms` after the second write, which follows the first by over `write_delay_ms`.
     let cases = [
         (10, 0, 0, false),
@@ -198,14 +198,14 @@ fn refuse_a_renumbered_retry_after_the_crash_of_a_busy_front() {
         busy_worker.advance_time(crash_delay_ms);
 
         front.send_command(connection, add_transaction_number(build_insert(), 2));
-        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        front.respond_to_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
         await_reply(&mut [&mut front], connection, build_closed()).get_i32("code").ok()
     });
     assert_eq!(codes, cases.map(|_| Some(6)));
 }
 
 #[test]
-fn run_an_equal_write_if_a_busy_front_has_reported_all_switches_or_answers_late() {
+fn run_an_equal_write_if_a_busy_front_has_reported_all_switches_or_responds_late() {
     for is_crashed in [true, false] {
         let (mut busy_front, _) = start_front();
         let mut front = busy_front.start_other_front();
@@ -216,7 +216,7 @@ fn run_an_equal_write_if_a_busy_front_has_reported_all_switches_or_answers_late(
             busy_front.advance_time(300);
         }
         front.send_command(connection, add_transaction_number(build_insert(), 2));
-        front.answer_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
+        front.respond_to_call(DataResponse::RepeatedWrite { previous_attempt, numbering: Numbering::FollowsAll });
         front.advance_time(1000);
         let live_count = if is_crashed { 1 } else { 2 };
         assert_success(&await_reply(&mut [&mut front, &mut busy_front][..live_count], connection, build_closed()));

@@ -1,4 +1,4 @@
-//! A front worker whose directory answers by itself, and whose data requests a test answers one by one.
+//! A front worker whose directory responds by itself, and whose data requests a test serves one by one.
 
 use crate::registries::Registries;
 use crate::scripted_catalog::{FakeCatalog, PASSWORD};
@@ -11,7 +11,7 @@ use hearthdb_front::{FrontOptions, FrontSettings, FrontWorker, SharedState};
 use hearthdb_protocol::catalog::{CatalogRequest, CatalogResponse, DirectoryResponse, Entry, Query, Reply, Route};
 use hearthdb_protocol::data::{DataOperation, DataResponse, Home, TransactionHandle, TransactionState};
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
-use hearthdb_protocol::probe::{ProbeAnswer, ProbeReply};
+use hearthdb_protocol::probe::{ProbeReply, ProbeResult};
 use hearthdb_protocol::route_query::{ReplicaRoutes, RouteReply};
 use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole, RegionDescriptor, Topology};
@@ -147,8 +147,8 @@ pub struct Fixture {
     pub is_creation_pending: bool,
     /// Changes each entry that a lookup returns. `None` leaves the lookup without a response.
     pub change_entry: fn(Entry) -> Option<Entry>,
-    /// Returns the answer of a directory replica about this many names. `None` leaves the query without a reply.
-    pub answer_route_query: fn(usize) -> Option<ReplicaRoutes>,
+    /// Returns the response of a directory replica about this many names. `None` leaves the query without a reply.
+    pub respond_to_route_query: fn(usize) -> Option<ReplicaRoutes>,
     /// Jobs wait while this is set.
     pub are_jobs_paused: bool,
     /// The requests that this worker has sent to session registries, and the messages that have carried them.
@@ -248,7 +248,7 @@ impl Fixture {
             catalog: FakeCatalog::default(),
             is_creation_pending: false,
             change_entry: Some,
-            answer_route_query: |name_count| Some(build_replica_routes(vec![None; name_count])),
+            respond_to_route_query: |name_count| Some(build_replica_routes(vec![None; name_count])),
             are_jobs_paused: false,
             registration_count: 0,
             batch_count: 0,
@@ -325,17 +325,17 @@ impl Fixture {
         self.poll_reply(connection).expect("the front answers by itself")
     }
 
-    /// Runs a command to which the data shard answers `response`.
+    /// Runs a command to which the data shard responds with `response`.
     pub fn forward_command(&mut self, connection: ConnectionId, command: Document, response: DataResponse) -> Document {
         self.send_command(connection, command);
-        self.answer_call(response);
+        self.respond_to_call(response);
         self.poll_reply(connection).expect("the response ends the request")
     }
 
     /// Returns the `getMore` command that continues a new cursor.
     pub fn open_cursor(&mut self, connection: ConnectionId) -> Document {
         self.send_command(connection, build_find());
-        let call = self.answer_call(build_executed(TransactionState::Closed, Some(1)));
+        let call = self.respond_to_call(build_executed(TransactionState::Closed, Some(1)));
         let DataOperation::Read { statement, .. } = call.operation else { panic!("expected a read: {call:?}") };
         assert_success(&self.poll_reply(connection).unwrap());
         doc! { "getMore": statement.cursor_id, "collection": "entries", "$db": "alice_1" }
@@ -345,8 +345,8 @@ impl Fixture {
         Some(Document::from_reader(&self.context.replies.get_mut(&connection)?.pop_front()?[21..]).unwrap())
     }
 
-    /// Answers the newest data request, and returns it. A `Release` has no response, so others take precedence.
-    pub fn answer_call(&mut self, response: DataResponse) -> StoreCall {
+    /// Responds to the newest data request, and returns it. A `Release` has no response, so others take precedence.
+    pub fn respond_to_call(&mut self, response: DataResponse) -> StoreCall {
         let index = self.store_calls.iter().rposition(|call| !matches!(call.operation, DataOperation::Release { .. }));
         let call = index
             .and_then(|index| self.store_calls.remove(index))
@@ -398,7 +398,7 @@ impl Fixture {
             }
             while let Some((to, message)) = self.context.messages.pop_front() {
                 if self.unreachable_nodes.iter().all(|name| NodeId::from_name(name) != to.node)
-                    && let Some(message) = self.answer_message(to, message)
+                    && let Some(message) = self.respond_to_message(to, message)
                 {
                     self.worker.handle_event(&mut self.context, Event::Message { from: to, message });
                 }
@@ -411,7 +411,7 @@ impl Fixture {
         ["remote", "catalog"].iter().all(|name| NodeId::from_name(name) != node)
     }
 
-    fn answer_message(&mut self, store: Address, message: Message) -> Option<Message> {
+    fn respond_to_message(&mut self, store: Address, message: Message) -> Option<Message> {
         match message {
             Message::MapQuery { region, known_version } => {
                 let delta = self.registries.borrow().maps.get(&region).map(|map| map.compute_delta(known_version));
@@ -437,17 +437,17 @@ impl Fixture {
                 None
             }
             Message::RouteQuery(query) => {
-                let routes = (self.answer_route_query)(query.names.len())?;
+                let routes = (self.respond_to_route_query)(query.names.len())?;
                 Some(Message::RouteReply(RouteReply { id: query.id, routes: Some(Box::new(routes)) }))
             }
             Message::Probe(probe) => {
-                let answer = Some(ProbeAnswer {
+                let probe_result = Some(ProbeResult {
                     term: self.term,
                     is_recovered: true,
                     leader: Some(if self.is_local_store(store.node) { NodeId::from_name("local") } else { store.node }),
                     ..Default::default()
                 });
-                let reply = ProbeReply { id: probe.id, answers: probe.shards.iter().map(|_| answer).collect() };
+                let reply = ProbeReply { id: probe.id, results: probe.shards.iter().map(|_| probe_result).collect() };
                 Some(Message::ProbeReply { shards: probe.shards, reply })
             }
             Message::Request { call, shard, request: Request::Data(request) } => {
@@ -463,7 +463,7 @@ impl Fixture {
                             false => CatalogResponse::Completed(Ok(Reply::Done)),
                         })
                     }
-                    request => self.catalog.answer_request(request)?,
+                    request => self.catalog.respond_to_request(request)?,
                 };
                 if let Response::Directory(DirectoryResponse::Entries { entries, .. }) = &mut response {
                     for entry in entries.iter_mut().flatten() {

@@ -15,7 +15,7 @@ fn exchange_bytes(front: &mut Fixture, connection: ConnectionId, data: &[u8]) ->
     front.deliver_event(Event::ClientData { connection, data });
     front.advance_time(30);
     while !front.store_calls.is_empty() {
-        front.answer_call(build_closed());
+        front.respond_to_call(build_closed());
     }
     let replies = front.context.replies.remove(&connection)?;
     let decode_reply = |reply: &Vec<u8>| Document::from_reader(&reply[if reply[12] == 1 { 36 } else { 21 }..]).unwrap();
@@ -121,7 +121,7 @@ fn run_token_target(field_name: &str) {
         let fields = doc! { "recoveryToken": { field_name: build_binary(token) } };
         front.send_command(connection, add_fields(build_commit(transaction_numbers.next().unwrap()), fields));
         while !front.store_calls.is_empty() {
-            front.answer_call(hearthdb_protocol::data::DataResponse::Committed);
+            front.respond_to_call(hearthdb_protocol::data::DataResponse::Committed);
         }
         // An unknown outcome is reported after a delay.
         front.pause_process(250);

@@ -33,7 +33,7 @@ fn inline_sequences_and_strip_generic_fields() {
     message.extend(crc32c::crc32c(&message).to_le_bytes());
     message.chunks(1).for_each(|data| front.deliver_event(Event::ClientData { connection, data }));
     front.advance_time(30);
-    let DataOperation::Write { statement, .. } = front.answer_call(build_closed()).operation else { panic!() };
+    let DataOperation::Write { statement, .. } = front.respond_to_call(build_closed()).operation else { panic!() };
     let expected = doc! { "insert": "entries", "ordered": true, "documents": [{ "_id": 1 }, { "_id": 1 }] };
     assert_eq!(statement.command, expected.to_vec().unwrap());
     assert_success(&front.poll_reply(connection).unwrap());
@@ -63,7 +63,7 @@ fn run_pipelined_requests_one_at_a_time() {
     front.advance_time(30);
     assert_eq!(front.poll_reply(connection), None);
     assert!(front.context.paused_connections.contains(&connection));
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_eq!(front.context.replies[&connection].len(), 3);
     assert!(front.context.paused_connections.is_empty());
 }
@@ -138,7 +138,7 @@ fn survive_mutated_messages() {
         front.deliver_event(Event::ClientData { connection, data: &message });
         let has_reply = (0..100).any(|_| {
             while !front.store_calls.is_empty() {
-                front.answer_call(build_closed());
+                front.respond_to_call(build_closed());
             }
             let has_reply = front.context.replies.remove(&connection).is_some_and(|replies| replies.len() == 1);
             front.advance_time(if has_reply { 0 } else { 10 });

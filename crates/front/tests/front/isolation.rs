@@ -33,7 +33,7 @@ fn upload_data<'a>(front: &mut Fixture, connection: ConnectionId, mut data: &'a 
 fn assert_upload_succeeds(front: &mut Fixture, connection: ConnectionId, message: &[u8]) {
     assert!(upload_data(front, connection, message).is_empty());
     front.advance_time(30);
-    let operation = front.answer_call(build_closed()).operation;
+    let operation = front.respond_to_call(build_closed()).operation;
     assert!(message.len() - operation.get_statement().unwrap().command.len() < 50);
     assert_success(&front.poll_reply(connection).unwrap());
 }
@@ -74,26 +74,26 @@ fn pause_stalled_uploads_at_their_share_and_serve_other_users_and_sizes() {
     assert!(front.context.closed_connections.iter().eq(&stalled_connections[..5]));
     assert!(upload_data(&mut front, stalled_connections[5], &message[message.len() - 1 - remainders[5]..]).is_empty());
     front.advance_time(30);
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_success(&front.poll_reply(stalled_connections[5]).unwrap());
 }
 
 #[test]
 fn disconnect_the_largest_stalled_uploader_for_a_starved_user() {
     let mut front = start_front_with_little_memory();
-    let [largest, smaller, bystander] = ["alice", "bob", "support"].map(|name| front.connect_user(name));
+    let [largest, smaller, unrelated] = ["alice", "bob", "support"].map(|name| front.connect_user(name));
     for (connection, length) in [(largest, 45_000_000), (smaller, 35_000_000)] {
         assert!(upload_data(&mut front, connection, &encode_large_insert(length)[..length]).is_empty());
     }
     let message = encode_large_insert(10 << 20);
-    let remainder = upload_data(&mut front, bystander, &message);
+    let remainder = upload_data(&mut front, unrelated, &message);
     assert!(!remainder.is_empty());
     front.advance_time(1300);
-    assert!(upload_data(&mut front, bystander, remainder).is_empty());
+    assert!(upload_data(&mut front, unrelated, remainder).is_empty());
     front.advance_time(1000);
     assert!(front.context.closed_connections.iter().eq([&largest]));
-    front.answer_call(build_closed());
-    assert_success(&front.poll_reply(bystander).unwrap());
+    front.respond_to_call(build_closed());
+    assert_success(&front.poll_reply(unrelated).unwrap());
 }
 
 #[test]
@@ -102,18 +102,18 @@ fn repeat_large_reads_as_their_clients_read_and_serve_other_users() {
     let (readers, reply) = ([(); 10].map(|()| front.connect_user("alice")), build_large_reply(15_000_000));
     for connection in readers {
         front.send_command(connection, build_find());
-        front.answer_call(reply.clone());
+        front.respond_to_call(reply.clone());
     }
     assert_eq!(front.context.unread_parts.len(), 3);
     assert!(front.store_calls.is_empty());
 
-    let bystander = front.connect_user("support");
-    assert_success(&front.forward_command(bystander, build_find(), reply.clone()));
+    let unrelated = front.connect_user("support");
+    assert_success(&front.forward_command(unrelated, build_find(), reply.clone()));
     for _ in 0..3 {
         front.context.unread_parts.clear();
         front.advance_time(30);
         while !front.store_calls.is_empty() {
-            front.answer_call(reply.clone());
+            front.respond_to_call(reply.clone());
         }
         assert!((1..=3).contains(&front.context.unread_parts.len()));
     }
@@ -128,31 +128,31 @@ fn disconnect_clients_that_never_read_while_others_wait() {
     let (readers, reply) = ([(); 4].map(|()| front.connect_user("alice")), build_large_reply(15_000_000));
     for connection in readers {
         front.send_command(connection, build_find());
-        front.answer_call(reply.clone());
+        front.respond_to_call(reply.clone());
     }
     front.advance_time(10_500);
     assert!(front.context.closed_connections.contains(&readers[0]));
-    front.answer_call(reply);
+    front.respond_to_call(reply);
     assert_success(&front.poll_reply(readers[3]).unwrap());
 }
 
 #[test]
 fn reject_cursors_only_of_the_largest_consumer() {
     let mut front = Fixture::new(FrontOptions { max_cursors: 32, ..FrontOptions::default() });
-    let [greedy, bystander] = ["alice", "support"].map(|name| front.connect_user(name));
+    let [greedy, unrelated] = ["alice", "support"].map(|name| front.connect_user(name));
     let reply = doc! { "ok": 1.0 }.to_vec().unwrap().into();
     let response =
         DataResponse::Executed { reply, cursor: Some(CursorPosition(1)), transaction: TransactionState::Closed };
     let replies: Vec<_> = (0..40).map(|_| front.forward_command(greedy, build_find(), response.clone())).collect();
     assert_success(&replies[24]);
     assert_failure(&replies[32], 146, &[]);
-    assert_success(&front.forward_command(bystander, build_find(), response));
+    assert_success(&front.forward_command(unrelated, build_find(), response));
 }
 
 #[test]
 fn reject_transactions_only_of_the_largest_consumer() {
     let mut front = Fixture::new(FrontOptions { max_sessions: 2000, ..FrontOptions::default() });
-    let [greedy, bystander] = ["alice", "support"].map(|name| front.connect_user(name));
+    let [greedy, unrelated] = ["alice", "support"].map(|name| front.connect_user(name));
     let mut start_transaction = |connection, index: u128| -> Document {
         let lsid = doc! { "lsid": { "id": Uuid::from_bytes(index.to_le_bytes()) } };
         let data = &encode_command(&add_fields(begin_transaction(build_find(), 1), lsid));
@@ -171,7 +171,7 @@ fn reject_transactions_only_of_the_largest_consumer() {
     let replies: Vec<_> = (0..2100).map(|index| start_transaction(greedy, index)).collect();
     assert_success(&replies[1999]);
     assert!(replies.iter().filter(|reply| reply.get_i32("code").ok() == Some(261)).count() > 90);
-    (0..20).for_each(|index| assert_success(&start_transaction(bystander, index)));
+    (0..20).for_each(|index| assert_success(&start_transaction(unrelated, index)));
 }
 
 #[test]
@@ -186,8 +186,8 @@ fn keep_connections_free_beside_a_flood() {
         front.open_connection();
     }
     front.advance_time(600);
-    let bystander = front.connect_user("support");
-    assert_success(&front.forward_command(bystander, build_find(), build_closed()));
+    let unrelated = front.connect_user("support");
+    assert_success(&front.forward_command(unrelated, build_find(), build_closed()));
     assert_success(&front.run_command(monitor, hello));
 }
 

@@ -2,7 +2,7 @@
 
 mod access;
 mod admission;
-mod early_refusals;
+mod early_rejections;
 mod equal_writes;
 mod fixture;
 mod fuzz;

@@ -37,7 +37,7 @@ fn divert_statement(
 }
 
 #[track_caller]
-fn assert_refused_commit(front: &mut Fixture, connection: ConnectionId, number: i64) {
+fn assert_rejected_commit(front: &mut Fixture, connection: ConnectionId, number: i64) {
     front.store_calls.clear();
     front.send_command(connection, build_commit(number));
     assert_failure(&await_reply(&mut [front], connection, DataResponse::Committed), 251, TRANSIENT);
@@ -80,7 +80,7 @@ fn send_one_batch_of_claims_beside_the_first_statements_and_nothing_at_the_commi
 }
 
 #[test]
-fn never_commit_after_another_front_has_answered_a_statement() {
+fn never_commit_after_another_front_has_replied_to_a_statement() {
     let build_insert_in = |database_name: &str| add_fields(build_insert(), doc! { "$db": database_name });
     let (mut front, connection) = start_front();
     let mut other_front = front.start_other_front();
@@ -94,12 +94,12 @@ fn never_commit_after_another_front_has_answered_a_statement() {
         open_transaction(&mut front, connection, number);
         let reply = divert_statement(&mut front, (&mut other_front, other_connection), statement);
         assert_failure(&reply, expected_code, expected_labels);
-        assert_refused_commit(&mut front, connection, number);
+        assert_rejected_commit(&mut front, connection, number);
     }
 }
 
 #[test]
-fn refuse_a_first_statement_that_a_failed_statement_or_an_abort_has_overtaken() {
+fn reject_a_first_statement_that_a_failed_statement_or_an_abort_has_overtaken() {
     let abort = doc! { "abortTransaction": 1, "$db": "admin" };
     for (number, command) in [(1, build_insert()), (2, abort)] {
         let (mut front, connection) = start_front();
@@ -125,11 +125,11 @@ fn end_the_retries_of_a_transaction_that_always_starts_on_two_fronts() {
 }
 
 #[test]
-fn serve_another_region_while_the_local_stores_are_silent() {
+fn serve_another_region_while_the_local_stores_are_unresponsive() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_find());
-    front.answer_call(DataResponse::Moved(REMOTE_HOME));
-    front.answer_call(build_closed());
+    front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
+    front.respond_to_call(build_closed());
     front.poll_reply(connection);
     front.unreachable_nodes.push("local");
     for (command, response) in
@@ -146,7 +146,7 @@ fn let_no_other_region_confirm_a_start_on_a_local_database() {
     front.send_command(connection, begin_transaction(build_insert(), 1));
     front.advance_time(300);
     front.unreachable_nodes.push("local");
-    front.answer_call(build_open(true));
+    front.respond_to_call(build_open(true));
     front.advance_time(700);
     assert!(front.poll_reply(connection).is_none());
     front.unreachable_nodes.clear();
@@ -161,7 +161,7 @@ fn never_commit_a_transaction_that_the_registry_has_lost() {
         open_transaction(&mut front, connection, 1);
         front.restart_stores(&STORE_NAMES);
         front.advance_time(LEASE_EXPIRY_MS);
-        assert_refused_commit(&mut front, connection, 1);
+        assert_rejected_commit(&mut front, connection, 1);
     }
 }
 
@@ -185,7 +185,7 @@ fn commit_after_other_sessions_only_if_the_claim_is_neither_aborted_nor_evicted(
         if is_committed {
             commit_transaction(&mut front, connection, 1);
         } else {
-            assert_refused_commit(&mut front, connection, 1);
+            assert_rejected_commit(&mut front, connection, 1);
         }
     }
 }
@@ -201,7 +201,7 @@ fn await_the_lease_that_restarted_stores_have_granted() {
     other_front.advance_time(500);
     front.restart_stores(&STORE_NAMES);
     assert_failure(&divert_statement(&mut front, (&mut other_front, other_connection), statement), 13, &[]);
-    assert_refused_commit(&mut front, connection, 1);
+    assert_rejected_commit(&mut front, connection, 1);
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn never_count_a_restarted_store_that_has_copied_the_claim_but_not_the_abort() {
             );
             front.restart_stores(&["second"]);
             front.advance_time(LEASE_EXPIRY_MS);
-            assert_refused_commit(&mut front, connection, 1);
+            assert_rejected_commit(&mut front, connection, 1);
         } else {
             front.advance_time(LEASE_EXPIRY_MS);
             commit_transaction(&mut front, connection, 1);
@@ -283,7 +283,7 @@ fn keep_the_claim_of_a_long_transaction() {
 }
 
 #[test]
-fn never_commit_after_a_front_of_another_region_has_answered_a_statement() {
+fn never_commit_after_a_front_of_another_region_has_replied_to_a_statement() {
     let (mut front, connection) = start_front();
     let mut remote_front = front.start_remote_front();
     let remote_connection = remote_front.connect_user("alice");
@@ -295,7 +295,7 @@ fn never_commit_after_a_front_of_another_region_has_answered_a_statement() {
             251,
             TRANSIENT,
         );
-        assert_refused_commit(&mut front, connection, number);
+        assert_rejected_commit(&mut front, connection, number);
     }
 }
 
@@ -310,8 +310,8 @@ fn start_fronts_after_notice_loss() -> [(Fixture, ConnectionId); 2] {
     remote_front.advance_time(3000);
     let remote_connection = remote_front.connect_driver("nodejs");
     remote_front.send_command(remote_connection, build_find());
-    remote_front.answer_call(DataResponse::Moved(REMOTE_HOME));
-    remote_front.answer_call(build_closed());
+    remote_front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
+    remote_front.respond_to_call(build_closed());
     assert_success(&remote_front.poll_reply(remote_connection).unwrap());
     [(front, connection), (remote_front, remote_connection)]
 }
@@ -322,7 +322,7 @@ fn never_commit_within_a_lease_after_the_notice_of_another_region() {
         let [(mut front, mut connection), (mut remote_front, remote_connection)] = start_fronts_after_notice_loss();
         front.send_command(connection, begin_transaction(build_insert(), 2));
         if !is_statement_running {
-            front.answer_call(build_open(true));
+            front.respond_to_call(build_open(true));
         }
         open_transaction(&mut remote_front, remote_connection, 2);
         front.advance_time(1);
@@ -334,7 +334,7 @@ fn never_commit_within_a_lease_after_the_notice_of_another_region() {
             sibling.context.now = commit_time;
             front = sibling;
         }
-        assert_refused_commit(&mut front, connection, 2);
+        assert_rejected_commit(&mut front, connection, 2);
     }
 }
 
@@ -371,7 +371,7 @@ fn await_no_unreachable_region() {
     front.unreachable_nodes.push("remote");
     for (number, delay_ms) in [(2, 5000), (3, 0)] {
         front.send_command(connection, begin_transaction(build_insert(), number));
-        front.answer_call(build_open(true));
+        front.respond_to_call(build_open(true));
         let reply = front.poll_reply(connection);
         assert_eq!(reply.is_none(), delay_ms > 0);
         front.advance_time(delay_ms);
@@ -381,13 +381,13 @@ fn await_no_unreachable_region() {
 }
 
 #[test]
-fn refuse_a_first_statement_that_may_be_older_than_the_registry() {
+fn reject_a_first_statement_that_may_be_older_than_the_registry() {
     let (mut front, connection) = start_front();
     front.advance_time(1000);
     front.restart_stores(&["local"]);
     front.advance_time(2000);
     front.send_command(connection, begin_transaction(build_insert(), 1));
-    front.answer_call(build_open(true));
+    front.respond_to_call(build_open(true));
     // An asynchronous driver would send a sibling that still waits for its connection outside the transaction.
     front.advance_time(850);
     assert!(front.poll_reply(connection).is_none());

@@ -1,4 +1,4 @@
-//! What the client is told about writes and transactions when stores redirect, fail or stay silent.
+//! What the client is told about writes and transactions when stores redirect, fail or stay unresponsive.
 
 use crate::fixture::*;
 use bson::doc;
@@ -40,7 +40,7 @@ fn continue_transaction_on_another_worker() {
     front.forward_command(connection, begin_transaction(build_find(), 1), build_open(false));
     sibling.forward_command(sibling_connection, continue_transaction(build_insert(), 1), build_open(true));
     front.send_command(connection, build_commit(1));
-    let call = front.answer_call(DataResponse::Committed);
+    let call = front.respond_to_call(DataResponse::Committed);
     assert!(matches!(call.operation, DataOperation::Commit { statement_count: 2, .. }), "{call:?}");
     assert_success(&front.poll_reply(connection).unwrap());
 }
@@ -64,8 +64,8 @@ fn enforce_increasing_transaction_numbers() {
 fn resend_identical_write_to_new_home() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_insert());
-    let first_call = front.answer_call(DataResponse::Moved(REMOTE_HOME));
-    let second_call = front.answer_call(build_closed());
+    let first_call = front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
+    let second_call = front.respond_to_call(build_closed());
     assert_eq!((first_call.home, second_call.home), (LOCAL_HOME, REMOTE_HOME));
     assert_eq!(format!("{:?}", first_call.operation), format!("{:?}", second_call.operation));
     assert_eq!(front.poll_reply(connection).unwrap().get_str("homeRegion").unwrap(), "remote");
@@ -76,7 +76,7 @@ fn report_no_writes_only_for_a_write_that_was_never_sent() {
     let (mut front, connection) = start_front();
     front.unreachable_nodes.push("remote");
     front.send_command(connection, add_transaction_number(build_insert(), 1));
-    front.answer_call(DataResponse::Moved(REMOTE_HOME));
+    front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
     front.advance_time(5000);
     assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
     let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));
@@ -89,7 +89,7 @@ fn report_database_that_its_shard_has_lost() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_find());
     for _ in 0..3 {
-        front.answer_call(DataResponse::Lost);
+        front.respond_to_call(DataResponse::Lost);
         front.advance_time(500);
     }
     assert_failure(&front.poll_reply(connection).unwrap(), 96, &[]);
@@ -102,11 +102,11 @@ fn wait_for_a_pending_creation_instead_of_reporting_a_loss() {
     // The last `Lost` was sent before the creation, and arrives after it.
     for is_creation_pending in [true, true, true, true, false] {
         front.is_creation_pending = is_creation_pending;
-        front.answer_call(DataResponse::Lost);
+        front.respond_to_call(DataResponse::Lost);
         front.advance_time(60);
         assert_eq!(front.poll_reply(connection), None);
     }
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_success(&front.poll_reply(connection).unwrap());
 }
 
@@ -114,21 +114,21 @@ fn wait_for_a_pending_creation_instead_of_reporting_a_loss() {
 fn never_report_a_forwarded_write_as_shed() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_insert());
-    front.answer_call(DataResponse::Overloaded);
+    front.respond_to_call(DataResponse::Overloaded);
     assert_eq!(front.poll_reply(connection), None);
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_success(&front.poll_reply(connection).unwrap());
 }
 
 #[test]
-fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
+fn report_rejection_as_final_only_for_a_write_that_was_sent_once() {
     for (delay_ms, expected_code, expected_labels) in
         [(0, 14031, &["NoWritesPerformed"]), (1500, 6, &["RetryableWriteError"])]
     {
         let (mut front, connection) = start_front();
         front.send_command(connection, add_transaction_number(build_insert(), 1));
         front.advance_time(delay_ms);
-        front.answer_call(DataResponse::Refused { code: 14031, message: "the disk is full".into() });
+        front.respond_to_call(DataResponse::Rejected { code: 14031, message: "the disk is full".into() });
         let reply = front.poll_reply(connection).unwrap();
         assert_failure(&reply, expected_code, expected_labels);
         assert!(reply.get_str("errmsg").unwrap().ends_with("the disk is full"));
@@ -138,7 +138,7 @@ fn report_refusal_as_final_only_for_a_write_that_was_sent_once() {
 #[test]
 fn report_a_full_disk_as_final_only_if_every_delivery_went_to_one_home() {
     let moved = DataResponse::Moved(Home { epoch: 3, ..LOCAL_HOME });
-    for (first_response, refusal_code, expected_code, expected_label) in [
+    for (first_response, rejection_code, expected_code, expected_label) in [
         (DataResponse::StaleTerm, 14031, 14031, "NoWritesPerformed"),
         (DataResponse::StaleTerm, 96, 6, "RetryableWriteError"),
         (moved, 14031, 6, "RetryableWriteError"),
@@ -147,12 +147,12 @@ fn report_a_full_disk_as_final_only_if_every_delivery_went_to_one_home() {
         // A slow read makes the front learn the leader's term, without which no write is executed.
         front.send_command(connection, build_find());
         front.advance_time(300);
-        front.answer_call(build_closed());
+        front.respond_to_call(build_closed());
         front.poll_reply(connection);
         front.send_command(connection, add_transaction_number(build_insert(), 1));
         front.replace_leader();
-        front.answer_call(first_response);
-        front.answer_call(DataResponse::Refused { code: refusal_code, message: "refused".into() });
+        front.respond_to_call(first_response);
+        front.respond_to_call(DataResponse::Rejected { code: rejection_code, message: "refused".into() });
         assert_failure(&front.poll_reply(connection).unwrap(), expected_code, &[expected_label]);
     }
 }
@@ -167,7 +167,7 @@ fn accept_a_shed_first_statement_again() {
 }
 
 #[test]
-fn keep_unanswered_commit_undecided() {
+fn keep_a_commit_without_a_response_undecided() {
     let (mut front, connection) = start_front();
     let reply = front.forward_command(connection, begin_transaction(build_insert(), 1), build_open(true));
     let token = doc! { "recoveryToken": reply.get("recoveryToken") };
@@ -176,7 +176,7 @@ fn keep_unanswered_commit_undecided() {
     assert_failure(&front.poll_reply(connection).unwrap(), 50, &[]);
 
     front.send_command(connection, build_commit(1));
-    front.answer_call(DataResponse::OutcomeUnknown);
+    front.respond_to_call(DataResponse::OutcomeUnknown);
     assert_eq!(front.poll_reply(connection), None, "the reply is delayed, because the driver has no backoff");
     front.advance_time(250);
     assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
@@ -189,13 +189,15 @@ fn keep_unanswered_commit_undecided() {
 fn recover_outcome_on_another_front() {
     let (mut front, connection) = start_front();
     front.send_command(connection, begin_transaction(build_insert(), 1));
-    let DataOperation::Begin { id: expected_id, .. } = front.answer_call(build_open(true)).operation else { panic!() };
+    let DataOperation::Begin { id: expected_id, .. } = front.respond_to_call(build_open(true)).operation else {
+        panic!()
+    };
     let token = doc! { "recoveryToken": front.poll_reply(connection).unwrap().get("recoveryToken") };
 
     let (mut other_front, connection) = start_front();
     assert_failure(&other_front.run_command(connection, build_commit(1)), 50940, &[]);
     other_front.send_command(connection, add_fields(build_commit(1), token));
-    let call = other_front.answer_call(DataResponse::Aborted { code: 251, message: "aborted".into() });
+    let call = other_front.respond_to_call(DataResponse::Aborted { code: 251, message: "aborted".into() });
     assert!(matches!(call.operation, DataOperation::Recover { id, .. } if id == expected_id), "{call:?}");
     assert_failure(&other_front.poll_reply(connection).unwrap(), 251, TRANSIENT);
 }
@@ -206,7 +208,7 @@ fn close_cursor_whose_batch_was_not_delivered() {
     let get_more = front.open_cursor(connection);
     assert_failure(&front.run_command(connection, add_fields(get_more.clone(), doc! { "maxTimeMS": 29 })), 50, &[]);
     front.store_calls.retain(|call| matches!(call.operation, DataOperation::GetMore { .. }));
-    front.answer_call(build_executed(TransactionState::Closed, Some(2)));
+    front.respond_to_call(build_executed(TransactionState::Closed, Some(2)));
     assert_failure(&front.run_command(connection, get_more), 43, &[]);
 }
 
@@ -237,7 +239,7 @@ fn finish_open_transactions_before_shutdown() {
 }
 
 #[test]
-fn refuse_new_work_promptly_after_a_retryable_write() {
+fn reject_new_work_promptly_after_a_retryable_write() {
     let (mut front, connection) = start_front();
     let other_connection = front.connect_user("alice");
     front.run_command(connection, build_handshake("nodejs"));
@@ -284,7 +286,7 @@ fn mark_a_retryable_write_as_unwritten_at_max_sessions() {
         let lsid = doc! { "lsid": { "id": bson::Uuid::from_bytes(index.to_le_bytes()) } };
         front.send_command(connection, add_fields(command, lsid));
         if !front.store_calls.is_empty() {
-            front.answer_call(response);
+            front.respond_to_call(response);
         }
         front.poll_reply(connection).unwrap()
     };
@@ -295,22 +297,22 @@ fn mark_a_retryable_write_as_unwritten_at_max_sessions() {
 }
 
 #[test]
-fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
-    let (unknown, refusal) = ((6, &[][..]), (133, &["NoWritesPerformed"][..]));
+fn report_a_rejected_retry_as_unknown_to_a_driver_that_ignores_the_label() {
+    let (unknown, rejection) = ((6, &[][..]), (133, &["NoWritesPerformed"][..]));
     for (name, version, (expected_code, expected_labels)) in [
         ("mongoc", "1.23.1", unknown),
         ("mongoc / ext-mongodb:PHP ", "1.23.1 / 1.15.0 ", unknown),
         ("mongo-go-driver", "v1.8.4", unknown),
-        ("mongoc", "1.24.0", refusal),
+        ("mongoc", "1.24.0", rejection),
         ("mongo-go-driver", "v1.17.10", unknown),
         ("mongo-go-driver", "2.0.0-beta2", unknown),
         ("mongo-go-driver", "2.9.1", unknown),
-        ("mongo-go-driver", "2.9.2", refusal),
-        ("mongo-go-driver", "2.10.0", refusal),
+        ("mongo-go-driver", "2.9.2", rejection),
+        ("mongo-go-driver", "2.10.0", rejection),
         ("PyMongo", "4.3.3", unknown),
-        ("PyMongo", "4.10.1", refusal),
+        ("PyMongo", "4.10.1", rejection),
         ("nodejs", "4.10.0", unknown),
-        ("nodejs", "4.11.0", refusal),
+        ("nodejs", "4.11.0", rejection),
         ("mongo-java-driver|sync", "4.7.2", unknown),
         ("mongo-rust-driver", "2.6.1", unknown),
         ("mongo-ruby-driver", "2.18.3", unknown),
@@ -322,7 +324,7 @@ fn report_a_refused_retry_as_unknown_to_a_driver_that_ignores_the_label() {
         assert_success(&front.run_command(connection, hello));
         front.unreachable_nodes.push("remote");
         front.send_command(connection, add_transaction_number(build_insert(), 1));
-        front.answer_call(DataResponse::Moved(REMOTE_HOME));
+        front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
         front.advance_time(5000);
         assert_failure(&front.poll_reply(connection).unwrap(), 6, &["RetryableWriteError"]);
         let retry_reply = front.run_command(connection, add_transaction_number(build_insert(), 1));

@@ -51,26 +51,26 @@ fn stop_resending_the_commit_of_a_revoked_user_and_keep_its_outcome_unknown() {
 }
 
 #[test]
-fn send_a_write_to_a_recreated_database_only_if_no_delivery_is_unanswered() {
+fn send_a_write_to_a_recreated_database_only_if_no_delivery_is_unacknowledged() {
     for (delay_ms, expected_call_count, expected_code) in [(0, 1, None), (1500, 0, Some(6))] {
         let (mut front, connection) = start_front();
         // A slow read makes the front learn the leader's term, without which no write is executed.
         front.send_command(connection, build_find());
         front.advance_time(300);
-        front.answer_call(build_closed());
+        front.respond_to_call(build_closed());
         front.poll_reply(connection);
         front.send_command(connection, build_insert());
         front.advance_time(delay_ms);
         front.store_calls.truncate(1);
         front.change_entry = recreate_database;
-        front.answer_call(DataResponse::NotHere);
+        front.respond_to_call(DataResponse::NotHere);
         assert_eq!(front.store_calls.len(), expected_call_count);
         assert_eq!(front.poll_reply(connection).map(|reply| reply.get_i32("code").unwrap()), expected_code);
     }
 }
 
 #[test]
-fn find_the_new_home_while_the_old_one_is_silent() {
+fn find_the_new_home_while_the_old_one_is_unresponsive() {
     for max_time_ms in [0, 20] {
         let (mut front, connection) = start_front();
         front.forward_command(connection, build_find(), build_closed());
@@ -81,7 +81,7 @@ fn find_the_new_home_while_the_old_one_is_silent() {
         if front.poll_reply(connection).is_some() {
             front.send_command(connection, build_find());
         }
-        assert_eq!(front.answer_call(build_closed()).home, REMOTE_HOME);
+        assert_eq!(front.respond_to_call(build_closed()).home, REMOTE_HOME);
     }
 }
 
@@ -112,7 +112,7 @@ fn resend_to_the_cached_home_while_the_directory_is_in_an_older_history() {
     front.catalog.lookup_history = Arc::default();
     front.advance_time(500);
     assert_eq!(front.poll_reply(connection), None);
-    assert_eq!(front.answer_call(build_open(true)).home, REMOTE_HOME);
+    assert_eq!(front.respond_to_call(build_open(true)).home, REMOTE_HOME);
     assert_success(&front.poll_reply(connection).unwrap());
 }
 
@@ -167,7 +167,7 @@ fn drop_the_queued_job_of_a_timed_out_request() {
 }
 
 #[test]
-fn never_label_a_refused_login() {
+fn never_label_a_rejected_login() {
     let (mut front, _) = start_front();
     for driver_name in ["PyMongo", "nodejs|Mongoose"] {
         let connection = front.open_connection();

@@ -12,7 +12,7 @@ fn resend_ordinary_write_at_every_separate_failover() {
         front.send_command(connection, build_insert());
         let first_delivery = format!("{:?}", front.store_calls[0].operation);
         front.replace_leader();
-        let mut resend = front.answer_call(build_closed()).operation;
+        let mut resend = front.respond_to_call(build_closed()).operation;
         let DataOperation::Write { statement, .. } = &mut resend else { panic!("resend={resend:?} is no write") };
         assert!(std::mem::take(&mut statement.wait_ms) > 0, "the resend does not report its wait for the leader");
         assert_eq!(format!("{resend:?}"), first_delivery);
@@ -52,7 +52,7 @@ fn reject_statement_that_was_in_flight_at_two_losses_for_a_growing_period() {
         front.advance_time(1000);
         front.send_command(connection, build_insert());
     }
-    front.answer_call(build_closed());
+    front.respond_to_call(build_closed());
     assert_success(&front.poll_reply(connection).unwrap());
 }
 
@@ -64,7 +64,7 @@ fn count_losses_across_calls_to_one_home_but_not_across_a_move() {
         let (mut front, connection) = start_front();
         front.send_command(connection, build_insert());
         front.replace_leader();
-        front.answer_call(response);
+        front.respond_to_call(response);
         front.replace_leader();
         assert_eq!(front.store_calls.is_empty(), is_withheld);
         assert_eq!(front.poll_reply(connection).is_some(), is_withheld);
@@ -84,7 +84,7 @@ fn end_the_retries_of_a_transaction_only_after_it_has_lost_two_different_leaders
         front.forward_command(connection, begin_transaction(build_find(), number), response);
         front.send_command(connection, continue_transaction(expensive_statement.clone(), number));
         front.replace_leader();
-        front.answer_call(DataResponse::Aborted { code: 251, message: "the leader has changed".into() });
+        front.respond_to_call(DataResponse::Aborted { code: 251, message: "the leader has changed".into() });
         assert_failure(&front.poll_reply(connection).unwrap(), expected_code, expected_labels);
     }
 }

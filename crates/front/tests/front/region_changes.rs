@@ -61,7 +61,7 @@ fn commit_after_one_map_has_replaced_several_voters() {
 }
 
 #[test]
-fn commit_after_a_new_voter_has_been_asked_for_a_copy_during_its_own() {
+fn commit_after_a_new_voter_has_received_a_copy_request_during_its_own() {
     let (mut front, connection) = start_open_transaction();
     set_voters(&front, 0, &STORE_NAMES[1..4], &STORE_NAMES[..3]);
     set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[..2]);

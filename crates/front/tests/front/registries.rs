@@ -47,14 +47,14 @@ impl Registries {
     }
 
     /// Publishes a map in which the local shard `index` has `voter_names`. Without voters, the first three
-    /// stores are founding it.
+    /// stores are bootstrapping it.
     pub fn set_voters(&mut self, index: u32, voter_names: &[&str]) {
         let (region, voters) = (RegionId(1), NodeList::from_iter(voter_names.iter().copied().map(NodeId::from_name)));
-        let founding_disks = Vec::from_iter(voters.is_empty().then_some(DiskId(1)));
+        let bootstrap_disks = Vec::from_iter(voters.is_empty().then_some(DiskId(1)));
         let target = NodeList::from_iter(["local", "second", "third"].map(NodeId::from_name));
         let map = self.maps.get_mut(&region).unwrap();
         map.version += 1;
-        let record = ShardRecord { target, voters, founding_disks, ..ShardRecord::default() };
+        let record = ShardRecord { target, voters, bootstrap_disks, ..ShardRecord::default() };
         map.shards.insert(ShardId { region, index, worker: 0 }, Versioned { version: map.version, record });
     }
 

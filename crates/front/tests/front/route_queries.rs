@@ -20,7 +20,7 @@ fn run_read(front: &mut Fixture, connection: ConnectionId, database_name: &str) 
     command.insert("$db", database_name);
     front.send_command(connection, command);
     let lookup_count = front.catalog.lookup_count - initial_count;
-    let home = front.answer_call(build_closed()).home;
+    let home = front.respond_to_call(build_closed()).home;
     assert_success(&front.poll_reply(connection).unwrap());
     (home, lookup_count)
 }
@@ -28,7 +28,7 @@ fn run_read(front: &mut Fixture, connection: ConnectionId, database_name: &str) 
 #[test]
 fn share_the_route_of_a_replica_with_the_other_workers() {
     let (mut front, connection) = start_front();
-    front.answer_route_query = |name_count| Some(build_remote_routes(name_count));
+    front.respond_to_route_query = |name_count| Some(build_remote_routes(name_count));
     assert_eq!(run_read(&mut front, connection, "alice_1"), (REMOTE_HOME, 0));
     let mut sibling = front.start_sibling();
     let connection = sibling.connect_user("alice");
@@ -36,7 +36,7 @@ fn share_the_route_of_a_replica_with_the_other_workers() {
 }
 
 #[test]
-fn ask_the_leader_about_a_name_that_the_replica_lacks() {
+fn query_the_leader_about_a_name_that_the_replica_lacks() {
     let (mut front, connection) = start_front();
     assert_eq!(run_read(&mut front, connection, "alice_1"), (LOCAL_HOME, 1));
 }
@@ -44,7 +44,7 @@ fn ask_the_leader_about_a_name_that_the_replica_lacks() {
 #[test]
 fn ignore_the_routes_of_another_history() {
     let (mut front, connection) = start_front();
-    front.answer_route_query = |name_count| {
+    front.respond_to_route_query = |name_count| {
         let history = HistoryTag { number: 1, nonce: 5, history: None };
         Some(ReplicaRoutes { history, ..build_remote_routes(name_count) })
     };
@@ -52,10 +52,10 @@ fn ignore_the_routes_of_another_history() {
 }
 
 #[test]
-fn ask_the_leader_while_the_replica_is_silent() {
+fn query_the_leader_while_the_replica_is_unresponsive() {
     let (mut front, connection) = start_front();
-    front.answer_route_query = |_| None;
+    front.respond_to_route_query = |_| None;
     assert_eq!(run_read(&mut front, connection, "alice_1"), (LOCAL_HOME, 1));
-    front.answer_route_query = |name_count| Some(build_remote_routes(name_count));
+    front.respond_to_route_query = |name_count| Some(build_remote_routes(name_count));
     assert_eq!(run_read(&mut front, connection, "alice_2"), (REMOTE_HOME, 0));
 }

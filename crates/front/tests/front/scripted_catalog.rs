@@ -1,4 +1,4 @@
-//! Answers a front's requests to the directories and the catalog.
+//! Responds to a front's requests to the directories and the catalog.
 
 use crate::fixture::LOCAL_HOME;
 use hearthdb_base::DatabaseId;
@@ -21,19 +21,19 @@ pub struct FakeCatalog {
     pub dropped_users: Vec<&'static str>,
     pub catalog_request_count: usize,
     pub lookup_count: usize,
-    /// The directories answer no request.
-    pub is_silent: bool,
-    /// The history of the answers to lookups. Each leader of the catalog starts a new one.
+    /// The directories respond to no request.
+    pub is_unresponsive: bool,
+    /// The history of the responses to lookups. Each leader of the catalog starts a new one.
     pub lookup_history: Arc<History>,
 }
 
 impl FakeCatalog {
     /// Returns `None` to leave `request` without a response.
-    pub fn answer_request(&mut self, request: Request) -> Option<Response> {
+    pub fn respond_to_request(&mut self, request: Request) -> Option<Response> {
         self.catalog_request_count += usize::from(matches!(request, Request::Catalog(_)));
         let Request::Directory(request) = request else { return None };
         self.lookup_count += usize::from(matches!(request, DirectoryRequest::Lookup { .. }));
-        (!self.is_silent).then(|| Response::Directory(self.read_directory(request)))
+        (!self.is_unresponsive).then(|| Response::Directory(self.read_directory(request)))
     }
 
     fn read_directory(&self, request: DirectoryRequest) -> DirectoryResponse {

@@ -15,7 +15,7 @@ struct Model {
     config: RegionConfig,
     state: RegionState,
     liveness: Liveness,
-    silent_stores: Vec<NodeId>,
+    unresponsive_stores: Vec<NodeId>,
     full_stores: Vec<NodeId>,
     lost_nodes: Vec<NodeId>,
     declaration_age: Duration,
@@ -48,13 +48,13 @@ impl Model {
                 replica_count,
                 is_replica_count_fixed: true,
                 min_replica_count: 3,
-                founding_id: 1,
+                bootstrap_id: 1,
                 worker_count,
                 min_shard_count,
             },
             state: RegionState::default(),
             liveness: Liveness::new(Instant::default(), 5000),
-            silent_stores: Vec::new(),
+            unresponsive_stores: Vec::new(),
             full_stores: Vec::new(),
             lost_nodes: Vec::new(),
             declaration_age: Duration::from_secs(3600),
@@ -87,14 +87,14 @@ impl Model {
     }
 
     fn create_report(&self, shard: ShardId, entry: &ShardEntry) -> Option<ShardReport> {
-        let is_silent = |node: &NodeId| self.silent_stores.contains(node);
-        if entry.record.is_founding() && entry.record.target.iter().any(is_silent) {
+        let is_unresponsive = |node: &NodeId| self.unresponsive_stores.contains(node);
+        if entry.record.is_bootstrapping() && entry.record.target.iter().any(is_unresponsive) {
             return None;
         }
-        if !self.lost_nodes.is_empty() && entry.record.target.iter().all(is_silent) {
+        if !self.lost_nodes.is_empty() && entry.record.target.iter().all(is_unresponsive) {
             return None;
         }
-        let get_state = |node| if is_silent(node) { ReplicaState::Down } else { ReplicaState::Healthy };
+        let get_state = |node| if is_unresponsive(node) { ReplicaState::Down } else { ReplicaState::Healthy };
         // A membership lists its voters in the order in which they joined.
         let mut nodes = entry.record.target.clone();
         nodes.sort_by_key(|node| entry.record.voters.iter().position(|voter| voter == node).unwrap_or(usize::MAX));
@@ -123,15 +123,15 @@ impl Model {
         let mut reports: Vec<_> =
             self.state.iterate_shards().filter_map(|(shard, entry)| self.create_report(shard, entry)).collect();
         reports.append(&mut self.unlisted_reports);
-        // A shard's report comes from its first store that is not silent.
+        // A shard's report comes from its first store that is not unresponsive.
         let find_leader = |shard: &ShardId| {
             let target = &self.state.shards.get(shard)?.record.target;
-            target.iter().copied().find(|node| !self.silent_stores.contains(node))
+            target.iter().copied().find(|node| !self.unresponsive_stores.contains(node))
         };
-        for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.silent_stores.contains(node)) {
+        for (node, store) in self.state.stores.iter().filter(|(node, _)| !self.unresponsive_stores.contains(node)) {
             for worker in 0..self.config.worker_count {
                 let report = WorkerReport {
-                    founding_id: None,
+                    bootstrap_id: None,
                     node: store.node.clone(),
                     disk: DiskId(1),
                     worker_count: self.config.worker_count,
@@ -206,10 +206,10 @@ impl Model {
 #[test]
 fn select_initial_members_across_zones_in_any_order() {
     let mut stores = [0, 3, 1, 2].map(create_descriptor);
-    let founders = select_initial_members(&stores, &PlacementSettings::default());
-    assert_eq!(founders[..], [0, 1, 2].map(get_node));
+    let initial_members = select_initial_members(&stores, &PlacementSettings::default());
+    assert_eq!(initial_members[..], [0, 1, 2].map(get_node));
     stores.reverse();
-    assert_eq!(select_initial_members(&stores, &PlacementSettings::default()), founders);
+    assert_eq!(select_initial_members(&stores, &PlacementSettings::default()), initial_members);
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn give_joining_stores_their_part_of_the_existing_shards() {
 #[test]
 fn keep_the_replicas_of_a_dead_store_until_a_replacement_joins() {
     let mut model = Model::new(3, 3, 1);
-    model.silent_stores.push(get_node(0));
+    model.unresponsive_stores.push(get_node(0));
     model.run_until_stable();
     assert_eq!(model.count_first_generation(0), (12, 0));
     model.set_store(3, false);
@@ -240,12 +240,12 @@ fn keep_the_replicas_of_a_dead_store_until_a_replacement_joins() {
 #[test]
 fn spread_the_leaders_of_a_store_that_is_down_until_it_returns() {
     let mut model = Model::new(3, 3, 1);
-    model.silent_stores.push(get_node(0));
+    model.unresponsive_stores.push(get_node(0));
     for _ in 0..3 {
         model.run_round();
     }
     assert_eq!([0, 1, 2].map(|index| model.count_first_generation(index)), [(12, 0), (12, 6), (12, 6)]);
-    model.silent_stores.clear();
+    model.unresponsive_stores.clear();
     model.run_until_stable();
     (0..3).for_each(|index| assert_eq!(model.count_first_generation(index), (12, 4)));
 }
@@ -283,14 +283,14 @@ fn add_and_open_new_shards_as_data_grows() {
 }
 
 #[test]
-fn replace_shards_whose_founder_died() {
+fn replace_shards_whose_initial_member_failed() {
     let mut model = Model::new(4, 3, 1);
     model.config.min_shard_count = 30;
     model.run_round();
-    model.silent_stores.push(get_node(1));
+    model.unresponsive_stores.push(get_node(1));
     model.run_until_stable();
     assert!(model.state.shards.values().any(|entry| entry.record.is_abandoned()));
-    assert!(model.state.shards.values().all(|entry| !entry.record.is_founding()));
+    assert!(model.state.shards.values().all(|entry| !entry.record.is_bootstrapping()));
     assert_eq!(model.get_planner().list_open_shards(|_| true).len(), 30);
 }
 
@@ -298,7 +298,7 @@ fn replace_shards_whose_founder_died() {
 fn repair_100_stores_after_the_loss_of_a_zone() {
     let mut model = Model::new(100, 5, 2500);
     model.assert_spread(2);
-    model.silent_stores = (0..100).step_by(3).map(get_node).collect();
+    model.unresponsive_stores = (0..100).step_by(3).map(get_node).collect();
     model.run_until_stable();
     model.assert_spread(3);
     for index in 0..100 {
@@ -324,11 +324,11 @@ fn adopt_the_shards_that_an_override_has_lost_and_reuse_no_index() {
 }
 
 #[test]
-fn give_up_a_formed_shard_only_while_its_stores_are_declared_lost_and_silent() {
+fn abandon_a_formed_shard_only_while_its_stores_are_declared_lost_and_unresponsive() {
     let mut model = Model::new(6, 3, 1);
     let (shard, entry) = model.state.shards.last_key_value().map(|(shard, entry)| (*shard, entry.clone())).unwrap();
     let report = model.create_report(shard, &entry);
-    model.silent_stores.extend(&entry.record.target);
+    model.unresponsive_stores.extend(&entry.record.target);
     (0..6)
         .filter(|index| entry.record.target.contains(&get_node(*index)))
         .for_each(|index| model.set_store(index, true));
@@ -339,7 +339,7 @@ fn give_up_a_formed_shard_only_while_its_stores_are_declared_lost_and_silent() {
         assert_eq!(model.state.shards[&shard].record.is_abandoned(), is_declared);
         assert_eq!(model.state.shards[&shard].record.voters.len(), 3);
     }
-    model.silent_stores.clear();
+    model.unresponsive_stores.clear();
     model.unlisted_reports.extend(report);
     model.run_until_stable();
     assert!(!model.state.shards[&shard].record.is_abandoned());
@@ -350,7 +350,7 @@ fn replace_a_directory_only_after_a_recent_declaration() {
     let (mut model, shard) = (Model::new(6, 3, 1), ShardId::for_directory(REGION));
     let lost_entry = model.state.shards[&shard].clone();
     let lost_report = model.create_report(shard, &lost_entry);
-    model.silent_stores.extend(&lost_entry.record.target);
+    model.unresponsive_stores.extend(&lost_entry.record.target);
     model.lost_nodes.extend(&lost_entry.record.target);
     model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
     model.declaration_age = Duration::from_secs(3600);
@@ -359,9 +359,9 @@ fn replace_a_directory_only_after_a_recent_declaration() {
     model.declaration_age = Duration::from_secs(10);
     model.run_round();
     let record = model.state.shards[&shard].record.clone();
-    assert!(record.is_founding() && record.target.len() == 1 && !model.lost_nodes.contains(&record.target[0]));
+    assert!(record.is_bootstrapping() && record.target.len() == 1 && !model.lost_nodes.contains(&record.target[0]));
     // The former group has a leader again before the new one has reported.
-    model.silent_stores = record.target.to_vec();
+    model.unresponsive_stores = record.target.to_vec();
     model.unlisted_reports.extend(lost_report);
     model.run_round();
     assert_eq!(model.state.shards[&shard].record, record);
@@ -372,11 +372,11 @@ fn keep_the_replicas_of_a_shard_whose_forming_an_override_may_have_lost() {
     let mut model = Model::new(4, 3, 1);
     let (shard, formed_entry) = model.state.shards.pop_last().unwrap();
     let target = formed_entry.record.target.clone();
-    let record = ShardRecord { target: target.clone(), founding_disks: vec![DiskId(1); 3], ..ShardRecord::default() };
+    let record = ShardRecord { target: target.clone(), bootstrap_disks: vec![DiskId(1); 3], ..ShardRecord::default() };
     model.state.shards.insert(shard, ShardEntry { record, ..formed_entry });
     model.min_new_shard_index = 1000;
     model.liveness = Liveness::new(Instant::default() + Duration::from_secs(model.round_index as u64), 5000);
-    model.silent_stores.push(target[0]);
+    model.unresponsive_stores.push(target[0]);
     model.run_until_stable();
     assert!(model.state.shards[&shard].record.is_abandoned());
     assert_eq!(model.state.shards[&shard].record.voters, target);
@@ -407,9 +407,9 @@ fn send_a_copy_elsewhere_when_its_destination_is_full() {
 }
 
 #[test]
-fn lower_the_replica_count_without_a_silent_store() {
+fn lower_the_replica_count_without_an_unresponsive_store() {
     let mut model = Model::new(5, 5, 10);
-    model.silent_stores.push(get_node(2));
+    model.unresponsive_stores.push(get_node(2));
     (0..2).for_each(|_| _ = model.run_round());
     model.config.replica_count = 3;
     model.run_round();
@@ -417,7 +417,7 @@ fn lower_the_replica_count_without_a_silent_store() {
 }
 
 #[test]
-fn raise_the_replica_count_only_if_every_store_has_room() {
+fn raise_the_replica_count_only_if_every_store_has_capacity() {
     let mut model = Model::new(5, 3, 1);
     model.first_generation_size_bytes = 1 << 20;
     // The four stores that share a zone each lack 10 of the 20 data shards.
@@ -483,12 +483,12 @@ fn restore_the_leaders_and_successors_after_a_failure() {
     let list_targets = |model: &Model| Vec::from_iter(model.iterate_data_targets().cloned());
     let expected_targets = list_targets(&model);
     for node in (0..12).map(get_node) {
-        model.silent_stores.push(node);
+        model.unresponsive_stores.push(node);
         model.run_until_stable();
         for (target, previous) in list_targets(&model).iter().zip(&expected_targets) {
             assert_eq!(target[0], previous[usize::from(previous[0] == node)]);
         }
-        model.silent_stores.clear();
+        model.unresponsive_stores.clear();
         model.run_until_stable();
         assert_eq!(list_targets(&model), expected_targets);
     }
@@ -534,10 +534,10 @@ fn add_shards_for_more_threads_once_every_store_runs_them() {
     let mut model = Model::with_workers(3, 3, 1, 1);
     let config = model.config;
     model.config.worker_count = 3;
-    model.silent_stores.push(get_node(0));
+    model.unresponsive_stores.push(get_node(0));
     model.run_round();
     assert_eq!(model.get_planner().plan_worker_count(config), None);
-    model.silent_stores.clear();
+    model.unresponsive_stores.clear();
     model.run_until_stable();
     assert_eq!(model.get_planner().plan_worker_count(config), Some(Record::Config(model.config)));
     let count_shards =

@@ -27,8 +27,8 @@ const MAX_OVERSHOOT: f64 = 0.025;
 const MIN_BYTES_SCALE: f64 = 1.0 / 32.0;
 const MIN_RATE_SCALE: f64 = 1.0 / 10.0;
 /// The part of a thread's requests that must be movable. Otherwise one database is the cause of its load.
-const MIN_RELIEF: f64 = 0.1;
-/// A source gives up its most used databases while its size deviates by less than this many times as much as its load.
+const MIN_MOVABLE_FRACTION: f64 = 0.1;
+/// A source sheds its most used databases while its size deviates by less than this many times as much as its load.
 const LOAD_URGENCY: f64 = 3.0;
 /// The sources and the targets of one round, by bytes and again by requests.
 const MAX_SOURCE_COUNT: usize = 24;
@@ -56,10 +56,10 @@ pub(crate) struct ShardUsage {
 
 /// Returns the usage of `shards`, without their requests. A store that is down does not limit a shard.
 pub(crate) fn list_shard_usage(state: &RegionState, liveness: &Liveness, shards: &[ShardId]) -> Vec<ShardUsage> {
-    let mut holdings = BTreeMap::<NodeId, (f64, f64)>::new();
+    let mut database_loads = BTreeMap::<NodeId, (f64, f64)>::new();
     for (shard, entry) in state.iterate_shards().filter(|(shard, _)| shard.is_data()) {
         for node in &entry.record.target {
-            let (replica_count, held_bytes) = holdings.entry(*node).or_default();
+            let (replica_count, held_bytes) = database_loads.entry(*node).or_default();
             *replica_count += 1.0;
             *held_bytes += liveness.get_shard_size_bytes(shard) as f64;
         }
@@ -68,7 +68,7 @@ pub(crate) fn list_shard_usage(state: &RegionState, liveness: &Liveness, shards:
         let target = &state.shards[&id].record.target;
         let (mut capacity_bytes, mut spare_bytes) = (f64::INFINITY, f64::INFINITY);
         for (node, store) in target.iter().filter_map(|node| Some((node, liveness.get_live_store(*node)?))) {
-            let (replica_count, held_bytes) = holdings[node];
+            let (replica_count, held_bytes) = database_loads[node];
             let divisor = replica_count * DISK_SPACE_FACTOR as f64;
             capacity_bytes = capacity_bytes.min((store.spare_disk_bytes as f64 + held_bytes) / divisor);
             spare_bytes = spare_bytes.min(store.spare_disk_bytes as f64 / divisor);
@@ -96,11 +96,11 @@ fn compute_goals(shards: &[ShardUsage]) -> Vec<f64> {
 }
 
 /// Returns `shards` in the order in which they take new databases. A shard below its goal appears up to four times as
-/// often as one above it. One without room does not appear, unless none has room.
+/// often as one above it. One without free space does not appear, unless none has any.
 pub(crate) fn weight_shards(shards: &[ShardUsage], settings: &PlacementSettings) -> Vec<ShardId> {
-    let compute_weight = |(shard, goal_bytes): (&ShardUsage, f64)| {
-        let max_bytes = shard.capacity_bytes.max(goal_bytes * (1.0 + START_DEVIATION));
-        let deviation = (shard.live_bytes - goal_bytes) / goal_bytes.max(settings.max_shard_bytes as f64 / 16.0);
+    let compute_weight = |(shard, target_bytes): (&ShardUsage, f64)| {
+        let max_bytes = shard.capacity_bytes.max(target_bytes * (1.0 + START_DEVIATION));
+        let deviation = (shard.live_bytes - target_bytes) / target_bytes.max(settings.max_shard_bytes as f64 / 16.0);
         match deviation {
             _ if shard.spare_bytes == 0.0 || shard.live_bytes > max_bytes.min(settings.max_shard_bytes as f64) => 0,
             _ if deviation < -START_DEVIATION => 4,
@@ -133,11 +133,11 @@ struct Weight {
     rate: f64,
 }
 
-/// A quantity that should equal `goal`. An infinite `scale` makes any value acceptable.
+/// A quantity that should equal `target_value`. An infinite `scale` makes any value acceptable.
 #[derive(Clone, Copy)]
 struct Level {
     value: f64,
-    goal: f64,
+    target_value: f64,
     scale: f64,
     /// The scale of a typical level of this kind. Costs are then least when all deviations are equal.
     mean_scale: f64,
@@ -145,11 +145,11 @@ struct Level {
 
 impl Level {
     fn compute_deviation(&self, change: f64) -> f64 {
-        (self.value + change - self.goal) / self.scale
+        (self.value + change - self.target_value) / self.scale
     }
 
     fn compute_cost(&self, change: f64) -> f64 {
-        (self.value + change - self.goal).powi(2) / (self.scale * self.mean_scale)
+        (self.value + change - self.target_value).powi(2) / (self.scale * self.mean_scale)
     }
 
     fn compute_gain(&self, target: &Self, amount: f64) -> f64 {
@@ -186,14 +186,21 @@ impl Distribution {
         let min_scale = compute_min_scale(total_bytes, settings.min_rebalance_bytes, MIN_BYTES_SCALE);
         let mean_scale = min_scale.max(total_bytes / shards.len() as f64);
         let sizes = (shards.iter().zip(compute_goals(&shards)))
-            .map(|(shard, goal)| Level { value: shard.live_bytes, goal, scale: min_scale.max(goal), mean_scale })
+            .map(|(shard, target_value)| Level {
+                value: shard.live_bytes,
+                target_value,
+                scale: min_scale.max(target_value),
+                mean_scale,
+            })
             .collect();
         let mut rates = BTreeMap::<Address, f64>::new();
         shards.iter().for_each(|shard| *rates.entry(get_thread(shard)).or_default() += shard.requests_per_second);
         let total_rate: f64 = rates.values().sum();
-        let goal = total_rate / rates.len() as f64;
-        let scale = compute_min_scale(total_rate, settings.min_rebalance_requests_per_second, MIN_RATE_SCALE).max(goal);
-        let loads = rates.into_iter().map(|(thread, value)| (thread, Level { value, goal, scale, mean_scale: scale }));
+        let target_value = total_rate / rates.len() as f64;
+        let scale =
+            compute_min_scale(total_rate, settings.min_rebalance_requests_per_second, MIN_RATE_SCALE).max(target_value);
+        let loads =
+            rates.into_iter().map(|(thread, value)| (thread, Level { value, target_value, scale, mean_scale: scale }));
         Self { shards, sizes, loads: loads.collect() }
     }
 
@@ -307,7 +314,7 @@ impl Distribution {
     fn evaluate_move(&self, source: usize, target: usize, weight: Weight, max_rate: f64) -> Option<f64> {
         let (source_size, target_size) = (&self.sizes[source], &self.sizes[target]);
         let (source_load, target_load) = (self.get_load(source), self.get_load(target));
-        let max_bytes = self.shards[target].capacity_bytes.max(target_size.goal * (1.0 + START_DEVIATION));
+        let max_bytes = self.shards[target].capacity_bytes.max(target_size.target_value * (1.0 + START_DEVIATION));
         if source == target
             || weight.bytes >= self.shards[target].spare_bytes
             || target_size.value + weight.bytes > max_bytes
@@ -318,10 +325,10 @@ impl Distribution {
         let rate = if has_same_thread { 0.0 } else { weight.rate };
         let helps_size = source_size.has_surplus_for(target_size, weight.bytes);
         // Two databases that are too much for any thread are still better apart.
-        let separates_hot_databases = rate > source_load.goal / 2.0
+        let separates_hot_databases = rate > source_load.target_value / 2.0
             && source_load.compute_deviation(0.0) > START_DEVIATION
-            && target_load.value + rate <= source_load.value * (1.0 - 2.0 * MIN_RELIEF);
-        let helps_load = source_load.value - max_rate >= source_load.value * MIN_RELIEF
+            && target_load.value + rate <= source_load.value * (1.0 - 2.0 * MIN_MOVABLE_FRACTION);
+        let helps_load = source_load.value - max_rate >= source_load.value * MIN_MOVABLE_FRACTION
             && (source_load.has_surplus_for(target_load, rate) || separates_hot_databases);
         let gain = source_size.compute_gain(target_size, weight.bytes) + source_load.compute_gain(target_load, rate);
         ((helps_size || helps_load) && gain > 0.0).then_some(gain)

@@ -1,4 +1,4 @@
-//! Asks the catalog for the moves of one round, at a limited rate for each store.
+//! Requests the moves of one round from the catalog, at a limited rate for each store.
 
 use super::distribution::PlannedMove;
 use hearthdb_base::{Instant, NodeId, ShardId};
@@ -15,14 +15,14 @@ const MAX_RUNNING_MOVES_PER_STORE: usize = 8;
 const MAX_RUNNING_MOVE_COUNT: usize = 128;
 /// The queued moves that one call examines. Those of different stores alternate.
 const MAX_EXAMINED_MOVE_COUNT: usize = 256;
-/// A move may start this long before its turn, because turns are checked only at ticks and responses.
+/// A move may start this long before its scheduled time, because that is checked only at ticks and responses.
 const MAX_BURST: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum MoveResult {
     Moved,
-    Refused,
+    Rejected,
     Unknown,
 }
 
@@ -105,9 +105,9 @@ impl MoveQueue {
                 return None;
             }
             Some(Response::Catalog(CatalogResponse::Completed(Ok(_)))) => MoveResult::Moved,
-            Some(Response::Catalog(CatalogResponse::Completed(Err(refusal)))) => {
-                tracing::debug!(reason = refusal.message, "a rebalancing move has failed");
-                MoveResult::Refused
+            Some(Response::Catalog(CatalogResponse::Completed(Err(rejection)))) => {
+                tracing::debug!(reason = rejection.message, "a rebalancing move has failed");
+                MoveResult::Rejected
             }
             _ => MoveResult::Unknown,
         };

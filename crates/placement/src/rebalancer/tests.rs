@@ -73,7 +73,7 @@ impl Model {
     }
 
     /// Returns the number of moves.
-    fn run_episode(&mut self) -> usize {
+    fn run_cycle(&mut self) -> usize {
         let mut moved_ids = BTreeSet::new();
         for _ in 0..30 {
             let distribution = self.build_distribution();
@@ -102,17 +102,17 @@ impl Model {
 #[test]
 fn spread_bytes_and_skewed_requests_over_added_shards_with_few_moves() {
     let mut model = Model::new(6000, |id| (id % 6, 1000.0 / (id as f64 + 1.0).powf(0.8)));
-    let move_count = model.run_episode();
+    let move_count = model.run_cycle();
     model.assert_balanced();
     // Three quarters of the databases must move.
     assert!(move_count <= 4700, "{move_count} moves");
-    assert_eq!(model.run_episode(), 0);
+    assert_eq!(model.run_cycle(), 0);
 }
 
 #[test]
 fn relieve_a_shard_with_ten_times_the_load() {
     let mut model = Model::new(6000, |id| (id % SHARD_COUNT, if id % SHARD_COUNT == 0 { 50.0 } else { 5.0 }));
-    let move_count = model.run_episode();
+    let move_count = model.run_cycle();
     model.assert_balanced();
     // At least 230 databases must leave the shard, and as many others must take their space.
     assert!(move_count <= 2 * 460, "{move_count} moves");
@@ -121,17 +121,17 @@ fn relieve_a_shard_with_ten_times_the_load() {
 #[test]
 fn move_nothing_for_one_hot_database_but_separate_two() {
     let mut model = Model::new(6000, |id| (id % SHARD_COUNT, if id == 0 { 50_000.0 } else { 1.0 }));
-    assert_eq!(model.run_episode(), 0);
+    assert_eq!(model.run_cycle(), 0);
     model.databases[SHARD_COUNT].1 = 50_000.0;
-    model.run_episode();
+    model.run_cycle();
     assert_ne!(model.databases[0].0 % 12, model.databases[SHARD_COUNT].0 % 12);
-    assert_eq!(model.run_episode(), 0);
+    assert_eq!(model.run_cycle(), 0);
 }
 
 #[test]
 fn move_nothing_in_a_small_or_balanced_region() {
-    assert_eq!(Model::new(100, |_| (0, 10.0)).run_episode(), 0);
-    assert_eq!(Model::new(6000, |id| (id % SHARD_COUNT, 0.0)).run_episode(), 0);
+    assert_eq!(Model::new(100, |_| (0, 10.0)).run_cycle(), 0);
+    assert_eq!(Model::new(6000, |id| (id % SHARD_COUNT, 0.0)).run_cycle(), 0);
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn empty_a_shard_down_to_its_part_of_a_small_disk_and_give_it_no_new_database() 
     model.capacities[0] = 100.0 * DATABASE_BYTES as f64;
     let open_shards = weight_shards(&model.list_usage(), &PlacementSettings::default());
     assert_eq!(open_shards, Vec::from_iter((1..SHARD_COUNT).map(build_shard)));
-    model.run_episode();
+    model.run_cycle();
     assert!(model.list_usage()[0].live_bytes <= model.capacities[0] * (1.0 + STOP_DEVIATION));
 }
 
@@ -156,18 +156,18 @@ fn build_queue(move_count: u64, stored_bytes: u64, deadline: Instant) -> MoveQue
 
 /// Completes each move at the next tick. Returns the number of moves, and when the queue has finished.
 fn run_queue(mut queue: MoveQueue) -> (u64, Duration) {
-    let (mut context, mut answered_count) = (RecordingContext::default(), 0);
+    let (mut context, mut response_count) = (RecordingContext::default(), 0);
     while !queue.is_finished(context.now) {
         queue.start_due_moves(&mut context);
         context.now = context.now + Duration::from_millis(100);
-        while answered_count < context.call_count {
-            answered_count += 1;
+        while response_count < context.call_count {
+            response_count += 1;
             let response = Response::Catalog(CatalogResponse::Completed(Ok(Reply::Done)));
-            let (_, result) = queue.handle_response(&mut context, CallId(answered_count), Some(response)).unwrap();
+            let (_, result) = queue.handle_response(&mut context, CallId(response_count), Some(response)).unwrap();
             assert_eq!(result, MoveResult::Moved);
         }
     }
-    (answered_count, context.now - Instant::default())
+    (response_count, context.now - Instant::default())
 }
 
 #[test]
@@ -209,20 +209,20 @@ impl Windows {
 
     fn finish_window(&mut self, distribution: &Distribution) -> bool {
         self.now = self.now + self.rebalancer.delay / WINDOW_DIVISOR;
-        self.rebalancer.should_start_episode(distribution, self.now)
+        self.rebalancer.should_start_cycle(distribution, self.now)
     }
 
-    fn count_seconds_until_episode(&mut self, distribution: &Distribution) -> u64 {
+    fn count_seconds_until_cycle(&mut self, distribution: &Distribution) -> u64 {
         let start_time = self.now;
         (0..1000).find(|_| self.finish_window(distribution)).expect("an episode starts");
         (self.now - start_time).as_secs()
     }
 
     /// Runs rounds whose moves change nothing, and returns their number.
-    fn run_ineffective_episode(&mut self, distribution: &Distribution) -> usize {
+    fn run_ineffective_cycle(&mut self, distribution: &Distribution) -> usize {
         let round_cost = distribution.compute_cost();
-        self.rebalancer.episode = Some(Episode { round_cost, round_gain: round_cost, ..Episode::default() });
-        (1..100).find(|_| !self.rebalancer.continue_episode(distribution, self.now)).expect("the episode ends")
+        self.rebalancer.cycle = Some(Cycle { round_cost, round_gain: round_cost, ..Cycle::default() });
+        (1..100).find(|_| !self.rebalancer.continue_cycle(distribution, self.now)).expect("the episode ends")
     }
 }
 
@@ -235,26 +235,26 @@ fn build_skewed_distribution(factor: f64) -> Distribution {
 #[test]
 fn start_only_after_the_delay_and_three_consecutive_windows_of_imbalance() {
     let (balanced, skewed) = (build_skewed_distribution(1.0), build_skewed_distribution(3.0));
-    assert_eq!(Windows::new().count_seconds_until_episode(&skewed), 60);
+    assert_eq!(Windows::new().count_seconds_until_cycle(&skewed), 60);
 
     let mut windows = Windows::new();
     for distribution in [&skewed, &skewed, &balanced].repeat(20) {
         assert!(!windows.finish_window(distribution));
     }
-    assert_eq!(windows.count_seconds_until_episode(&skewed), 30);
+    assert_eq!(windows.count_seconds_until_cycle(&skewed), 30);
 }
 
 #[test]
-fn double_the_delay_after_each_ineffective_episode_until_the_imbalance_changes() {
+fn double_the_delay_after_each_ineffective_cycle_until_the_imbalance_changes() {
     let (mut windows, skewed) = (Windows::new(), build_skewed_distribution(3.0));
     for expected_minutes in [2, 4, 8, 16, 32, 64, 64] {
-        assert_eq!(windows.run_ineffective_episode(&skewed), 3);
-        assert_eq!(windows.count_seconds_until_episode(&skewed), 60 * expected_minutes);
+        assert_eq!(windows.run_ineffective_cycle(&skewed), 3);
+        assert_eq!(windows.count_seconds_until_cycle(&skewed), 60 * expected_minutes);
     }
-    windows.run_ineffective_episode(&skewed);
-    assert_eq!(windows.count_seconds_until_episode(&build_skewed_distribution(10.0)), 60);
+    windows.run_ineffective_cycle(&skewed);
+    assert_eq!(windows.count_seconds_until_cycle(&build_skewed_distribution(10.0)), 60);
 
-    assert_eq!(windows.run_ineffective_episode(&build_skewed_distribution(1.0)), 1);
-    windows.run_ineffective_episode(&skewed);
-    assert_eq!(windows.count_seconds_until_episode(&skewed), 120);
+    assert_eq!(windows.run_ineffective_cycle(&build_skewed_distribution(1.0)), 1);
+    windows.run_ineffective_cycle(&skewed);
+    assert_eq!(windows.count_seconds_until_cycle(&skewed), 120);
 }

@@ -10,13 +10,13 @@ const CONFIG: RegionConfig = RegionConfig {
     replica_count: 3,
     is_replica_count_fixed: true,
     min_replica_count: 3,
-    founding_id: 1,
+    bootstrap_id: 1,
     worker_count: 1,
     min_shard_count: 1,
 };
 
 #[test]
-fn a_duplicate_of_a_refused_change_does_not_run_later() {
+fn a_duplicate_of_a_rejected_change_does_not_run_later() {
     let mut service = PlacementService::new(RegionId(1), PlacementSettings::default(), Instant::default());
     service.state.insert_record(Record::Config(CONFIG));
     service.liveness.advance_time(Instant::default() + 2 * HEARTBEAT_INTERVAL);
@@ -52,7 +52,7 @@ fn send_heartbeat(
         node,
         disk: DiskId(1),
         worker_count: 1,
-        founding_id: None,
+        bootstrap_id: None,
         map_version: 0,
         topology_version: 0,
         disk_problem: None,
@@ -94,8 +94,8 @@ fn decommission_a_store_whose_name_an_earlier_region_has_registered_too() {
 }
 
 #[test]
-fn refuse_a_decommissioned_store_with_a_reused_name_once_no_shard_needs_it() {
-    for (listing_region, voter, is_idle, is_refused) in
+fn reject_a_decommissioned_store_with_a_reused_name_once_no_shard_needs_it() {
+    for (listing_region, voter, is_idle, is_rejected) in
         [(3, "1", true, true), (3, "0", true, false), (3, "1", false, false), (2, "1", true, false)]
     {
         let (mut service, mut context) = build_name_conflict(4, &[listing_region]);
@@ -103,11 +103,11 @@ fn refuse_a_decommissioned_store_with_a_reused_name_once_no_shard_needs_it() {
         service.state.insert_record(Record::Store(StoreRecord { node: store.clone(), is_decommissioned: true }));
         let [target, voters] = ["1", voter].map(|name| [NodeId::from_name(name)].into_iter().collect());
         let record =
-            ShardRecord { target, voters, membership_position: Default::default(), founding_disks: Vec::new() };
+            ShardRecord { target, voters, membership_position: Default::default(), bootstrap_disks: Vec::new() };
         let entry = crate::state::ShardEntry { generation: 0, record };
         service.state.insert_record(Record::Shard(ShardId::for_placement(RegionId(2)), entry));
         service.round_index = if is_idle { ACTIVE_ROUND_COUNT + 1 } else { ACTIVE_ROUND_COUNT };
         let result = send_heartbeat(&mut service, &mut context, store);
-        assert_eq!(result.is_err(), is_refused, "listing_region={listing_region} voter={voter} is_idle={is_idle}");
+        assert_eq!(result.is_err(), is_rejected, "listing_region={listing_region} voter={voter} is_idle={is_idle}");
     }
 }

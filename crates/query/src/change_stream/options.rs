@@ -215,7 +215,7 @@ impl<'a> StreamOptions<'a> {
         Ok(result)
     }
 
-    /// Refuses the stages that keep state, or that can turn one event into several.
+    /// Rejects the stages that keep state, or that can turn one event into several.
     pub fn check_stage_names(&self) -> Result<()> {
         self.stages.iter().try_for_each(|stage| match get_stage_name(*stage) {
             b"$match" | b"$project" | b"$addFields" | b"$set" | b"$unset" | b"$replaceRoot" | b"$replaceWith"

@@ -280,7 +280,7 @@ impl Reader<'_, '_> {
         Ok(())
     }
 
-    /// Reads the events after `offset`, and returns whether the batch had room for all of them.
+    /// Reads the events after `offset`, and returns whether the batch had space for all of them.
     fn read_commit(&mut self, time: CommitTime, commit: &CommitRow, mut offset: u32) -> Result<bool> {
         let (statement, nonce) = (self.statement, commit.get_nonce());
         if offset < commit.size_bytes && statement.has_commit_expired(time, commit) {
@@ -295,7 +295,7 @@ impl Reader<'_, '_> {
         if commit.size_bytes == 0 {
             self.position = build_token(self.position, 0);
         }
-        let (origin, mut has_room) = (EventOrigin { time, transaction: commit.transaction }, true);
+        let (origin, mut has_capacity) = (EventOrigin { time, transaction: commit.transaction }, true);
         statement.keyspace.visit_rows(&mut build_event_range(commit, offset), false, usize::MAX, |key, row| {
             let [start, end] = [offset, decode_event_key(key)].map(|offset| build_token(self.position, offset));
             if start.offset as usize + measure_event(&row) != end.offset as usize {
@@ -307,15 +307,15 @@ impl Reader<'_, '_> {
                 self.options.collection_name.is_some() && matches!(event.kind, EventKind::Drop | EventKind::Rename);
             if event.is_visible(self.options) {
                 let phase = if removes_collection { Phase::CollectionRemoved } else { Phase::Active };
-                has_room = self.append_event(&event, origin, start, ResumeToken { phase, ..end })?;
+                has_capacity = self.append_event(&event, origin, start, ResumeToken { phase, ..end })?;
                 self.append_pending_invalidation()?;
             } else {
                 self.position = end;
             }
-            (offset, has_room) = (end.offset, has_room && !self.is_full());
-            Ok(has_room)
+            (offset, has_capacity) = (end.offset, has_capacity && !self.is_full());
+            Ok(has_capacity)
         })?;
-        if has_room && offset != commit.size_bytes { Err(build_trimmed_error()) } else { Ok(has_room) }
+        if has_capacity && offset != commit.size_bytes { Err(build_trimmed_error()) } else { Ok(has_capacity) }
     }
 
     fn append_pending_invalidation(&mut self) -> Result<()> {

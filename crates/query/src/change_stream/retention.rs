@@ -72,7 +72,8 @@ impl Statement<'_> {
         Ok(())
     }
 
-    /// The stored time never decreases, because a leader that hears no other replica can have a clock that is far behind.
+    /// The stored time never decreases, because a leader that reaches no other replica can have a clock that is far
+    /// behind.
     pub fn record_watch(&self) -> Result<()> {
         self.start_recording()?;
         let time_ms = self.read_watch_time_ms()?.unwrap_or(i64::MIN).max(self.context.now_ms);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hearthdb_document::{Collation, Document, Filter, Result, Value, Writer, compare_values, to_text};
 
 use super::read::open_list_cursor;
-use super::{check_option_names, get_option, iter_options, parse_collection_name, parse_flag, refuse_option};
+use super::{check_option_names, get_option, iter_options, parse_collection_name, parse_flag, reject_option};
 use crate::StatementOutput;
 use crate::change_stream::STREAM_OPTIONS;
 use crate::definition::check_new_collection_name;
@@ -47,7 +47,7 @@ pub(super) fn create_collection(statement: &Statement<'_>, command: Document<'_>
             b"idIndex"
                 if normalize_index_specification(value.require_document(option)?, Document::new(&options), false)?
                     .is_none() => {}
-            _ => refuse_option(command, option)?,
+            _ => reject_option(command, option)?,
         }
     }
     let metadata = statement.get_metadata();

@@ -3,7 +3,7 @@
 use hearthdb_document::{CommandError, Document, IndexName, Projection, Result, Value, Writer};
 
 use super::modify::{Modification, Outcome};
-use super::{iter_options, refuse_option};
+use super::{iter_options, reject_option};
 use crate::StatementOutput;
 use crate::statement::Statement;
 
@@ -31,7 +31,7 @@ impl<'a> WriteBatch<'a> {
                 b"bypassDocumentValidation" => template.bypasses.validation = value.require_flag(name)?,
                 b"let" => template.query.variables = value.require_document(name)?,
                 b"bypassEmptyTsReplacement" => template.bypasses.timestamp_replacement = value.require_flag(name)?,
-                _ => refuse_option(command, name)?,
+                _ => reject_option(command, name)?,
             }
         }
         let entries = entries.require_array(entries_name)?;

@@ -1,4 +1,4 @@
-//! Answers a long run of point reads with ascending or descending keys from scans.
+//! Serves a long run of point reads with ascending or descending keys from scans.
 //!
 //! A scanned row costs about a tenth of a point read. Such runs are common: the entries of one indexed value or one search
 //! are in the order of `_id`, and an index on a date usually is.
@@ -28,7 +28,7 @@ pub(super) struct ReadAhead {
     /// The index in `rows` after the latest hit.
     next_index: usize,
     hit_count: usize,
-    /// That of the latest read that `rows` did not answer.
+    /// That of the latest read that `rows` did not serve.
     previous_key: KeyBuffer,
     run_length: usize,
     /// The number of scans that have saved nothing.
@@ -68,7 +68,7 @@ impl ReadAhead {
         }
     }
 
-    /// Returns whether a scan from `key` is likely to answer the next reads.
+    /// Returns whether a scan from `key` is likely to serve the next reads.
     fn record_miss(&mut self, key: &[u8]) -> bool {
         let is_same_table = !self.previous_key.is_empty() && decode_prefix(key) == decode_prefix(&self.previous_key);
         let is_reverse = key < &self.previous_key[..];

@@ -161,11 +161,11 @@ impl<'a> Collection<'a> {
         scope: &Scope<'_>,
     ) -> Result<()> {
         for rule in self.validator.get_conjuncts() {
-            let verdict = evaluate_rule(rule, document, scope)?;
-            if !matches!(verdict, Ok(true)) {
+            let decision = evaluate_rule(rule, document, scope)?;
+            if !matches!(decision, Ok(true)) {
                 return match previous.filter(|_| self.is_validation_moderate) {
                     Some(previous) if !matches!(evaluate_rule(&self.validator, previous, scope)?, Ok(true)) => Ok(()),
-                    _ => self.report_violation(rule, verdict.err(), document, scope),
+                    _ => self.report_violation(rule, decision.err(), document, scope),
                 };
             }
         }
@@ -216,6 +216,6 @@ fn evaluate_rule(rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -
         {
             Err(error)
         }
-        verdict => Ok(verdict),
+        decision => Ok(decision),
     }
 }

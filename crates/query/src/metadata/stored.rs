@@ -3,7 +3,7 @@
 //! | Version | Values | Optional values, each only after the previous one |
 //! | --- | --- | --- |
 //! | 3 | The records, sorted by name | `Progress`, `restored_versions` and `index_check` together; `history_state` |
-//! | 2 | The records, `Progress`, the expiry holds, `restored_versions`, the ids of the timed-out holds | The origins of the indexes' collations; their suspensions; their refusals of dumped documents |
+//! | 2 | The records, `Progress`, the expiry holds, `restored_versions`, the ids of the timed-out holds | The origins of the indexes' collations; their suspensions; their rejections of dumped documents |
 //! | 1 | The records | `Progress` |
 //!
 //! In version 2, a hold on a collection or a suspension of an index kept a TTL of the schema from deleting documents.

@@ -1,4 +1,4 @@
-//! Measures plans whose costs depend on the data, by reading them in turns until one of them ends.
+//! Measures plans whose costs depend on the data, by reading them in rounds until one of them ends.
 //!
 //! Each plan reads about as many rows as the winner needs. Only a plan that can stop at the limit fetches documents.
 //! These are ordinary reads of the statement, so no statistics are stored, and a re-execution makes the same choice.
@@ -11,15 +11,15 @@ use crate::index_entry::get_document_key;
 use crate::keyspace::Keyspace;
 
 /// The rows that each plan reads in its first turn. Each further turn doubles that.
-const FIRST_TURN_ROW_COUNT: usize = 16;
+const FIRST_ROUND_ROW_COUNT: usize = 16;
 /// After this many turns, or 65,520 rows per plan, the estimates decide.
-const MAX_TURN_COUNT: u32 = 12;
+const MAX_ROUND_COUNT: u32 = 12;
 /// After this many turns, or 4,080 rows, a sort of all results in memory no longer replaces an order that streams.
-const MAX_UNLIMITED_SORT_TURN_COUNT: u32 = 8;
+const MAX_UNLIMITED_SORT_ROUND_COUNT: u32 = 8;
 /// A collection scan reads about this many documents in the time in which an index scan fetches one.
 const COLLECTION_SCAN_SPEEDUP: usize = 4;
 /// An index scan of at most this many turns, or 112 rows, is kept for its narrower read set.
-const SHORT_SCAN_TURN_COUNT: u32 = 3;
+const SHORT_SCAN_ROUND_COUNT: u32 = 3;
 
 struct Trial {
     /// What remains to be read.
@@ -35,17 +35,17 @@ impl Planner<'_, '_> {
         self.scope.environment.charge_work(range_bytes / 4)?;
         let mut trials = Vec::from_iter(plans.iter().map(|plan| Trial { ranges: plan.ranges.clone(), match_count: 0 }));
         let prefers_stream = plans[0].order == Order::Sorted && self.selection.limit == usize::MAX;
-        for turn in 0..MAX_TURN_COUNT {
+        for round in 0..MAX_ROUND_COUNT {
             if prefers_stream
-                && turn == MAX_UNLIMITED_SORT_TURN_COUNT
+                && round == MAX_UNLIMITED_SORT_ROUND_COUNT
                 && plans[1..].iter().all(|plan| plan.order != Order::Sorted)
             {
                 break;
             }
             for (index, (trial, plan)) in trials.iter_mut().zip(plans).enumerate() {
                 let is_eliminated =
-                    prefers_stream && turn >= MAX_UNLIMITED_SORT_TURN_COUNT && plan.order != Order::Sorted;
-                if !is_eliminated && self.run_turn(keyspace, trial, plan, FIRST_TURN_ROW_COUNT << turn)? {
+                    prefers_stream && round >= MAX_UNLIMITED_SORT_ROUND_COUNT && plan.order != Order::Sorted;
+                if !is_eliminated && self.run_round(keyspace, trial, plan, FIRST_ROUND_ROW_COUNT << round)? {
                     return Ok(index);
                 }
             }
@@ -54,7 +54,7 @@ impl Planner<'_, '_> {
     }
 
     /// Returns whether a collection scan is faster than `plan`, which reads one whole index in ascending order of its
-    /// ranges. The entries outside those ranges stand in for the other documents, and are cheaper to read.
+    /// ranges. The entries outside those ranges substitute for the other documents, and are cheaper to read.
     pub(super) fn reads_much_of_index(&self, keyspace: &Keyspace<'_>, plan: &Plan) -> Result<bool> {
         let index = plan.ranges.last().and_then(|range| self.collection.find_index_of_key(&range.start));
         let Some(index) = index else { return Ok(false) };
@@ -63,13 +63,13 @@ impl Planner<'_, '_> {
         append_complement(&mut remainder.ranges, index.prefix.clone(), plan.ranges.iter().rev().cloned(), self.scope)?;
         let mut inside = Trial { ranges: plan.ranges.clone(), match_count: 0 };
         let mut outside = Trial { ranges: std::mem::take(&mut remainder.ranges), match_count: 0 };
-        for turn in 0..MAX_TURN_COUNT {
-            let row_count = FIRST_TURN_ROW_COUNT << turn;
-            if self.run_turn(keyspace, &mut inside, plan, row_count)? {
+        for round in 0..MAX_ROUND_COUNT {
+            let row_count = FIRST_ROUND_ROW_COUNT << round;
+            if self.run_round(keyspace, &mut inside, plan, row_count)? {
                 break;
             }
-            if turn >= SHORT_SCAN_TURN_COUNT
-                && self.run_turn(keyspace, &mut outside, &remainder, (COLLECTION_SCAN_SPEEDUP - 1) * row_count)?
+            if round >= SHORT_SCAN_ROUND_COUNT
+                && self.run_round(keyspace, &mut outside, &remainder, (COLLECTION_SCAN_SPEEDUP - 1) * row_count)?
             {
                 return Ok(true);
             }
@@ -78,7 +78,7 @@ impl Planner<'_, '_> {
     }
 
     /// Reads about `row_count` more rows, and returns whether `plan` would have ended by then.
-    fn run_turn(&self, keyspace: &Keyspace<'_>, trial: &mut Trial, plan: &Plan, mut row_count: usize) -> Result<bool> {
+    fn run_round(&self, keyspace: &Keyspace<'_>, trial: &mut Trial, plan: &Plan, mut row_count: usize) -> Result<bool> {
         let Self { collection, selection, scope, .. } = *self;
         let can_stop_early = plan.order != Order::Unsorted && selection.limit != usize::MAX;
         let needed_count = if can_stop_early { selection.skip.saturating_add(selection.limit) } else { usize::MAX };

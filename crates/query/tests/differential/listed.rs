@@ -1,4 +1,4 @@
-//! Enumerates unusual arguments and options. Each reply must equal MongoDB's, or refuse the command as unsupported.
+//! Enumerates unusual arguments and options. Each reply must equal MongoDB's, or reject the command as unsupported.
 //!
 //! A file in `listed/` has one command per line, in JSON5. `<<a || b>>` stands for each of its alternatives in turn,
 //! and `name := a || b` makes `name` stand for them there. A line that starts with `=` is an expression, which is evaluated on the
@@ -12,8 +12,8 @@ use bson::{Document, doc};
 use crate::support::{Database, Server, parse_json};
 use crate::{DIGEST_LENGTH, compute_digest, mongod, normalization};
 
-/// Recorded in place of a digest for a line that MongoDB runs and HearthDB refuses.
-const REFUSAL_MARKER: &str = "----";
+/// Recorded in place of a digest for a line that MongoDB runs and HearthDB rejects.
+const REJECTION_MARKER: &str = "----";
 
 fn expand_alternatives(template: &str, definitions: &BTreeMap<&str, &str>, output: &mut Vec<String>) {
     let Some((prefix, rest)) = template.split_once("<<") else { return output.push(template.to_owned()) };
@@ -41,7 +41,7 @@ struct Outcome {
 }
 
 impl Outcome {
-    fn is_refusal(&self) -> bool {
+    fn is_rejection(&self) -> bool {
         self.error_message.as_ref().is_some_and(|message| message.contains("not support"))
     }
 }
@@ -80,10 +80,10 @@ fn record_digests(name: &str, cases: &[String], address: &str) -> String {
             let describe = |outcome: &Outcome| {
                 format!("{} {:.150}", outcome.replies, outcome.error_message.as_deref().unwrap_or(""))
             };
-            let verdict = if actual.is_refusal() { "refused" } else { "DIFFERENT" };
-            println!("{name} {verdict}: {case}\texpected {}\tactual {}", describe(&expected), describe(&actual));
-            difference_count += usize::from(!actual.is_refusal());
-            digest = REFUSAL_MARKER.to_owned();
+            let status = if actual.is_rejection() { "refused" } else { "DIFFERENT" };
+            println!("{name} {status}: {case}\texpected {}\tactual {}", describe(&expected), describe(&actual));
+            difference_count += usize::from(!actual.is_rejection());
+            digest = REJECTION_MARKER.to_owned();
         }
         digests += &digest;
         digests.extend((index % 30 == 29).then_some('\n'));
@@ -107,7 +107,7 @@ pub fn check_listed_cases(name: &str) {
         let outcome = run_case(&mut database, case);
         let Outcome { replies, error_message } = &outcome;
         match &digests[index * DIGEST_LENGTH..][..DIGEST_LENGTH] {
-            REFUSAL_MARKER => assert!(outcome.is_refusal(), "{case} returned {replies} {error_message:?}"),
+            REJECTION_MARKER => assert!(outcome.is_rejection(), "{case} returned {replies} {error_message:?}"),
             digest => assert_eq!(compute_digest(replies), digest, "{case} returned {replies} {error_message:?}"),
         }
     }

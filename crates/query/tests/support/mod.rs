@@ -35,8 +35,8 @@ pub struct MemoryKeyspace {
     pub savepoint: usize,
     pub work_us: u64,
     pub max_work_us: Option<u64>,
-    pub refuses_blocking_calls: bool,
-    /// The reads that an excerpt has answered.
+    pub rejects_blocking_calls: bool,
+    /// The reads that an excerpt has served.
     pub excerpt_count: usize,
 }
 
@@ -106,7 +106,7 @@ impl KeyValueAccess for MemoryKeyspace {
     }
 
     fn begin_blocking_call(&mut self) -> Result<(), Interrupt> {
-        if self.refuses_blocking_calls { Err(Interrupt) } else { Ok(()) }
+        if self.rejects_blocking_calls { Err(Interrupt) } else { Ok(()) }
     }
 
     fn charge_work_ns(&mut self, duration_ns: u64) -> Result<(), Interrupt> {
@@ -142,7 +142,7 @@ impl MemoryKeyspace {
     }
 }
 
-/// Something that answers commands for one database.
+/// Something that serves commands for one database.
 pub trait Server {
     fn send_command(&mut self, command: &Document) -> Document;
 

@@ -7,7 +7,7 @@
 
 use super::quorum_override::{OverridePermission, is_separated_by_override};
 use super::{Group, Role};
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{LogPosition, MessageBody, ReplicaState, VoteReply, VoteRequest};
@@ -36,8 +36,8 @@ impl Campaign {
 
     /// Returns the state in which `voter` counts toward this round's quorum, if it does.
     ///
-    /// The vote of a replica that is not recovered counts only if the same incarnation answered the previous round, which
-    /// shows that it was running when this one began. `is_quorum` explains why that matters.
+    /// The vote of a replica that is not recovered counts only if the same incarnation responded to the previous round,
+    /// which shows that it was running when this one began. `is_quorum` explains why that matters.
     fn find_counted_state(&self, candidate: NodeId, voter: NodeId) -> Option<ReplicaState> {
         let reply = self.replies.get(&voter).filter(|reply| reply.is_granted)?;
         let is_known =
@@ -48,7 +48,7 @@ impl Campaign {
 }
 
 /// How a round was won.
-pub(super) enum Victory {
+pub(super) enum WinCondition {
     Quorum,
     /// By every voter but `lost_nodes`, which the new leader removes.
     Override {
@@ -58,21 +58,21 @@ pub(super) enum Victory {
 
 impl Group {
     /// Campaigns if that is due. Returns the time of the next campaign, if there can be one.
-    pub fn handle_election_timer(&mut self, host: &mut Host) -> Option<Instant> {
+    pub fn handle_election_timer(&mut self, shared: &mut SharedGroupState) -> Option<Instant> {
         match self.role {
             Role::Leader(_) => return None,
             _ if self.removal.is_some() || self.entries.get_membership().voters.is_empty() => return None,
-            _ if host.now < self.campaign_time => {}
+            _ if shared.now < self.campaign_time => {}
             Role::Follower { leader, contact_time: Some(_) } => {
-                self.become_follower(host, None);
-                self.schedule_failover(host, leader);
+                self.become_follower(shared, None);
+                self.schedule_failover(shared, leader);
             }
             // A replica whose disk has not stored its last vote or entries would be a slow leader.
-            _ if self.last_frame > host.log.get_durable_frame() => {
-                self.schedule_campaign(host, host.config.campaign_stagger / 8)
+            _ if self.last_frame > shared.log.get_durable_frame() => {
+                self.schedule_campaign(shared, shared.config.campaign_stagger / 8)
             }
-            _ if self.can_campaign(host.node) => self.start_campaign(host, true),
-            _ => self.send_membership_queries(host),
+            _ if self.can_campaign(shared.node) => self.start_campaign(shared, true),
+            _ => self.send_membership_queries(shared),
         }
         (!matches!(self.role, Role::Leader(_))).then_some(self.campaign_time)
     }
@@ -87,47 +87,48 @@ impl Group {
             && if self.entries.get_last_index() == 0 { voters.first() == Some(&node) } else { voters.contains(&node) }
     }
 
-    pub(super) fn schedule_campaign(&mut self, host: &mut Host, delay: Duration) {
-        self.campaign_time = host.now + delay;
-        host.timer_deadline = host.timer_deadline.min(self.campaign_time);
+    pub(super) fn schedule_campaign(&mut self, shared: &mut SharedGroupState, delay: Duration) {
+        self.campaign_time = shared.now + delay;
+        shared.timer_deadline = shared.timer_deadline.min(self.campaign_time);
     }
 
     /// Schedules a campaign in this voter's turn. Active voters come first, in `successor_order`, and otherwise by a hash
     /// of the shard and the voter. Both spread a failed node's groups.
-    pub(super) fn schedule_failover(&mut self, host: &mut Host, previous_leader: Option<NodeId>) {
+    pub(super) fn schedule_failover(&mut self, shared: &mut SharedGroupState, previous_leader: Option<NodeId>) {
         let membership = self.entries.get_membership();
-        let get_turn = |node: NodeId| {
+        let get_campaign_rank = |node: NodeId| {
             let position = self.successor_order.iter().position(|successor| *successor == node);
             let hash = SmallRng::seed_from_u64(node.0 ^ u64::from(self.shard.index)).next_u64();
             (!membership.is_active_voter(node), position.unwrap_or(usize::MAX), hash)
         };
         let candidates = membership.voters.iter().filter(|&&node| Some(node) != previous_leader);
-        let is_voter = membership.voters.contains(&host.node);
-        let rank = candidates.filter(|&&node| is_voter && get_turn(node) < get_turn(host.node)).count();
-        let stagger = host.config.campaign_stagger;
-        let delay = stagger * rank as u32 + stagger / 8 + host.generate_jitter(stagger / 8);
-        self.schedule_campaign(host, delay);
+        let is_voter = membership.voters.contains(&shared.node);
+        let rank =
+            candidates.filter(|&&node| is_voter && get_campaign_rank(node) < get_campaign_rank(shared.node)).count();
+        let stagger = shared.config.campaign_stagger;
+        let delay = stagger * rank as u32 + stagger / 8 + shared.generate_jitter(stagger / 8);
+        self.schedule_campaign(shared, delay);
     }
 
-    fn generate_retry_delay(&self, host: &mut Host) -> Duration {
-        let delay =
-            (host.config.campaign_stagger * (1 << self.pre_vote_count.min(8))).min(host.config.election_timeout / 2);
-        delay + host.generate_jitter(delay)
+    fn generate_retry_delay(&self, shared: &mut SharedGroupState) -> Duration {
+        let delay = (shared.config.campaign_stagger * (1 << self.pre_vote_count.min(8)))
+            .min(shared.config.election_timeout / 2);
+        delay + shared.generate_jitter(delay)
     }
 
-    fn start_campaign(&mut self, host: &mut Host, is_pre_vote: bool) {
+    fn start_campaign(&mut self, shared: &mut SharedGroupState, is_pre_vote: bool) {
         let timeout = if is_pre_vote {
             self.pre_vote_count = self.pre_vote_count.saturating_add(1);
-            self.generate_retry_delay(host)
+            self.generate_retry_delay(shared)
         } else {
             (self.term, self.has_voted) = (self.term + 1, true);
-            self.write_state(host);
+            self.write_state(shared);
             // The round takes two syncs in sequence, so a fixed timeout would never elect a leader on slow disks.
             self.vote_count = (self.vote_count + 1).min(MAX_VOTE_TIMEOUT_FACTOR);
-            host.config.election_timeout * self.vote_count + host.generate_jitter(host.config.campaign_stagger)
+            shared.config.election_timeout * self.vote_count + shared.generate_jitter(shared.config.campaign_stagger)
         };
-        self.schedule_campaign(host, timeout);
-        let id = host.random.random();
+        self.schedule_campaign(shared, timeout);
+        let id = shared.random.random();
         let membership = self.entries.get_membership();
         let last = self.entries.get_last_position();
         let request = VoteRequest {
@@ -138,8 +139,8 @@ impl Group {
             recovered_incarnation: self.get_recovered_incarnation(),
         };
         for &voter in &membership.voters {
-            if voter != host.node {
-                self.send_after_sync(host, voter, MessageBody::VoteRequest(request));
+            if voter != shared.node {
+                self.send_after_sync(shared, voter, MessageBody::VoteRequest(request));
             }
         }
         let previous_replies = match &mut self.role {
@@ -153,16 +154,16 @@ impl Group {
             replies: BTreeMap::new(),
             previous_replies,
         });
-        self.count_own_vote(host);
+        self.count_own_vote(shared);
     }
 
     /// Waits for the sync, because a sole voter that lost its new term could send its learners two logs in that term.
-    pub(super) fn count_own_vote(&mut self, host: &mut Host) {
+    pub(super) fn count_own_vote(&mut self, shared: &mut SharedGroupState) {
         if let Role::Candidate(campaign) = &self.role
-            && self.last_frame <= host.log.get_durable_frame()
+            && self.last_frame <= shared.log.get_durable_frame()
         {
             let reply = self.create_vote_reply(campaign.id, self.entries.get_last_position(), true);
-            self.handle_vote_reply(host, host.node, self.term, reply);
+            self.handle_vote_reply(shared, shared.node, self.term, reply);
         }
     }
 
@@ -185,59 +186,65 @@ impl Group {
         VoteReply { campaign_id, is_granted, incarnation, state: self.state, has_entries, commit, commit_history_id }
     }
 
-    pub(super) fn has_active_leader(&self, host: &Host) -> bool {
+    pub(super) fn has_active_leader(&self, shared: &SharedGroupState) -> bool {
         match self.role {
             Role::Leader(_) => true,
             // Shorter than `leader_timeout`, because the followers' last contacts differ by up to a heartbeat.
-            Role::Follower { contact_time: Some(time), .. } => host.now - time < host.config.leader_timeout * 2 / 3,
+            Role::Follower { contact_time: Some(time), .. } => shared.now - time < shared.config.leader_timeout * 2 / 3,
             _ => false,
         }
     }
 
-    pub(super) fn handle_vote_request(&mut self, host: &mut Host, from: NodeId, term: u64, request: VoteRequest) {
-        self.send_removal_if_excluded(host, from);
+    pub(super) fn handle_vote_request(
+        &mut self,
+        shared: &mut SharedGroupState,
+        from: NodeId,
+        term: u64,
+        request: VoteRequest,
+    ) {
+        self.send_removal_if_excluded(shared, from);
         if let Some(incarnation) = request.recovered_incarnation {
             // The logs decide the vote, since this replica may be the one that lags.
-            self.reject_if_superseded(host, from, incarnation);
+            self.reject_if_superseded(shared, from, incarnation);
         }
         // A node without the group takes no part in its first election, nor in those of a membership that it has left.
         if !self.has_data() && (request.last.index == 0 || self.removal >= Some(request.membership_position)) {
             return self.send_message(
-                host,
+                shared,
                 from,
                 MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, false)),
             );
         }
         if request.is_pre_vote {
-            self.send_membership_conflict(host, from, &request);
-            let is_granted = !self.has_active_leader(host) && self.decide_pre_vote(host, from, term, request.last);
+            self.send_membership_conflict(shared, from, &request);
+            let is_granted = !self.has_active_leader(shared) && self.decide_pre_vote(shared, from, term, request.last);
             return self.send_message(
-                host,
+                shared,
                 from,
                 MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
             );
         }
-        self.observe_term(host, term);
+        self.observe_term(shared, term);
         let is_granted = term == self.term && !self.has_voted && request.last >= self.entries.get_last_position();
         if is_granted {
-            self.become_follower(host, Some(from));
+            self.become_follower(shared, Some(from));
             self.has_voted = true;
-            self.write_state(host);
-            let delay = host.config.election_timeout + self.generate_retry_delay(host);
-            self.schedule_campaign(host, delay);
+            self.write_state(shared);
+            let delay = shared.config.election_timeout + self.generate_retry_delay(shared);
+            self.schedule_campaign(shared, delay);
         }
         self.send_after_sync(
-            host,
+            shared,
             from,
             MessageBody::VoteReply(self.create_vote_reply(request.campaign_id, request.last, is_granted)),
         );
     }
 
     /// Decides a pre-vote while no leader is active, and moves this replica's own campaign accordingly.
-    fn decide_pre_vote(&mut self, host: &mut Host, from: NodeId, term: u64, last: LogPosition) -> bool {
+    fn decide_pre_vote(&mut self, shared: &mut SharedGroupState, from: NodeId, term: u64, last: LogPosition) -> bool {
         let own_last = self.entries.get_last_position();
         if last < own_last {
-            self.expedite_campaign(host);
+            self.expedite_campaign(shared);
             return false;
         }
         let is_collecting_votes = matches!(&self.role, Role::Candidate(campaign) if !campaign.is_pre_vote
@@ -246,34 +253,40 @@ impl Group {
             return false;
         }
         if let Role::Candidate(campaign) = &mut self.role {
-            campaign.is_withdrawn |= campaign.is_pre_vote && (last, from) > (own_last, host.node);
+            campaign.is_withdrawn |= campaign.is_pre_vote && (last, from) > (own_last, shared.node);
         }
-        self.campaign_time = self.campaign_time.max(host.now + host.config.campaign_stagger * 2);
+        self.campaign_time = self.campaign_time.max(shared.now + shared.config.campaign_stagger * 2);
         true
     }
 
-    pub fn set_self_election_blocked(&mut self, host: &mut Host, is_blocked: bool) {
+    pub fn set_self_election_blocked(&mut self, shared: &mut SharedGroupState, is_blocked: bool) {
         self.is_self_election_blocked = is_blocked;
-        self.expedite_campaign(host);
+        self.expedite_campaign(shared);
     }
 
     /// Campaigns soon, because another voter has no leader and cannot win itself.
-    pub(super) fn expedite_campaign(&mut self, host: &mut Host) {
+    pub(super) fn expedite_campaign(&mut self, shared: &mut SharedGroupState) {
         let delay = match &self.role {
             Role::Follower { leader: None, .. } => Duration::ZERO,
-            Role::Candidate(campaign) if campaign.is_pre_vote => host.config.campaign_stagger,
+            Role::Candidate(campaign) if campaign.is_pre_vote => shared.config.campaign_stagger,
             _ => return,
         };
-        if self.can_campaign(host.node) {
-            self.schedule_campaign(host, delay.min(self.campaign_time - host.now));
+        if self.can_campaign(shared.node) {
+            self.schedule_campaign(shared, delay.min(self.campaign_time - shared.now));
         }
     }
 
-    pub(super) fn handle_vote_reply(&mut self, host: &mut Host, from: NodeId, term: u64, reply: VoteReply) {
-        // A voter whose registration this log lacks refuses its vote, so one that grants it is the superseded instance.
+    pub(super) fn handle_vote_reply(
+        &mut self,
+        shared: &mut SharedGroupState,
+        from: NodeId,
+        term: u64,
+        reply: VoteReply,
+    ) {
+        // A voter whose registration this log lacks rejects its vote, so one that grants it is the superseded instance.
         if reply.is_granted
             && reply.state == ReplicaState::Recovered
-            && self.reject_if_superseded(host, from, reply.incarnation)
+            && self.reject_if_superseded(shared, from, reply.incarnation)
         {
             return;
         }
@@ -282,9 +295,9 @@ impl Group {
             return;
         }
         if term > self.term {
-            return self.observe_term(host, term);
+            return self.observe_term(shared, term);
         }
-        // A duplicated request is refused, which must not cancel the vote that the original obtained.
+        // A duplicated request is rejected, which must not cancel the vote that the original obtained.
         if campaign.replies.get(&from).is_some_and(|earlier| earlier.is_granted) {
             return;
         }
@@ -295,20 +308,20 @@ impl Group {
         }
         if !reply.is_granted {
             if !is_pre_vote {
-                let delay = self.generate_retry_delay(host).min(self.campaign_time - host.now);
-                self.schedule_campaign(host, delay);
+                let delay = self.generate_retry_delay(shared).min(self.campaign_time - shared.now);
+                self.schedule_campaign(shared, delay);
             }
-        } else if let Some(victory) = self.count_votes(host) {
-            if matches!(victory, Victory::Quorum) && self.lacks_commits_of_majority() {
-                return self.stop_as_diverged(host);
+        } else if let Some(win_condition) = self.count_votes(shared) {
+            if matches!(win_condition, WinCondition::Quorum) && self.lacks_commits_of_majority() {
+                return self.stop_as_diverged(shared);
             }
             if !is_pre_vote {
-                return self.become_leader(host, victory);
+                return self.become_leader(shared, win_condition);
             }
-            if matches!(victory, Victory::Override { .. }) {
-                self.jump_term(host);
+            if matches!(win_condition, WinCondition::Override { .. }) {
+                self.jump_term(shared);
             }
-            self.start_campaign(host, false);
+            self.start_campaign(shared, false);
         }
     }
 
@@ -325,9 +338,9 @@ impl Group {
             > voters.len() / 2
     }
 
-    fn stop_as_diverged(&mut self, host: &mut Host) {
-        self.become_follower(host, None);
-        host.failure.get_or_insert_with(|| {
+    fn stop_as_diverged(&mut self, shared: &mut SharedGroupState) {
+        self.become_follower(shared, None);
+        shared.failure.get_or_insert_with(|| {
             format!(
                 "most voters of shard {} have commits that this node's log lacks, although it ends later; the shard has \
                  run on other disks. Keep this data directory, and start the node on an empty one to follow those voters",
@@ -346,7 +359,7 @@ impl Group {
         }
     }
 
-    fn count_votes(&self, host: &Host) -> Option<Victory> {
+    fn count_votes(&self, shared: &SharedGroupState) -> Option<WinCondition> {
         let Role::Candidate(campaign) = &self.role else { return None };
         let membership = self.entries.get_membership();
         let voters = &membership.voters;
@@ -354,10 +367,10 @@ impl Group {
         let grants = voters.iter().filter_map(find_grant);
         let empty_count = grants.filter(|reply| self.classify_voter(reply) == ReplicaState::Empty).count();
         let is_blocked = self.is_self_election_blocked && voters.len() == 1;
-        let has_quorum = membership.has_quorum(|voter| campaign.find_counted_state(host.node, voter));
+        let has_quorum = membership.has_quorum(|voter| campaign.find_counted_state(shared.node, voter));
         if has_quorum && empty_count <= voters.len() / 2 && !is_blocked {
             // A learner campaigns only for an override, which is not needed if the voters have a quorum.
-            return voters.contains(&host.node).then_some(Victory::Quorum);
+            return voters.contains(&shared.node).then_some(WinCondition::Quorum);
         }
         let OverridePermission { lost_nodes, expiry_time } = self.override_permission.as_ref()?;
         let is_settled = |node: &NodeId| {
@@ -369,24 +382,26 @@ impl Group {
                 find_grant(node).is_some()
             }
         };
-        let is_permitted = host.now < *expiry_time && (campaign.is_pre_vote || self.has_term_jumped());
-        (is_permitted && voters.iter().all(is_settled)).then(|| Victory::Override { lost_nodes: lost_nodes.clone() })
+        let is_permitted = shared.now < *expiry_time && (campaign.is_pre_vote || self.has_term_jumped());
+        (is_permitted && voters.iter().all(is_settled))
+            .then(|| WinCondition::Override { lost_nodes: lost_nodes.clone() })
     }
 
     pub(super) fn handle_resignation(
         &mut self,
-        host: &mut Host,
+        shared: &mut SharedGroupState,
         from: NodeId,
         successor: Option<NodeId>,
         last: LogPosition,
     ) {
-        self.become_follower(host, successor.filter(|&node| node != host.node));
-        if successor == Some(host.node) && self.entries.get_last_position() == last && self.can_campaign(host.node) {
-            return self.start_campaign(host, false);
+        self.become_follower(shared, successor.filter(|&node| node != shared.node));
+        if successor == Some(shared.node) && self.entries.get_last_position() == last && self.can_campaign(shared.node)
+        {
+            return self.start_campaign(shared, false);
         }
-        self.schedule_failover(host, Some(from));
+        self.schedule_failover(shared, Some(from));
         if successor.is_some() {
-            self.campaign_time = self.campaign_time + host.config.campaign_stagger * 4;
+            self.campaign_time = self.campaign_time + shared.config.campaign_stagger * 4;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Group, Role};
 use crate::ReplicationEvent;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::{
     Append, AppendResult, FollowerReply, Heartbeat, LogPosition, MessageBody, ReplicaState,
@@ -10,9 +10,9 @@ use hearthdb_protocol::replication::{
 
 impl Group {
     /// Records a message from the leader of `term`, which is not earlier than the current term.
-    pub(super) fn follow_leader(&mut self, host: &mut Host, leader: NodeId, term: u64) {
+    pub(super) fn follow_leader(&mut self, shared: &mut SharedGroupState, leader: NodeId, term: u64) {
         let known_leader = match self.role {
-            Role::Leader(_) => Some(host.node),
+            Role::Leader(_) => Some(shared.node),
             Role::Follower { leader, contact_time: Some(_) } => leader,
             _ => None,
         };
@@ -21,50 +21,50 @@ impl Group {
             "shard {} has two leaders in term {term}: {known_leader:?} and {leader:?}",
             self.shard
         );
-        self.become_follower(host, None);
+        self.become_follower(shared, None);
         if term > self.term || !self.has_voted {
-            self.adopt_term(host, term, true);
-            self.write_state(host);
+            self.adopt_term(shared, term, true);
+            self.write_state(shared);
         }
-        self.role = Role::Follower { leader: Some(leader), contact_time: Some(host.now) };
-        self.campaign_time = host.now + host.config.leader_timeout;
+        self.role = Role::Follower { leader: Some(leader), contact_time: Some(shared.now) };
+        self.campaign_time = shared.now + shared.config.leader_timeout;
         (self.pre_vote_count, self.vote_count) = (0, 0);
         self.cancel_quorum_override();
     }
 
-    pub(super) fn handle_append(&mut self, host: &mut Host, leader: NodeId, append: Append) {
+    pub(super) fn handle_append(&mut self, shared: &mut SharedGroupState, leader: NodeId, append: Append) {
         let backlog_bytes = self.entries.count_bytes(self.applied_index, self.commit_index);
-        if backlog_bytes.max(host.log.get_pending_bytes()) > 2 * host.config.max_backlog_bytes {
+        if backlog_bytes.max(shared.log.get_pending_bytes()) > 2 * shared.config.max_backlog_bytes {
             // The leader treats this as a lost message.
             return;
         }
         let mut history_id = append.previous_history_id;
-        if !self.remove_conflict(host, append.previous, history_id)
+        if !self.remove_conflict(shared, append.previous, history_id)
             || append.previous.index > self.entries.get_last_index()
         {
-            return self.reject_append(host, leader, append.previous.index);
+            return self.reject_append(shared, leader, append.previous.index);
         }
         let mut index = append.previous.index;
         for entry in append.entries {
             index += 1;
             history_id = entry.membership.as_ref().map_or(history_id, |membership| membership.compute_history_id());
-            if !self.remove_conflict(host, LogPosition { term: entry.term, index }, history_id) {
-                return self.reject_append(host, leader, append.previous.index);
+            if !self.remove_conflict(shared, LogPosition { term: entry.term, index }, history_id) {
+                return self.reject_append(shared, leader, append.previous.index);
             }
             if index > self.entries.get_last_index() {
-                self.append_entry(host, entry, append.commit_index);
+                self.append_entry(shared, entry, append.commit_index);
             }
         }
         if append.previous.index < index && index < append.commit_index {
-            host.catching_up_until = host.now + host.config.election_timeout;
+            shared.catching_up_until = shared.now + shared.config.election_timeout;
         }
-        self.advance_follower_commit(host, append.commit_index.min(index));
-        self.send_after_sync(host, leader, self.create_reply(host, AppendResult::Accepted { index }));
+        self.advance_follower_commit(shared, append.commit_index.min(index));
+        self.send_after_sync(shared, leader, self.create_reply(shared, AppendResult::Accepted { index }));
     }
 
     /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's. Returns
     /// whether the replica can accept the leader's entries.
-    fn remove_conflict(&mut self, host: &mut Host, position: LogPosition, history_id: u64) -> bool {
+    fn remove_conflict(&mut self, shared: &mut SharedGroupState, position: LogPosition, history_id: u64) -> bool {
         let base = self.entries.get_base().position;
         let is_conflict = match self.entries.get_term(position.index) {
             Some(term) => term != position.term || self.has_other_history(position, history_id),
@@ -75,10 +75,10 @@ impl Group {
             return self.has_data();
         }
         if position.index <= self.commit_index {
-            self.handle_divergence(host, position.index);
+            self.handle_divergence(shared, position.index);
             return false;
         }
-        self.truncate_log(host, position.index);
+        self.truncate_log(shared, position.index);
         true
     }
 
@@ -87,23 +87,23 @@ impl Group {
     }
 
     /// Removes the entries from `first_index` on, which are not committed.
-    pub(super) fn truncate_log(&mut self, host: &mut Host, first_index: u64) {
+    pub(super) fn truncate_log(&mut self, shared: &mut SharedGroupState, first_index: u64) {
         self.entries.truncate_suffix(first_index - 1);
         self.durable_index = self.durable_index.min(first_index - 1);
-        self.write_state(host);
+        self.write_state(shared);
     }
 
     /// Handles a leader whose log lacks the committed entry at `index`.
-    fn handle_divergence(&mut self, host: &mut Host, index: u64) {
+    fn handle_divergence(&mut self, shared: &mut SharedGroupState, index: u64) {
         let Self { shard, term, commit_index, .. } = *self;
         metrics::counter!("hearthdb_replica_divergences_total").increment(1);
         if self.has_missed_override() {
             tracing::warn!(%shard, index, commit_index, "discarding a replica whose commits a quorum override gave up");
-            self.discard_data(host);
-            return host.events.push_back(ReplicationEvent::ReplicaRemoved { shard });
+            self.discard_data(shared);
+            return shared.events.push_back(ReplicationEvent::ReplicaRemoved { shard });
         }
         // This replica may hold the only copy of acknowledged commits, so only an operator may delete it.
-        host.failure.get_or_insert_with(|| {
+        shared.failure.get_or_insert_with(|| {
             format!(
                 "the leader of shard {shard} in term {term} lacks entry {index}, which is committed on this node \
                  (commit_index={commit_index}), and no quorum override explains it; most replicas have lost data at \
@@ -112,48 +112,48 @@ impl Group {
         });
     }
 
-    fn reject_append(&self, host: &mut Host, leader: NodeId, previous_index: u64) {
+    fn reject_append(&self, shared: &mut SharedGroupState, leader: NodeId, previous_index: u64) {
         let (last, commit_index) = (self.entries.get_last_position(), self.commit_index);
         self.send_after_sync(
-            host,
+            shared,
             leader,
-            self.create_reply(host, AppendResult::Rejected { previous_index, last, commit_index }),
+            self.create_reply(shared, AppendResult::Rejected { previous_index, last, commit_index }),
         );
     }
 
-    pub(super) fn handle_heartbeat(&mut self, host: &mut Host, leader: NodeId, heartbeat: Heartbeat) {
+    pub(super) fn handle_heartbeat(&mut self, shared: &mut SharedGroupState, leader: NodeId, heartbeat: Heartbeat) {
         let should_reply = heartbeat.is_reply_requested || self.state != ReplicaState::Recovered;
         if self.entries.contains_position(heartbeat.commit) {
-            self.advance_follower_commit(host, heartbeat.commit.index);
+            self.advance_follower_commit(shared, heartbeat.commit.index);
         }
         if self.state == ReplicaState::Recovering && heartbeat.recovered_incarnation == Some(self.incarnation) {
             self.state = ReplicaState::Recovered;
         }
         self.replicated_index = heartbeat.replicated_index;
         if should_reply {
-            self.send_message(host, leader, self.create_reply(host, AppendResult::Unchanged));
+            self.send_message(shared, leader, self.create_reply(shared, AppendResult::Unchanged));
         }
     }
 
-    pub fn report_disk_health(&self, host: &mut Host) {
+    pub fn report_disk_health(&self, shared: &mut SharedGroupState) {
         if let Role::Follower { leader: Some(leader), contact_time: Some(_) } = self.role {
-            self.send_message(host, leader, self.create_reply(host, AppendResult::Unchanged));
+            self.send_message(shared, leader, self.create_reply(shared, AppendResult::Unchanged));
         }
     }
 
-    fn advance_follower_commit(&mut self, host: &mut Host, commit_index: u64) {
+    fn advance_follower_commit(&mut self, shared: &mut SharedGroupState, commit_index: u64) {
         self.commit_index = self.commit_index.max(commit_index);
-        self.announce_commit(host);
+        self.announce_commit(shared);
     }
 
-    fn create_reply(&self, host: &Host, result: AppendResult) -> MessageBody {
+    fn create_reply(&self, shared: &SharedGroupState, result: AppendResult) -> MessageBody {
         MessageBody::FollowerReply(FollowerReply {
             incarnation: self.incarnation,
             state: self.state,
             result,
-            disk: host.get_disk_health(),
-            is_catching_up: host.now < host.catching_up_until,
-            has_faster_link: self.get_leader(host).is_some_and(|leader| host.outage_pacer.is_faster_than(leader)),
+            disk: shared.get_disk_health(),
+            is_catching_up: shared.now < shared.catching_up_until,
+            has_faster_link: self.get_leader(shared).is_some_and(|leader| shared.outage_pacer.is_faster_than(leader)),
         })
     }
 }

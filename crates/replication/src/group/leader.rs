@@ -1,9 +1,9 @@
 //! The start and end of a leadership, proposals, replies from followers, and the commit rule.
 
-use super::election::Victory;
+use super::election::WinCondition;
 use super::progress::{Mode, Progress};
 use super::{Group, Role};
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use crate::{LeaderError, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::{Instant, NodeId};
@@ -32,38 +32,38 @@ impl Leadership {
 }
 
 impl Group {
-    pub(super) fn become_leader(&mut self, host: &mut Host, victory: Victory) {
+    pub(super) fn become_leader(&mut self, shared: &mut SharedGroupState, win_condition: WinCondition) {
         tracing::info!(shard = %self.shard, term = self.term, "elected leader");
         metrics::counter!("hearthdb_elections_won_total").increment(1);
         let last_index = self.entries.get_last_index();
-        let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != host.node);
+        let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != shared.node);
         self.role = Role::Leader(Leadership {
             first_index: last_index + 1,
-            followers: others.map(|node| Progress::new(node, last_index, host.now)).collect(),
+            followers: others.map(|node| Progress::new(node, last_index, shared.now)).collect(),
             removed_nodes: Vec::new(),
-            start_time: host.now,
-            quorum_deadline: host.now + host.config.election_timeout * 2,
+            start_time: shared.now,
+            quorum_deadline: shared.now + shared.config.election_timeout * 2,
         });
         (self.pre_vote_count, self.vote_count) = (0, 0);
         self.cancel_quorum_override();
-        let lost_nodes = if let Victory::Override { lost_nodes } = &victory { &lost_nodes[..] } else { &[] };
+        let lost_nodes = if let WinCondition::Override { lost_nodes } = &win_condition { &lost_nodes[..] } else { &[] };
         let mut membership = self.exclude_nodes(lost_nodes);
-        let is_newly_registered = self.add_registration(&mut membership, host.node, self.incarnation);
-        if matches!(victory, Victory::Override { .. }) {
+        let is_newly_registered = self.add_registration(&mut membership, shared.node, self.incarnation);
+        if matches!(win_condition, WinCondition::Override { .. }) {
             tracing::warn!(shard = %self.shard, ?lost_nodes, "quorum overridden; commits that only the lost nodes held are gone");
-            if !membership.voters.contains(&host.node) {
-                membership.learners.retain(|learner| *learner != host.node);
-                membership.voters.push(host.node);
+            if !membership.voters.contains(&shared.node) {
+                membership.learners.retain(|learner| *learner != shared.node);
+                membership.voters.push(shared.node);
             }
             // The survivors may be the voters that were suspended.
             membership.inactive_voters.clear();
             let surviving_term = self.entries.get_last_position().term;
             membership.overrides.push(QuorumOverride { term: self.term, surviving_term });
-            self.append_membership(host, membership);
+            self.append_membership(shared, membership);
         } else if is_newly_registered {
-            self.append_membership_entry(host, membership);
+            self.append_membership_entry(shared, membership);
         } else {
-            self.append_proposal(host, Bytes::new());
+            self.append_proposal(shared, Bytes::new());
         }
     }
 
@@ -84,54 +84,54 @@ impl Group {
         self.get_followers().iter().find(|progress| progress.node == node)
     }
 
-    /// Also returns `true` while a follower has had no time to answer a new leader.
-    pub(super) fn may_be_reachable(&self, host: &Host, progress: &Progress) -> bool {
-        let is_new = |leadership: &Leadership| host.now - leadership.start_time < host.config.election_timeout;
-        progress.is_reachable(host) || matches!(&self.role, Role::Leader(leadership) if is_new(leadership))
+    /// Also returns `true` while a follower has had no time to respond to a new leader.
+    pub(super) fn may_be_reachable(&self, shared: &SharedGroupState, progress: &Progress) -> bool {
+        let is_new = |leadership: &Leadership| shared.now - leadership.start_time < shared.config.election_timeout;
+        progress.is_reachable(shared) || matches!(&self.role, Role::Leader(leadership) if is_new(leadership))
     }
 
-    pub fn append_proposal(&mut self, host: &mut Host, data: Bytes) -> u64 {
+    pub fn append_proposal(&mut self, shared: &mut SharedGroupState, data: Bytes) -> u64 {
         if !data.is_empty() {
-            self.report_outages(host, data.len());
+            self.report_outages(shared, data.len());
         }
-        self.schedule_send(host);
-        self.append_entry(host, Entry { term: self.term, data, membership: None }, self.commit_index)
+        self.schedule_send(shared);
+        self.append_entry(shared, Entry { term: self.term, data, membership: None }, self.commit_index)
     }
 
-    pub(super) fn handle_follower_reply(&mut self, host: &mut Host, from: NodeId, reply: FollowerReply) {
-        if reply.state == ReplicaState::Recovered && self.reject_if_superseded(host, from, reply.incarnation) {
+    pub(super) fn handle_follower_reply(&mut self, shared: &mut SharedGroupState, from: NodeId, reply: FollowerReply) {
+        if reply.state == ReplicaState::Recovered && self.reject_if_superseded(shared, from, reply.incarnation) {
             return;
         }
         let last_index = self.entries.get_last_index();
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.find_follower(from) else { return };
-        progress.record_contact(host.now, &reply, last_index);
-        host.outage_pacer.record_peer_report(from, reply.has_faster_link);
+        progress.record_contact(shared.now, &reply, last_index);
+        shared.outage_pacer.record_peer_report(from, reply.has_faster_link);
         progress.is_catching_up = reply.is_catching_up && self.shard.is_data();
-        if progress.is_lagging(host, &self.entries, self.commit_index) {
-            progress.lag_start_time.get_or_insert(host.now);
+        if progress.is_lagging(shared, &self.entries, self.commit_index) {
+            progress.lag_start_time.get_or_insert(shared.now);
         } else {
             progress.lag_start_time = None;
         }
         match reply.result {
             AppendResult::Accepted { index } if index <= last_index => {
                 progress.record_acknowledgement(index);
-                if !progress.is_lagging(host, &self.entries, self.commit_index) {
+                if !progress.is_lagging(shared, &self.entries, self.commit_index) {
                     progress.lag_start_time = None;
                 }
             }
             AppendResult::Rejected { previous_index, last, commit_index } if reply.state == progress.state => {
-                self.handle_rejection(host, from, previous_index, last, commit_index);
+                self.handle_rejection(shared, from, previous_index, last, commit_index);
             }
             _ => {}
         }
-        self.register_follower(host, from);
-        self.advance_leader_commit(host);
+        self.register_follower(shared, from);
+        self.advance_leader_commit(shared);
         // The heartbeat timer starts a suspension. Its second step, and a resumption, follow without that delay.
         if !self.entries.get_membership().inactive_voters.is_empty() {
-            self.advance_suspensions(host);
+            self.advance_suspensions(shared);
         }
-        self.schedule_send(host);
+        self.schedule_send(shared);
     }
 
     /// Returns the lowest index that an append can name as its previous entry.
@@ -141,7 +141,7 @@ impl Group {
 
     fn handle_rejection(
         &mut self,
-        host: &mut Host,
+        shared: &mut SharedGroupState,
         from: NodeId,
         previous_index: u64,
         last: LogPosition,
@@ -167,7 +167,7 @@ impl Group {
         } else if self.entries.find_membership(self.applied_index).contains_node(from) {
             progress.mode = Mode::Snapshot;
             progress.snapshot_count += 1;
-            host.events.push_back(ReplicationEvent::SnapshotNeeded { shard: self.shard, node: from });
+            shared.events.push_back(ReplicationEvent::SnapshotNeeded { shard: self.shard, node: from });
         } else {
             progress.start_search(self.entries.get_last_index(), true);
         }
@@ -184,7 +184,7 @@ impl Group {
     }
 
     /// Commits the entries up to the highest index of this term that a quorum has synced.
-    pub(super) fn advance_leader_commit(&mut self, host: &mut Host) {
+    pub(super) fn advance_leader_commit(&mut self, shared: &mut SharedGroupState) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let membership = self.entries.get_membership();
         let own_match = (self.durable_index, self.state, 0);
@@ -205,7 +205,7 @@ impl Group {
         };
         self.commit_index = index;
         if self.state != ReplicaState::Recovered {
-            let registration = membership.find_registration(host.node);
+            let registration = membership.find_registration(shared.node);
             assert!(
                 registration.is_some_and(|own| own.incarnation == self.incarnation && own.position.index <= index),
                 "the leader of shard {} has committed index {index} without its registration: {registration:?}",
@@ -215,56 +215,56 @@ impl Group {
         }
         if membership.position.index <= index {
             for node in std::mem::take(&mut leadership.removed_nodes) {
-                self.send_removal_if_excluded(host, node);
+                self.send_removal_if_excluded(shared, node);
             }
         }
-        self.announce_commit(host);
-        self.schedule_send(host);
+        self.announce_commit(shared);
+        self.schedule_send(shared);
     }
 
-    pub(super) fn get_voter_state(&self, host: &Host, node: NodeId) -> Option<ReplicaState> {
-        if node == host.node { Some(self.state) } else { self.get_follower(node)?.get_reachable_state(host) }
+    pub(super) fn get_voter_state(&self, shared: &SharedGroupState, node: NodeId) -> Option<ReplicaState> {
+        if node == shared.node { Some(self.state) } else { self.get_follower(node)?.get_reachable_state(shared) }
     }
 
-    pub(super) fn is_quorum_reachable(&self, host: &Host, membership: &Membership) -> bool {
-        membership.has_quorum(|voter| self.get_voter_state(host, voter))
+    pub(super) fn is_quorum_reachable(&self, shared: &SharedGroupState, membership: &Membership) -> bool {
+        membership.has_quorum(|voter| self.get_voter_state(shared, voter))
     }
 
     /// Runs once per heartbeat interval. A leader that cannot commit makes way for one that may.
-    pub fn handle_heartbeat_timer(&mut self, host: &mut Host) {
-        self.evict_entries(host);
-        self.report_outages(host, 0);
-        self.send_link_probes(host);
-        let has_quorum = self.is_quorum_reachable(host, self.entries.get_membership());
+    pub fn handle_heartbeat_timer(&mut self, shared: &mut SharedGroupState) {
+        self.evict_entries(shared);
+        self.report_outages(shared, 0);
+        self.send_link_probes(shared);
+        let has_quorum = self.is_quorum_reachable(shared, self.entries.get_membership());
         let Role::Leader(leadership) = &mut self.role else { return };
         if has_quorum {
-            leadership.quorum_deadline = host.now + host.config.election_timeout;
-        } else if host.now >= leadership.quorum_deadline {
+            leadership.quorum_deadline = shared.now + shared.config.election_timeout;
+        } else if shared.now >= leadership.quorum_deadline {
             tracing::warn!(shard = %self.shard, term = self.term, "the leader cannot reach a quorum");
-            return self.resign_leadership(host, None);
+            return self.resign_leadership(shared, None);
         }
-        if host.is_log_too_slow_to_lead()
-            && self.list_faster_voters(host).into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
+        if shared.is_log_too_slow_to_lead()
+            && self.list_faster_voters(shared).into_iter().any(|node| self.transfer_leadership(shared, node).is_ok())
         {
             return tracing::warn!(shard = %self.shard, "transferred leadership because a log write is stalled or slow");
         }
-        if self.transfer_to_faster_link(host) {
+        if self.transfer_to_faster_link(shared) {
             return tracing::warn!(shard = %self.shard, "transferred leadership because this store's links are slow");
         }
-        if let Some(successor) = self.find_alternative_snapshot_source(host) {
+        if let Some(successor) = self.find_alternative_snapshot_source(shared) {
             tracing::warn!(shard = %self.shard, "transferring leadership because snapshots that the quorum needs keep failing");
-            return self.resign_leadership(host, Some(successor));
+            return self.resign_leadership(shared, Some(successor));
         }
-        self.advance_suspensions(host);
-        self.send_heartbeats(host);
+        self.advance_suspensions(shared);
+        self.send_heartbeats(shared);
     }
 
     /// Returns the followers whose disks work better than this one, if they form a majority without it.
-    fn list_faster_voters(&self, host: &Host) -> Vec<NodeId> {
+    fn list_faster_voters(&self, shared: &SharedGroupState) -> Vec<NodeId> {
         let voters = &self.entries.get_membership().voters;
         let mut nodes: Vec<_> = (self.get_followers().iter())
-            .filter(|progress| progress.get_reachable_state(host) == Some(ReplicaState::Recovered))
-            .filter(|progress| match host.get_disk_health().latency {
+            .filter(|progress| progress.get_reachable_state(shared) == Some(ReplicaState::Recovered))
+            .filter(|progress| match shared.get_disk_health().latency {
                 DiskLatency::Stalled => {
                     progress.disk.latency == DiskLatency::Normal || progress.match_index > self.durable_index
                 }
@@ -282,14 +282,14 @@ impl Group {
         nodes
     }
 
-    /// A leader with damaged data cannot send snapshots. If its quorum needs one, no follower ever recovers, so none
+    /// A leader with corrupt data cannot send snapshots. If its quorum needs one, no follower ever recovers, so none
     /// qualifies for `transfer_leadership`.
-    fn find_alternative_snapshot_source(&self, host: &Host) -> Option<NodeId> {
+    fn find_alternative_snapshot_source(&self, shared: &SharedGroupState) -> Option<NodeId> {
         let voters = &self.entries.get_membership().voters;
         let mut followers = self.get_followers().iter().filter(|progress| voters.contains(&progress.node));
         followers.clone().find(|progress| progress.snapshot_count > MAX_BLOCKING_SNAPSHOT_FAILURES)?;
         let recovered =
-            voters.iter().filter(|&&node| self.get_voter_state(host, node) == Some(ReplicaState::Recovered));
+            voters.iter().filter(|&&node| self.get_voter_state(shared, node) == Some(ReplicaState::Recovered));
         if recovered
             .filter(|&&node| self.get_follower(node).is_none_or(|progress| progress.snapshot_count == 0))
             .count()
@@ -298,33 +298,33 @@ impl Group {
             return None;
         }
         followers
-            .find(|progress| progress.is_reachable(host) && progress.match_index == self.entries.get_last_index())
+            .find(|progress| progress.is_reachable(shared) && progress.match_index == self.entries.get_last_index())
             .map(|progress| progress.node)
     }
 
-    pub fn transfer_leadership(&mut self, host: &mut Host, target: NodeId) -> Result<(), LeaderError> {
+    pub fn transfer_leadership(&mut self, shared: &mut SharedGroupState, target: NodeId) -> Result<(), LeaderError> {
         if !matches!(self.role, Role::Leader(_)) {
             return Err(LeaderError::NotLeader);
         }
-        self.send_appends(host);
+        self.send_appends(shared);
         let is_voter = self.entries.get_membership().voters.contains(&target);
         let progress = self.get_follower(target).filter(|_| is_voter).ok_or(LeaderError::InvalidTarget)?;
-        if !progress.is_caught_up(host) || progress.next_index <= self.entries.get_last_index() {
+        if !progress.is_caught_up(shared) || progress.next_index <= self.entries.get_last_index() {
             return Err(LeaderError::TargetNotReady);
         }
-        self.resign_leadership(host, Some(target));
+        self.resign_leadership(shared, Some(target));
         Ok(())
     }
 
-    fn resign_leadership(&mut self, host: &mut Host, successor: Option<NodeId>) {
+    fn resign_leadership(&mut self, shared: &mut SharedGroupState, successor: Option<NodeId>) {
         for progress in self.get_followers() {
             self.send_message(
-                host,
+                shared,
                 progress.node,
                 MessageBody::Resignation { successor, last: self.entries.get_last_position() },
             );
         }
-        self.become_follower(host, successor);
-        self.schedule_campaign(host, host.config.election_timeout / 2);
+        self.become_follower(shared, successor);
+        self.schedule_campaign(shared, shared.config.election_timeout / 2);
     }
 }

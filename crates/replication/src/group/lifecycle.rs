@@ -6,9 +6,9 @@
 use super::progress::Mode;
 use super::{EntryLog, Group};
 use crate::ReplicationEvent;
-use crate::host::Host;
 use crate::log::{FrameNumber, Record};
 use crate::restore::StoredGroup;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::replication::{Entry, Incarnation, Membership, ReplicaState, SnapshotMetadata};
@@ -21,22 +21,22 @@ const MAX_REWRITTEN_ENTRY_COUNT: usize = 32;
 
 impl Group {
     /// Returns `None` if the log has no state record of the group.
-    pub fn restore_from_log(host: &mut Host, mut stored: StoredGroup) -> Option<Self> {
+    pub fn restore_from_log(shared: &mut SharedGroupState, mut stored: StoredGroup) -> Option<Self> {
         let was_discarded = stored.restore_discarded_entries();
         let (is_complete, applied_index) = (stored.is_complete(), stored.checkpoint.position.index);
         let discarded_position = stored.find_discarded_position();
         let (state_frame, state) = stored.state?;
-        let mut group = Self::new(host, state.shard);
+        let mut group = Self::new(shared, state.shard);
         (group.term, group.has_voted, group.removal) = (state.term, state.has_voted, state.removal);
         (group.state_frame, group.last_frame) = (state_frame, state_frame);
         if state.has_data && is_complete {
             group.entries = stored.entries;
             group.reset_indexes(applied_index);
             group.commit_index = stored.commit_index.clamp(applied_index, group.durable_index);
-            group.start_recovery(host);
-            group.announce_commit(host);
+            group.start_recovery(shared);
+            group.announce_commit(shared);
             if was_discarded {
-                group.write_state(host);
+                group.write_state(shared);
             }
         } else {
             group.entries = EntryLog::new(SnapshotMetadata { membership: state.base.membership, ..Default::default() });
@@ -50,26 +50,26 @@ impl Group {
                 );
             }
             if state.has_data || !group.is_stored() {
-                group.write_state(host);
+                group.write_state(shared);
             }
         }
         Some(group)
     }
 
-    pub fn create_replica(&mut self, host: &mut Host, voters: &[NodeId]) -> bool {
+    pub fn create_replica(&mut self, shared: &mut SharedGroupState, voters: &[NodeId]) -> bool {
         let membership = Membership { voters: voters.into(), ..Membership::default() };
         // Any other replica without data is safe to create again, because the other voters prevent a second start.
         let has_existed = self.entries.get_membership().position.index > 0 || (voters.len() == 1 && self.term > 0);
         !self.has_data()
             && !has_existed
-            && self.install_snapshot(host, SnapshotMetadata { membership, ..Default::default() })
+            && self.install_snapshot(shared, SnapshotMetadata { membership, ..Default::default() })
     }
 
-    fn start_recovery(&mut self, host: &mut Host) {
+    fn start_recovery(&mut self, shared: &mut SharedGroupState) {
         let is_disk_trusted = is_planted(PlantedBug::RecoveringReplicaVotes);
         self.state = if is_disk_trusted { ReplicaState::Recovered } else { ReplicaState::Recovering };
-        if !self.has_active_leader(host) {
-            self.schedule_failover(host, None);
+        if !self.has_active_leader(shared) {
+            self.schedule_failover(shared, None);
         }
     }
 
@@ -80,17 +80,18 @@ impl Group {
         self.is_commit_announced = false;
     }
 
-    /// Keeps the term, the vote and the last position, and the membership so that the replica can ask whether it was removed.
-    pub fn discard_data(&mut self, host: &mut Host) {
+    /// Keeps the term, the vote and the last position, and the membership so that the replica can check whether it was
+    /// removed.
+    pub fn discard_data(&mut self, shared: &mut SharedGroupState) {
         let last_position = Some(self.entries.get_last_position()).filter(|position| position.index > 0);
         self.discarded_position = last_position.or(self.discarded_position).filter(|_| self.removal.is_none());
-        self.become_follower(host, None);
+        self.become_follower(shared, None);
         let membership = self.entries.get_membership().clone();
         self.entries = EntryLog::new(SnapshotMetadata { membership, ..Default::default() });
         self.reset_indexes(0);
         self.state = ReplicaState::Empty;
-        self.incarnation = Incarnation(host.random.random());
-        self.write_state(host);
+        self.incarnation = Incarnation(shared.random.random());
+        self.write_state(shared);
     }
 
     pub fn get_snapshot_metadata(&self) -> SnapshotMetadata {
@@ -105,8 +106,8 @@ impl Group {
         }
     }
 
-    pub fn install_snapshot(&mut self, host: &mut Host, metadata: SnapshotMetadata) -> bool {
-        if !self.can_install_snapshot(host.node, &metadata) {
+    pub fn install_snapshot(&mut self, shared: &mut SharedGroupState, metadata: SnapshotMetadata) -> bool {
+        if !self.can_install_snapshot(shared.node, &metadata) {
             return false;
         }
         let position = metadata.position;
@@ -117,47 +118,47 @@ impl Group {
             (self.checkpoint_index, self.applied_index) = (position.index, position.index);
             self.commit_index = self.commit_index.max(position.index);
             self.is_commit_announced = false;
-            self.announce_commit(host);
+            self.announce_commit(shared);
             return true;
         }
         if position.term > self.term || !matches!(self.role, super::Role::Follower { .. }) {
-            self.become_follower(host, None);
+            self.become_follower(shared, None);
         }
         if position.term >= self.term {
-            self.adopt_term(host, position.term, true);
+            self.adopt_term(shared, position.term, true);
         }
         self.entries = EntryLog::new(metadata);
         self.reset_indexes(position.index);
         (self.removal, self.discarded_position) = (None, None);
         if !self.has_data() {
-            self.start_recovery(host);
+            self.start_recovery(shared);
         }
-        self.write_state(host);
+        self.write_state(shared);
         true
     }
 
-    pub fn record_checkpoint(&mut self, host: &Host, index: u64) {
+    pub fn record_checkpoint(&mut self, shared: &SharedGroupState, index: u64) {
         if index > self.checkpoint_index && index <= self.applied_index {
             self.checkpoint_index = index;
-            self.next_checkpoint_request_time = host.now;
+            self.next_checkpoint_request_time = shared.now;
         }
     }
 
     /// Requests a checkpoint if an applied entry up to `frame` has none. Returns whether it did.
-    pub fn request_checkpoint(&mut self, host: &mut Host, frame: FrameNumber) -> bool {
-        let is_due = host.now >= self.next_checkpoint_request_time
+    pub fn request_checkpoint(&mut self, shared: &mut SharedGroupState, frame: FrameNumber) -> bool {
+        let is_due = shared.now >= self.next_checkpoint_request_time
             && self.checkpoint_index < self.applied_index
             && !self.is_checkpointed(frame);
         if is_due {
-            self.next_checkpoint_request_time = host.now + CHECKPOINT_REQUEST_INTERVAL;
-            host.events.push_back(ReplicationEvent::CheckpointNeeded { shard: self.shard });
+            self.next_checkpoint_request_time = shared.now + CHECKPOINT_REQUEST_INTERVAL;
+            shared.events.push_back(ReplicationEvent::CheckpointNeeded { shard: self.shard });
         }
         is_due
     }
 
     /// Writes the unapplied entries again if one is stored up to `frame`, because no checkpoint can release them. They
     /// replace their originals in one frame, so a crash leaves either all of the copies or all of the originals.
-    pub fn rewrite_unapplied_entries(&mut self, host: &mut Host, frame: FrameNumber) {
+    pub fn rewrite_unapplied_entries(&mut self, shared: &mut SharedGroupState, frame: FrameNumber) {
         let (first_index, last_index) = (self.applied_index + 1, self.entries.get_last_index());
         if self.entries.get_frame(first_index).is_none_or(|first_frame| first_frame > frame) {
             return;
@@ -165,23 +166,23 @@ impl Group {
         let (size_bytes, entry_count) =
             (self.entries.count_bytes(self.applied_index, last_index), last_index - self.applied_index);
         // A frame that needs new blocks could block the log of a full disk. Several large ones would stall any log.
-        let can_extend_segment = !host.is_space_low
-            && !host.log.is_disk_full()
-            && host.log.get_pending_bytes() < host.config.max_segment_bytes;
-        if !can_extend_segment && !host.log.has_capacity_for(size_bytes, entry_count + 1) {
+        let can_extend_segment = !shared.is_space_low
+            && !shared.log.is_disk_full()
+            && shared.log.get_pending_bytes() < shared.config.max_segment_bytes;
+        if !can_extend_segment && !shared.log.has_capacity_for(size_bytes, entry_count + 1) {
             return;
         }
         for index in first_index..=last_index {
             let entry = self.entries.get_cached_entry(index).expect("unapplied entries are cached").clone();
-            self.rewrite_entry(host, index, entry);
+            self.rewrite_entry(shared, index, entry);
         }
-        self.write_state(host);
+        self.write_state(shared);
     }
 
     /// The caller must rewrite all later entries too, and then write a state record.
-    fn rewrite_entry(&mut self, host: &mut Host, index: u64, entry: Entry) {
+    fn rewrite_entry(&mut self, shared: &mut SharedGroupState, index: u64, entry: Entry) {
         let record = Record::Entry { shard: self.shard, index, commit_index: self.commit_index.min(index), entry };
-        let frame = self.write_record(host, record);
+        let frame = self.write_record(shared, record);
         self.entries.set_frame(index, frame);
     }
 
@@ -195,8 +196,8 @@ impl Group {
     }
 
     /// Returns whether a follower is receiving a snapshot or old entries from this leader.
-    pub fn is_rebuilding_follower(&self, host: &Host) -> bool {
-        self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(host))
+    pub fn is_rebuilding_follower(&self, shared: &SharedGroupState) -> bool {
+        self.get_followers().iter().any(|progress| progress.mode != Mode::Pipeline && progress.is_reachable(shared))
     }
 
     /// Moves the unreplicated entries at the end of the log out of the frames up to `frame`, if they have no data.
@@ -204,25 +205,26 @@ impl Group {
     ///
     /// A failure appends such entries even to an idle group. If other groups' writes truncated them, the failed replica
     /// would need a snapshot of data that has not changed. One frame holds all copies, so a crash keeps all or none.
-    fn rewrite_entries_without_data(&mut self, host: &mut Host, frame: FrameNumber) -> bool {
+    fn rewrite_entries_without_data(&mut self, shared: &mut SharedGroupState, frame: FrameNumber) -> bool {
         let indexes = (self.replicated_index + 1..=self.entries.get_last_index()).rev().take(MAX_REWRITTEN_ENTRY_COUNT);
         let entries =
             Vec::from_iter(indexes.map_while(|index| Some((index, self.entries.rebuild_entry_without_data(index)?))));
         let last_released_index = self.entries.find_last_index(frame);
-        if host.log.is_disk_full() || entries.last().is_none_or(|(first_index, _)| *first_index > last_released_index) {
+        if shared.log.is_disk_full() || entries.last().is_none_or(|(first_index, _)| *first_index > last_released_index)
+        {
             return false;
         }
-        entries.into_iter().rev().for_each(|(index, entry)| self.rewrite_entry(host, index, entry));
+        entries.into_iter().rev().for_each(|(index, entry)| self.rewrite_entry(shared, index, entry));
         true
     }
 
     /// Makes the group independent of the frames up to `frame`, whose entries a checkpoint covers.
-    pub fn release_frames(&mut self, host: &mut Host, frame: FrameNumber) {
-        let is_rewritten = self.rewrite_entries_without_data(host, frame);
+    pub fn release_frames(&mut self, shared: &mut SharedGroupState, frame: FrameNumber) {
+        let is_rewritten = self.rewrite_entries_without_data(shared, frame);
         let index = self.entries.find_last_index(frame);
         if is_rewritten || index > self.entries.get_base_index() || self.state_frame <= frame {
             self.entries.truncate_prefix(self.entries.get_metadata(index));
-            self.write_state(host);
+            self.write_state(shared);
         }
     }
 }

@@ -9,7 +9,7 @@
 use super::progress::Progress;
 use super::suspension::has_active_majority;
 use super::{Group, Role};
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use crate::{LeaderError, MembershipChange, ReplicationEvent};
 use bytes::Bytes;
 use hearthdb_base::NodeId;
@@ -19,7 +19,11 @@ use hearthdb_protocol::replication::{Entry, LogPosition, Membership, MessageBody
 const ABANDONED_POSITION: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
 
 impl Group {
-    pub fn change_membership(&mut self, host: &mut Host, change: MembershipChange) -> Result<(), LeaderError> {
+    pub fn change_membership(
+        &mut self,
+        shared: &mut SharedGroupState,
+        change: MembershipChange,
+    ) -> Result<(), LeaderError> {
         self.get_serving_term().ok_or(LeaderError::NotLeader)?;
         let current = self.entries.get_membership();
         let (node, is_in_effect) = match change {
@@ -40,19 +44,19 @@ impl Group {
                 let progress = self.get_follower(node).ok_or(LeaderError::InvalidTarget)?;
                 let is_registered =
                     progress.find_registration_index(current).is_some_and(|index| index <= self.commit_index);
-                if !is_registered || !progress.is_caught_up(host) || progress.match_index < current.position.index {
+                if !is_registered || !progress.is_caught_up(shared) || progress.match_index < current.position.index {
                     return Err(LeaderError::TargetNotReady);
                 }
                 membership.learners.retain(|learner| *learner != node);
                 membership.voters.push(node);
             }
-            MembershipChange::RemoveNode(_) if node == host.node => return Err(LeaderError::InvalidTarget),
-            MembershipChange::RemoveNode(_) if !self.is_membership_held_without(host, node) => {
+            MembershipChange::RemoveNode(_) if node == shared.node => return Err(LeaderError::InvalidTarget),
+            MembershipChange::RemoveNode(_) if !self.is_membership_held_without(shared, node) => {
                 return Err(LeaderError::QuorumAtRisk);
             }
             MembershipChange::RemoveNode(_) => membership = self.exclude_nodes(&[node]),
         }
-        if !has_active_majority(&membership) || !self.is_quorum_reachable(host, &membership) {
+        if !has_active_majority(&membership) || !self.is_quorum_reachable(shared, &membership) {
             return Err(LeaderError::QuorumAtRisk);
         }
         assert!(
@@ -60,15 +64,15 @@ impl Group {
             "{change:?} of shard {} changes more than one voter: {current:?}",
             self.shard
         );
-        self.append_membership(host, membership);
+        self.append_membership(shared, membership);
         Ok(())
     }
 
     /// Returns whether the current membership is on a majority of its voters other than `node`, or on all of those.
-    fn is_membership_held_without(&self, host: &Host, node: NodeId) -> bool {
+    fn is_membership_held_without(&self, shared: &SharedGroupState, node: NodeId) -> bool {
         let Membership { voters, position, .. } = self.entries.get_membership();
         let is_holder = |voter| {
-            voter == host.node
+            voter == shared.node
                 || self.get_follower(voter).is_some_and(|progress| progress.match_index >= position.index)
         };
         let remaining = voters.iter().filter(|&&voter| voter != node);
@@ -85,7 +89,7 @@ impl Group {
         membership
     }
 
-    pub(super) fn append_membership(&mut self, host: &mut Host, mut membership: Membership) {
+    pub(super) fn append_membership(&mut self, shared: &mut SharedGroupState, mut membership: Membership) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let last_index = self.entries.get_last_index();
         membership.position = LogPosition { term: self.term, index: last_index + 1 };
@@ -94,102 +98,112 @@ impl Group {
         let removed = leadership.followers.extract_if(.., |progress| !membership.contains_node(progress.node));
         leadership.removed_nodes.extend(removed.map(|progress| progress.node));
         for node in membership.iterate_nodes() {
-            if node != host.node && leadership.find_follower(node).is_none() {
-                leadership.followers.push(Progress::new(node, last_index, host.now));
+            if node != shared.node && leadership.find_follower(node).is_none() {
+                leadership.followers.push(Progress::new(node, last_index, shared.now));
             }
         }
-        self.append_membership_entry(host, membership);
+        self.append_membership_entry(shared, membership);
     }
 
-    pub(super) fn append_membership_entry(&mut self, host: &mut Host, membership: Membership) {
+    pub(super) fn append_membership_entry(&mut self, shared: &mut SharedGroupState, membership: Membership) {
         assert!(
-            membership.voters.contains(&host.node) && has_active_majority(&membership),
+            membership.voters.contains(&shared.node) && has_active_majority(&membership),
             "the leader of shard {} is no voter, or half of the voters are inactive: {membership:?}",
             self.shard
         );
         let entry = Entry { term: self.term, data: Bytes::new(), membership: Some(Box::new(membership)) };
-        self.append_entry(host, entry, self.commit_index);
-        self.schedule_send(host);
+        self.append_entry(shared, entry, self.commit_index);
+        self.schedule_send(shared);
     }
 
-    /// Asks the other members whether this replica, which has no leader and cannot campaign, is still one of them.
-    pub(super) fn send_membership_queries(&mut self, host: &mut Host) {
+    /// Queries the other members whether this replica, which has no leader and cannot campaign, is still one of them.
+    pub(super) fn send_membership_queries(&mut self, shared: &mut SharedGroupState) {
         for node in self.entries.get_membership().iterate_nodes() {
-            if node != host.node {
-                self.send_message(host, node, MessageBody::MembershipQuery);
+            if node != shared.node {
+                self.send_message(shared, node, MessageBody::MembershipQuery);
             }
         }
-        self.become_follower(host, None);
-        self.schedule_campaign(host, host.config.election_timeout * 2);
+        self.become_follower(shared, None);
+        self.schedule_campaign(shared, shared.config.election_timeout * 2);
     }
 
-    pub(super) fn handle_membership_query(&mut self, host: &mut Host, from: NodeId) {
-        self.send_removal_if_excluded(host, from);
+    pub(super) fn handle_membership_query(&mut self, shared: &mut SharedGroupState, from: NodeId) {
+        self.send_removal_if_excluded(shared, from);
         if self.entries.get_last_index() == 0 {
             // The sender has just been created, so the first election may succeed now.
-            self.expedite_campaign(host);
+            self.expedite_campaign(shared);
         }
     }
 
-    /// A learner whose promotion a later leader has overwritten refuses its vote to the replicas that still count it as
+    /// A learner whose promotion a later leader has overwritten rejects its vote to the replicas that still count it as
     /// a voter, and cannot campaign itself. So it passes on what that leader's next `Append` would have told them.
-    pub(super) fn send_membership_conflict(&self, host: &mut Host, candidate: NodeId, request: &VoteRequest) {
+    pub(super) fn send_membership_conflict(
+        &self,
+        shared: &mut SharedGroupState,
+        candidate: NodeId,
+        request: &VoteRequest,
+    ) {
         let (position, leader_term) = (request.membership_position, self.entries.get_last_position().term);
-        if !self.entries.get_membership().voters.contains(&host.node)
+        if !self.entries.get_membership().voters.contains(&shared.node)
             && leader_term > request.last.term
             && position.index > self.entries.get_base_index()
             && !self.entries.contains_position(position)
         {
-            self.send_message(host, candidate, MessageBody::MembershipConflict { position, leader_term });
+            self.send_message(shared, candidate, MessageBody::MembershipConflict { position, leader_term });
         }
     }
 
     /// Has the effect of a delayed `Append` of `leader_term`. That is safe in a later term too, if the log has no entry
     /// from `leader_term` on: a leader commits only with acknowledgements of its own entries, so none since has counted
     /// this replica's. Such a leader may remember the log's end, so the term advances to depose it.
-    pub(super) fn handle_membership_conflict(&mut self, host: &mut Host, position: LogPosition, leader_term: u64) {
+    pub(super) fn handle_membership_conflict(
+        &mut self,
+        shared: &mut SharedGroupState,
+        position: LogPosition,
+        leader_term: u64,
+    ) {
         if leader_term > self.entries.get_last_position().term
             && position.index > self.commit_index
             && self.entries.contains_position(position)
         {
-            self.observe_term(host, if leader_term >= self.term { leader_term } else { self.term + 1 });
-            self.become_follower(host, None);
-            self.truncate_log(host, position.index);
+            self.observe_term(shared, if leader_term >= self.term { leader_term } else { self.term + 1 });
+            self.become_follower(shared, None);
+            self.truncate_log(shared, position.index);
         }
     }
 
-    pub(super) fn send_removal_if_excluded(&self, host: &mut Host, node: NodeId) {
+    pub(super) fn send_removal_if_excluded(&self, shared: &mut SharedGroupState, node: NodeId) {
         if self.has_data() && !self.entries.find_membership(self.commit_index).contains_node(node) {
             self.send_message(
-                host,
+                shared,
                 node,
                 MessageBody::Removal { position: self.entries.get_position(self.commit_index) },
             );
         }
     }
 
-    pub fn abandon_replica(&mut self, host: &mut Host) {
-        self.handle_removal(host, ABANDONED_POSITION);
+    pub fn abandon_replica(&mut self, shared: &mut SharedGroupState) {
+        self.handle_removal(shared, ABANDONED_POSITION);
     }
 
-    pub fn revoke_abandonment(&mut self, host: &mut Host) {
+    pub fn revoke_abandonment(&mut self, shared: &mut SharedGroupState) {
         if self.removal.take_if(|position| *position == ABANDONED_POSITION).is_some() {
-            self.write_state(host);
+            self.write_state(shared);
         }
     }
 
     /// Leaves a tombstone, unless this replica knows a membership after `position`, which may have added it again.
-    pub fn handle_removal(&mut self, host: &mut Host, position: LogPosition) {
+    pub fn handle_removal(&mut self, shared: &mut SharedGroupState, position: LogPosition) {
         let membership = self.entries.get_membership();
         if position < membership.position || self.removal >= Some(position) {
             return;
         }
         let had_data = self.has_data();
         self.removal = Some(position);
-        self.discard_data(host);
+        self.discard_data(shared);
         if had_data {
             tracing::info!(shard = %self.shard, index = position.index, "replica removed");
-            host.events.push_back(ReplicationEvent::ReplicaRemoved { shard: self.shard });
+            shared.events.push_back(ReplicationEvent::ReplicaRemoved { shard: self.shard });
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Connects a data shard to its worker's `OutagePacer`. Other shards write little, and are never delayed.
 
 use super::Group;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::DiskSpace;
 use hearthdb_protocol::replication::{DiskHealth, GroupMessage, MessageBody, ReplicaState};
@@ -9,46 +9,46 @@ use hearthdb_protocol::service::WritePressure;
 use smallvec::SmallVec;
 
 impl Group {
-    fn is_paced(&self, host: &Host) -> bool {
-        host.config.paces_outages && self.shard.is_data()
+    fn is_paced(&self, shared: &SharedGroupState) -> bool {
+        shared.config.paces_outages && self.shard.is_data()
     }
 
     /// Returns the unreachable and the recovering voters of a paced shard that this replica leads.
-    fn list_absent_voters(&self, host: &Host) -> SmallVec<[NodeId; 4]> {
+    fn list_absent_voters(&self, shared: &SharedGroupState) -> SmallVec<[NodeId; 4]> {
         (self.get_followers().iter())
-            .filter(|progress| matches!(progress.get_reachable_state(host), None | Some(ReplicaState::Recovering)))
+            .filter(|progress| matches!(progress.get_reachable_state(shared), None | Some(ReplicaState::Recovering)))
             .map(|progress| progress.node)
-            .filter(|node| self.is_paced(host) && self.entries.get_membership().voters.contains(node))
+            .filter(|node| self.is_paced(shared) && self.entries.get_membership().voters.contains(node))
             .collect()
     }
 
     /// Followers measure too, because they lead once the leader has failed.
-    pub(super) fn send_link_probes(&self, host: &mut Host) {
-        let now = host.get_node_time();
+    pub(super) fn send_link_probes(&self, shared: &mut SharedGroupState) {
+        let now = shared.get_node_time();
         if self.replicated_index == 0 && self.has_data() {
-            host.config.link_meter.postpone_probes(now);
+            shared.config.link_meter.postpone_probes(now);
         }
         for &node in &self.entries.get_membership().voters {
-            host.outage_pacer.update_bandwidth(node, &host.config.link_meter);
-            if node != host.node
-                && self.is_paced(host)
+            shared.outage_pacer.update_bandwidth(node, &shared.config.link_meter);
+            if node != shared.node
+                && self.is_paced(shared)
                 && self.state == ReplicaState::Recovered
-                && let Some((id, size_bytes)) = host.config.link_meter.start_probe(node, now, &mut host.random)
+                && let Some((id, size_bytes)) = shared.config.link_meter.start_probe(node, now, &mut shared.random)
             {
                 let body = MessageBody::LinkProbe { id, padding: vec![0; size_bytes].into() };
-                host.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
+                shared.outbox.push_message(node, true, GroupMessage { shard: self.shard, term: self.term, body });
             }
         }
     }
 
     /// Returns whether a voter with a faster network interface has taken over. It can replace an absent voter's log
     /// quickly, so it need not delay commits. The transfer ends open transactions, so it waits until that matters.
-    pub(super) fn transfer_to_faster_link(&mut self, host: &mut Host) -> bool {
-        if self.get_outage_pressure(host) == WritePressure::None {
+    pub(super) fn transfer_to_faster_link(&mut self, shared: &mut SharedGroupState) -> bool {
+        if self.get_outage_pressure(shared) == WritePressure::None {
             return false;
         }
         let mut nodes = self.entries.get_membership().voters.clone();
-        nodes.retain(|node| self.is_paced(host) && host.outage_pacer.is_slower_than(*node));
+        nodes.retain(|node| self.is_paced(shared) && shared.outage_pacer.is_slower_than(*node));
         // A voter with a slow or full disk would hand the shard back.
         let is_healthy = |disk: DiskHealth| {
             disk.space < DiskSpace::Reserve && disk == DiskHealth { space: disk.space, ..DiskHealth::default() }
@@ -56,18 +56,19 @@ impl Group {
         nodes.retain(|node| self.get_follower(*node).is_some_and(|progress| is_healthy(progress.disk)));
         let offset = self.shard.index as usize % nodes.len().max(1);
         nodes.rotate_left(offset);
-        nodes.into_iter().any(|node| self.transfer_leadership(host, node).is_ok())
+        nodes.into_iter().any(|node| self.transfer_leadership(shared, node).is_ok())
     }
 
-    pub(super) fn report_outages(&self, host: &mut Host, entry_bytes: usize) {
-        for node in self.list_absent_voters(host) {
-            let sender_count = usize::from(host.config.worker_count) * (self.entries.get_membership().voters.len() - 1);
-            host.outage_pacer.report_outage(node, entry_bytes, sender_count, host.now);
+    pub(super) fn report_outages(&self, shared: &mut SharedGroupState, entry_bytes: usize) {
+        for node in self.list_absent_voters(shared) {
+            let sender_count =
+                usize::from(shared.config.worker_count) * (self.entries.get_membership().voters.len() - 1);
+            shared.outage_pacer.report_outage(node, entry_bytes, sender_count, shared.now);
         }
     }
 
-    pub(super) fn get_outage_pressure(&self, host: &Host) -> WritePressure {
-        let nodes = self.list_absent_voters(host).into_iter();
-        nodes.map(|node| host.outage_pacer.get_write_pressure(node, host.now)).max().unwrap_or(WritePressure::None)
+    pub(super) fn get_outage_pressure(&self, shared: &SharedGroupState) -> WritePressure {
+        let nodes = self.list_absent_voters(shared).into_iter();
+        nodes.map(|node| shared.outage_pacer.get_write_pressure(node, shared.now)).max().unwrap_or(WritePressure::None)
     }
 }

@@ -1,7 +1,7 @@
 //! What a leader knows about one follower.
 
 use super::EntryLog;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{DiskHealth, DiskLatency, FollowerReply, Incarnation, Membership, ReplicaState};
 
@@ -65,29 +65,33 @@ impl Progress {
         }
     }
 
-    pub fn is_reachable(&self, host: &Host) -> bool {
-        self.contact_time.is_some_and(|time| host.now - time < host.config.election_timeout)
+    pub fn is_reachable(&self, shared: &SharedGroupState) -> bool {
+        self.contact_time.is_some_and(|time| shared.now - time < shared.config.election_timeout)
     }
 
-    pub fn get_reachable_state(&self, host: &Host) -> Option<ReplicaState> {
-        self.is_reachable(host).then_some(self.state)
+    pub fn get_reachable_state(&self, shared: &SharedGroupState) -> Option<ReplicaState> {
+        self.is_reachable(shared).then_some(self.state)
     }
 
-    pub fn is_caught_up(&self, host: &Host) -> bool {
+    pub fn is_caught_up(&self, shared: &SharedGroupState) -> bool {
         self.mode == Mode::Pipeline
-            && self.get_reachable_state(host) == Some(ReplicaState::Recovered)
+            && self.get_reachable_state(shared) == Some(ReplicaState::Recovered)
             && self.disk.latency != DiskLatency::Stalled
     }
 
     /// Returns the lag that the follower makes up within about two syncs.
-    fn get_max_lag_bytes(&self, host: &Host) -> u64 {
-        if self.disk.has_long_syncs { host.config.max_in_flight_bytes } else { 2 * host.config.max_append_bytes as u64 }
+    fn get_max_lag_bytes(&self, shared: &SharedGroupState) -> u64 {
+        if self.disk.has_long_syncs {
+            shared.config.max_in_flight_bytes
+        } else {
+            2 * shared.config.max_append_bytes as u64
+        }
     }
 
     /// Only acknowledgements count, so that a new leader does not overlook the lag from earlier terms. A catch-up in
     /// another group counts too, because it needs the same link.
-    pub fn is_lagging(&self, host: &Host, entries: &EntryLog, commit_index: u64) -> bool {
-        self.is_catching_up || entries.count_bytes(self.match_index, commit_index) > self.get_max_lag_bytes(host)
+    pub fn is_lagging(&self, shared: &SharedGroupState, entries: &EntryLog, commit_index: u64) -> bool {
+        self.is_catching_up || entries.count_bytes(self.match_index, commit_index) > self.get_max_lag_bytes(shared)
     }
 
     pub fn has_entries_in_flight(&self) -> bool {
@@ -130,7 +134,7 @@ impl Progress {
         }
     }
 
-    /// Forgets what an earlier incarnation acknowledged, because the disk may have lost it.
+    /// Discards what an earlier incarnation acknowledged, because the disk may have lost it.
     pub fn record_contact(&mut self, now: Instant, reply: &FollowerReply, last_index: u64) {
         if self.incarnation.is_some_and(|incarnation| incarnation != reply.incarnation) {
             let mode = if self.mode == Mode::Snapshot { Mode::Snapshot } else { Mode::Search { is_sent: false } };

@@ -10,7 +10,7 @@
 //! - The first entry of that term records the override in the membership, so every later leader knows of it.
 
 use super::Group;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::replication::{Incarnation, ReplicaState};
 use rand::Rng;
@@ -32,11 +32,11 @@ pub fn is_separated_by_override(earlier_term: u64, later_term: u64) -> bool {
 }
 
 impl Group {
-    pub fn override_quorum(&mut self, host: &mut Host, lost_nodes: &[NodeId]) -> bool {
-        if self.has_active_leader(host) || !self.has_data() || lost_nodes.contains(&host.node) {
+    pub fn override_quorum(&mut self, shared: &mut SharedGroupState, lost_nodes: &[NodeId]) -> bool {
+        if self.has_active_leader(shared) || !self.has_data() || lost_nodes.contains(&shared.node) {
             return false;
         }
-        let expiry_time = host.now + PERMISSION_DURATION;
+        let expiry_time = shared.now + PERMISSION_DURATION;
         self.override_permission = Some(OverridePermission { lost_nodes: lost_nodes.to_vec(), expiry_time });
         true
     }
@@ -50,18 +50,18 @@ impl Group {
     }
 
     /// Prepares the vote round of an override. A repeated round does not jump again.
-    pub(super) fn jump_term(&mut self, host: &mut Host) {
+    pub(super) fn jump_term(&mut self, shared: &mut SharedGroupState) {
         if !self.has_term_jumped() {
             self.term =
-                self.entries.get_last_position().term + host.random.random_range(MIN_TERM_JUMP..2 * MIN_TERM_JUMP);
+                self.entries.get_last_position().term + shared.random.random_range(MIN_TERM_JUMP..2 * MIN_TERM_JUMP);
         }
     }
 
     /// Moves to `term`, which another replica has reported and which is not earlier than the current one.
-    pub(super) fn adopt_term(&mut self, host: &mut Host, term: u64, has_voted: bool) {
+    pub(super) fn adopt_term(&mut self, shared: &mut SharedGroupState, term: u64, has_voted: bool) {
         assert!(term >= self.term, "the term of shard {} falls from {} to {term}", self.shard, self.term);
         if self.state == ReplicaState::Recovered && is_separated_by_override(self.term, term) {
-            (self.state, self.incarnation) = (ReplicaState::Recovering, Incarnation(host.random.random()));
+            (self.state, self.incarnation) = (ReplicaState::Recovering, Incarnation(shared.random.random()));
         }
         (self.term, self.has_voted) = (term, has_voted);
     }

@@ -11,7 +11,7 @@
 //!   therefore running later, and a delayed message from an ended process cannot supersede a running one.
 
 use super::{Group, Role};
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_protocol::replication::{Incarnation, LogPosition, Membership, MessageBody, Registration, ReplicaState};
 
@@ -31,7 +31,7 @@ impl Group {
     }
 
     /// Registers the incarnation that last replied for `node`, if it qualifies.
-    pub(super) fn register_follower(&mut self, host: &mut Host, node: NodeId) {
+    pub(super) fn register_follower(&mut self, shared: &mut SharedGroupState, node: NodeId) {
         let current = self.entries.get_membership();
         let Some(progress) = self.get_follower(node) else { return };
         if let Some(incarnation) = progress.incarnation
@@ -41,21 +41,21 @@ impl Group {
         {
             let mut membership = current.clone();
             self.add_registration(&mut membership, node, incarnation);
-            self.append_membership_entry(host, membership);
+            self.append_membership_entry(shared, membership);
         }
     }
 
     /// Returns whether this replica's log registers another incarnation of `node`, and if so notifies the node.
     pub(super) fn reject_if_superseded(
         &self,
-        host: &mut Host,
+        shared: &mut SharedGroupState,
         node: NodeId,
         recovered_incarnation: Incarnation,
     ) -> bool {
         let registration = self.entries.get_membership().find_superseding_registration(node, recovered_incarnation);
-        let should_notify = node != host.node && self.can_report_supersession();
+        let should_notify = node != shared.node && self.can_report_supersession();
         if let Some(&Registration { position, .. }) = registration.filter(|_| should_notify) {
-            self.send_message(host, node, MessageBody::Supersession { incarnation: recovered_incarnation, position });
+            self.send_message(shared, node, MessageBody::Supersession { incarnation: recovered_incarnation, position });
         }
         registration.is_some()
     }
@@ -74,29 +74,34 @@ impl Group {
     }
 
     /// A sender that lags names the registration of an earlier incarnation, which is before this one's.
-    pub(super) fn handle_supersession(&mut self, host: &mut Host, incarnation: Incarnation, position: LogPosition) {
+    pub(super) fn handle_supersession(
+        &mut self,
+        shared: &mut SharedGroupState,
+        incarnation: Incarnation,
+        position: LogPosition,
+    ) {
         if self.get_recovered_incarnation() == Some(incarnation)
-            && position > self.entries.get_membership().get_registration_position(host.node)
+            && position > self.entries.get_membership().get_registration_position(shared.node)
         {
-            self.stop_as_superseded(host);
+            self.stop_as_superseded(shared);
         }
     }
 
     /// Stops the process if this replica's own log shows that it is superseded.
-    pub(super) fn check_own_registration(&mut self, host: &mut Host) {
+    pub(super) fn check_own_registration(&mut self, shared: &mut SharedGroupState) {
         if let Some(incarnation) = self.get_recovered_incarnation()
-            && self.entries.get_membership().find_superseding_registration(host.node, incarnation).is_some()
+            && self.entries.get_membership().find_superseding_registration(shared.node, incarnation).is_some()
         {
-            self.stop_as_superseded(host);
+            self.stop_as_superseded(shared);
         }
     }
 
-    fn stop_as_superseded(&mut self, host: &mut Host) {
+    fn stop_as_superseded(&mut self, shared: &mut SharedGroupState) {
         if !matches!(self.role, Role::Follower { .. }) {
-            self.become_follower(host, None);
+            self.become_follower(shared, None);
         }
-        host.is_superseded = true;
-        host.failure.get_or_insert_with(|| {
+        shared.is_superseded = true;
+        shared.failure.get_or_insert_with(|| {
             format!(
                 "another process has started under this node's name and has superseded this one in shard {}; run \
                  only one instance of a node",

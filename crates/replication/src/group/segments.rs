@@ -7,7 +7,7 @@ impl Replication {
     /// Returns the followers of the led `shard` that set the pace of moves.
     pub fn list_pacing_voters(&self, shard: ShardId) -> Vec<NodeId> {
         let group = self.groups.get(&shard).into_iter();
-        group.flat_map(|group| group.iterate_pacing_voters(&self.host)).map(|progress| progress.node).collect()
+        group.flat_map(|group| group.iterate_pacing_voters(&self.shared)).map(|progress| progress.node).collect()
     }
 
     /// Returns an index up to which every replica of `shard` holds the log.
@@ -24,15 +24,16 @@ impl Replication {
     /// Counts a segment that this replica stores like as much entry data: it uses disk space, and an absent voter of a
     /// led `shard` must receive it later.
     pub fn record_segment(&mut self, shard: ShardId, size_bytes: u64) {
-        self.host.log.add_appended_bytes(size_bytes);
-        self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.host, size_bytes as usize));
+        self.shared.log.add_appended_bytes(size_bytes);
+        self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.shared, size_bytes as usize));
     }
 
     /// Returns whether a reachable follower of the led `shard` needs a snapshot because an entry is unavailable.
     pub fn has_follower_before_unavailable_entry(&self, shard: ShardId) -> bool {
         self.groups.get(&shard).is_some_and(|group| {
             let mut followers = group.get_followers().iter();
-            followers.any(|progress| progress.match_index < group.unreadable_index && progress.is_reachable(&self.host))
+            followers
+                .any(|progress| progress.match_index < group.unreadable_index && progress.is_reachable(&self.shared))
         })
     }
 

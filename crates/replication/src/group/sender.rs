@@ -5,8 +5,8 @@
 
 use super::progress::{Mode, Progress};
 use super::{EntryLog, Group, Role};
-use crate::host::Host;
 use crate::log::FrameNumber;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_protocol::replication::{Append, DiskLatency, Entry, GroupMessage, Heartbeat, MessageBody};
 use smallvec::SmallVec;
@@ -33,29 +33,29 @@ struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    fn send_append(&self, host: &mut Host, progress: &mut Progress, entries: SmallVec<[Entry; 1]>) {
+    fn send_append(&self, shared: &mut SharedGroupState, progress: &mut Progress, entries: SmallVec<[Entry; 1]>) {
         let previous = self.entries.get_position(progress.next_index - 1);
         progress.next_index += entries.len() as u64;
         let previous_history_id = self.entries.find_membership(previous.index).compute_history_id();
         let body =
             MessageBody::Append(Append { previous, previous_history_id, entries, commit_index: self.commit_index });
         let message = GroupMessage { shard: self.shard, term: self.term, body };
-        host.outbox.push_message(progress.node, progress.mode == Mode::CatchUp, message);
+        shared.outbox.push_message(progress.node, progress.mode == Mode::CatchUp, message);
     }
 
-    fn send_heartbeat(&self, host: &mut Host, progress: &Progress) {
+    fn send_heartbeat(&self, shared: &mut SharedGroupState, progress: &Progress) {
         let body = MessageBody::Heartbeat(Heartbeat {
             commit: self.entries.get_position(self.commit_index),
             replicated_index: self.replicated_index,
             recovered_incarnation: progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index),
-            is_reply_requested: host.get_disk_health().latency != DiskLatency::Normal
-                || progress.contact_time.is_none_or(|time| host.now - time > host.config.election_timeout / 2),
+            is_reply_requested: shared.get_disk_health().latency != DiskLatency::Normal
+                || progress.contact_time.is_none_or(|time| shared.now - time > shared.config.election_timeout / 2),
         });
         let message = GroupMessage { shard: self.shard, term: self.term, body };
-        if host.now < host.congested_until {
-            host.outbox.push_message(progress.node, true, message.clone());
+        if shared.now < shared.congested_until {
+            shared.outbox.push_message(progress.node, true, message.clone());
         }
-        host.outbox.push_message(progress.node, false, message);
+        shared.outbox.push_message(progress.node, false, message);
     }
 
     fn restart_search_if_truncated(&self, progress: &mut Progress) {
@@ -64,25 +64,25 @@ impl Sender<'_> {
         }
     }
 
-    fn send_pending(&self, host: &mut Host, progress: &mut Progress) {
+    fn send_pending(&self, shared: &mut SharedGroupState, progress: &mut Progress) {
         self.restart_search_if_truncated(progress);
         match progress.mode {
             Mode::Search { is_sent: false } => {
                 progress.mode = Mode::Search { is_sent: true };
-                self.send_append(host, progress, SmallVec::new());
+                self.send_append(shared, progress, SmallVec::new());
             }
             Mode::Pipeline if progress.next_index < self.entries.get_first_cached_index() => {
                 progress.mode = Mode::CatchUp;
-                host.is_catch_up_requested = true;
+                shared.is_catch_up_requested = true;
             }
-            Mode::Pipeline => self.fill_window(host, progress),
+            Mode::Pipeline => self.fill_window(shared, progress),
             _ => {}
         }
         if !progress.is_recovery_announced
             && progress.get_recovered_incarnation(self.entries.get_membership(), self.commit_index).is_some()
         {
             progress.is_recovery_announced = true;
-            self.send_heartbeat(host, progress);
+            self.send_heartbeat(shared, progress);
         }
     }
 
@@ -90,33 +90,33 @@ impl Sender<'_> {
         self.entries.count_bytes(progress.window_index, progress.next_index - 1)
     }
 
-    fn check_for_congestion(&self, host: &mut Host, progress: &Progress) {
+    fn check_for_congestion(&self, shared: &mut SharedGroupState, progress: &Progress) {
         if progress.mode == Mode::Pipeline
             && progress.has_entries_in_flight()
-            && progress.is_reachable(host)
-            && self.count_in_flight_bytes(progress) > host.config.max_append_bytes as u64
+            && progress.is_reachable(shared)
+            && self.count_in_flight_bytes(progress) > shared.config.max_append_bytes as u64
         {
-            host.congested_until = host.now + host.config.election_timeout;
+            shared.congested_until = shared.now + shared.config.election_timeout;
         }
     }
 
-    fn fill_window(&self, host: &mut Host, progress: &mut Progress) {
+    fn fill_window(&self, shared: &mut SharedGroupState, progress: &mut Progress) {
         while progress.next_index <= self.entries.get_last_index()
-            && self.count_in_flight_bytes(progress) < host.config.max_in_flight_bytes
+            && self.count_in_flight_bytes(progress) < shared.config.max_in_flight_bytes
         {
             let (mut batch, mut batch_bytes) = (SmallVec::new(), 0);
             while let Some(entry) = self.entries.get_cached_entry(progress.next_index + batch.len() as u64) {
                 batch_bytes += entry.data.len();
-                if batch_bytes > host.config.max_append_bytes && !batch.is_empty() {
+                if batch_bytes > shared.config.max_append_bytes && !batch.is_empty() {
                     break;
                 }
                 batch.push(entry.clone());
             }
-            self.send_append(host, progress, batch);
+            self.send_append(shared, progress, batch);
         }
     }
 
-    fn check_for_loss(&self, host: &mut Host, progress: &mut Progress) {
+    fn check_for_loss(&self, shared: &mut SharedGroupState, progress: &mut Progress) {
         self.restart_search_if_truncated(progress);
         match progress.mode {
             Mode::Search { .. } => progress.mode = Mode::Search { is_sent: false },
@@ -127,7 +127,7 @@ impl Sender<'_> {
                 {
                     progress.start_search(self.entries.get_last_index(), false);
                 } else if progress.stalled_heartbeat_count >= LOSS_CHECK_HEARTBEAT_COUNT {
-                    self.send_append(host, progress, SmallVec::new());
+                    self.send_append(shared, progress, SmallVec::new());
                 }
             }
             _ => {}
@@ -151,27 +151,27 @@ impl Group {
         }
     }
 
-    pub(super) fn schedule_send(&mut self, host: &mut Host) {
+    pub(super) fn schedule_send(&mut self, shared: &mut SharedGroupState) {
         if !std::mem::replace(&mut self.is_send_scheduled, true) {
-            host.sending_shards.push(self.shard);
+            shared.sending_shards.push(self.shard);
         }
     }
 
-    pub fn send_appends(&mut self, host: &mut Host) {
+    pub fn send_appends(&mut self, shared: &mut SharedGroupState) {
         self.is_send_scheduled = false;
         let (sender, followers) = self.split_sender();
-        followers.iter_mut().for_each(|progress| sender.send_pending(host, progress));
+        followers.iter_mut().for_each(|progress| sender.send_pending(shared, progress));
     }
 
-    pub(super) fn send_heartbeats(&mut self, host: &mut Host) {
+    pub(super) fn send_heartbeats(&mut self, shared: &mut SharedGroupState) {
         self.replicated_index =
             self.get_followers().iter().map(|progress| progress.match_index).fold(self.commit_index, u64::min);
         let (sender, followers) = self.split_sender();
         for progress in followers {
-            sender.check_for_loss(host, progress);
-            sender.send_pending(host, progress);
-            sender.check_for_congestion(host, progress);
-            sender.send_heartbeat(host, progress);
+            sender.check_for_loss(shared, progress);
+            sender.send_pending(shared, progress);
+            sender.check_for_congestion(shared, progress);
+            sender.send_heartbeat(shared, progress);
         }
     }
 
@@ -188,7 +188,7 @@ impl Group {
 
     /// Sends `node` those of `stored_entries` that continue its log. They are in disk order, each with its index, and
     /// may include entries that were replaced later.
-    pub fn send_catch_up(&mut self, host: &mut Host, node: NodeId, stored_entries: Vec<(u64, Entry)>) {
+    pub fn send_catch_up(&mut self, shared: &mut SharedGroupState, node: NodeId, stored_entries: Vec<(u64, Entry)>) {
         let (sender, followers) = self.split_sender();
         let Some(progress) = followers.iter_mut().find(|progress| progress.node == node) else { return };
         if progress.mode != Mode::CatchUp
@@ -204,7 +204,7 @@ impl Group {
             }
         }
         if !batch.is_empty() {
-            sender.send_append(host, progress, batch);
+            sender.send_append(shared, progress, batch);
         }
     }
 

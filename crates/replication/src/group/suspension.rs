@@ -20,7 +20,7 @@
 //!   must be able to do when a unanimous election finds that its log is the longest.
 
 use super::Group;
-use crate::host::Host;
+use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_protocol::replication::{Membership, ReplicaState, VoterStatus};
@@ -28,9 +28,9 @@ use hearthdb_protocol::replication::{Membership, ReplicaState, VoterStatus};
 /// The election timeouts after which a voter is suspended if its process has exited or is not recovered. No majority
 /// can count it before it has recovered, so a suspension costs only its log entries.
 const RESTART_TIMEOUT_COUNT: u32 = 2;
-/// The same for a voter that is only silent. It may return recovered, and once suspended it cannot replace another
-/// voter that fails before it has been resumed. So this outlasts a short pause or partition.
-const SILENCE_TIMEOUT_COUNT: u32 = 8;
+/// The same for a voter that is only unresponsive. It may return recovered, and once suspended it cannot replace
+/// another voter that fails before it has been resumed. So this outlasts a short pause or partition.
+const UNRESPONSIVE_TIMEOUT_COUNT: u32 = 8;
 
 pub(super) fn has_active_majority(membership: &Membership) -> bool {
     2 * membership.inactive_voters.len() < membership.voters.len()
@@ -38,29 +38,29 @@ pub(super) fn has_active_majority(membership: &Membership) -> bool {
 
 impl Group {
     /// Moves one voter one step toward `Suspended` if it has failed, or toward `Active` if it has returned.
-    pub(super) fn advance_suspensions(&mut self, host: &mut Host) {
+    pub(super) fn advance_suspensions(&mut self, shared: &mut SharedGroupState) {
         let current = self.entries.get_membership();
         if self.get_serving_term().is_none() || current.position.index > self.commit_index {
             return;
         }
-        let mut steps = current.voters.iter().filter_map(|&voter| Some((voter, self.find_next_status(host, voter)?)));
+        let mut steps = current.voters.iter().filter_map(|&voter| Some((voter, self.find_next_status(shared, voter)?)));
         let next_step = steps.find_map(|(voter, status)| {
             let mut membership = current.clone();
             membership.inactive_voters.retain(|(node, _)| *node != voter);
             membership.inactive_voters.extend((status != VoterStatus::Active).then_some((voter, status)));
-            self.can_commit_by_majority(host, &membership).then_some(membership)
+            self.can_commit_by_majority(shared, &membership).then_some(membership)
         });
         if let Some(membership) = next_step {
             metrics::counter!("hearthdb_voter_status_changes_total").increment(1);
-            self.append_membership(host, membership);
+            self.append_membership(shared, membership);
         }
     }
 
-    fn find_next_status(&self, host: &Host, voter: NodeId) -> Option<VoterStatus> {
+    fn find_next_status(&self, shared: &SharedGroupState, voter: NodeId) -> Option<VoterStatus> {
         let current = self.entries.get_membership().get_voter_status(voter);
-        let target = if self.get_voter_state(host, voter) == Some(ReplicaState::Recovered) {
+        let target = if self.get_voter_state(shared, voter) == Some(ReplicaState::Recovered) {
             VoterStatus::Active
-        } else if current != VoterStatus::Active || self.has_voter_failed(host, voter) {
+        } else if current != VoterStatus::Active || self.has_voter_failed(shared, voter) {
             VoterStatus::Suspended
         } else {
             return None;
@@ -69,19 +69,22 @@ impl Group {
         (current != target).then_some(if is_last_step { target } else { VoterStatus::Excluded })
     }
 
-    fn has_voter_failed(&self, host: &Host, voter: NodeId) -> bool {
+    fn has_voter_failed(&self, shared: &SharedGroupState, voter: NodeId) -> bool {
         let Some(progress) = self.get_follower(voter) else { return false };
         let has_restarted = progress.incarnation.is_some() && progress.state != ReplicaState::Recovered;
-        let timeout_count =
-            if has_restarted || host.peers.has_exited(voter) { RESTART_TIMEOUT_COUNT } else { SILENCE_TIMEOUT_COUNT };
-        host.now - progress.recovered_time >= host.config.election_timeout * timeout_count
+        let timeout_count = if has_restarted || shared.peers.has_exited(voter) {
+            RESTART_TIMEOUT_COUNT
+        } else {
+            UNRESPONSIVE_TIMEOUT_COUNT
+        };
+        shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count
     }
 
     /// Returns whether the voters that are active in `membership`, reachable and recovered are a majority. A step that
     /// needed the failed voter itself would stop the group.
-    fn can_commit_by_majority(&self, host: &Host, membership: &Membership) -> bool {
+    fn can_commit_by_majority(&self, shared: &SharedGroupState, membership: &Membership) -> bool {
         let is_trusted = |voter: NodeId| {
-            membership.is_active_voter(voter) && self.get_voter_state(host, voter) == Some(ReplicaState::Recovered)
+            membership.is_active_voter(voter) && self.get_voter_state(shared, voter) == Some(ReplicaState::Recovered)
         };
         membership.voters.iter().filter(|&&voter| is_trusted(voter)).count() > membership.voters.len() / 2
     }

@@ -128,7 +128,7 @@ impl FrameHeader {
         })
     }
 
-    /// Returns the records and the padded length of `frame`, or `None` if its payload is incomplete or damaged.
+    /// Returns the records and the padded length of `frame`, or `None` if its payload is incomplete or corrupt.
     pub fn decode_records(&self, frame: &[u8]) -> Option<(Vec<Record>, usize)> {
         let payload = frame[HEADER_BYTES..].get(..self.payload_bytes)?;
         if crc_fast::crc32_iscsi(payload) != self.payload_checksum {

@@ -101,13 +101,13 @@ impl SegmentPool {
             self.obsolete.extend(self.spares.pop_back());
         }
         if let Some(segment) = self.obsolete.front().cloned() {
-            let has_room = (self.spares.len() as u64) < max_spare_count;
+            let has_capacity = (self.spares.len() as u64) < max_spare_count;
             let has_full_size =
                 (config.max_segment_bytes..2 * config.max_segment_bytes).contains(&segment.capacity_bytes);
             let has_stale_tail = self.stale_tails.iter().any(|(file, _)| file.name == segment.name);
             let (directory, name) = (self.directory.clone(), self.next_name);
             let is_recyclable = has_full_size && !has_stale_tail && Some(segment.name) > self.last_detached_name;
-            let should_recycle = *self.should_recycle.get_or_insert(has_room && is_recyclable);
+            let should_recycle = *self.should_recycle.get_or_insert(has_capacity && is_recyclable);
             self.spawn_job(context, Operation::Release, move || match should_recycle {
                 true => directory.recycle_segment(segment, name),
                 false => directory.remove_segment(segment.name).map(|()| None),

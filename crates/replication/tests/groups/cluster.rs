@@ -6,7 +6,7 @@ use crate::context::{Output, TestContext};
 use crate::history::History;
 use crate::node::{Disk, Process, Snapshot};
 use hearthdb_base::{Instant, Job, JobClass, JobId, NodeId, RegionId, ShardId};
-use hearthdb_protocol::probe::ClaimVerdict;
+use hearthdb_protocol::probe::ClaimDecision;
 use hearthdb_protocol::replication::{MessageBody, ReplicationMessage};
 use hearthdb_replication::{GroupStatus, MembershipChange, Replication, ReplicationConfig};
 use rand::rngs::SmallRng;
@@ -65,7 +65,7 @@ pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     pub is_paused: bool,
-    /// Whether its snapshot transfers fail, as they do when its data is damaged.
+    /// Whether its snapshot transfers fail, as they do when its data is corrupt.
     pub is_export_failing: bool,
     /// Added to `job_delay_us` for its log writes.
     pub sync_delay_us: u64,
@@ -372,17 +372,17 @@ impl Cluster {
                 process.leader_terms.iter().filter(|&(&shard, &term)| term < self.history.get_leader_term(shard))
             {
                 let claim = process.replication.get_term_claim(shard, term).expect("a leader has a claim");
-                let get_answer = |instance| self.get_process(instance)?.replication.get_probe_answer(shard);
-                // Bit `n` selects the instance of node `n` that answers.
+                let get_result = |instance| self.get_process(instance)?.replication.get_probe_result(shard);
+                // Bit `n` selects the instance of node `n` that responds.
                 for instance_bits in 0..1 << self.list_nodes().count() {
-                    let verdict = claim.check_answers(self.get_name(node), |voter| {
-                        get_answer(if instance_bits >> voter.0 & 1 == 1 {
+                    let decision = claim.check_probe_results(self.get_name(node), |voter| {
+                        get_result(if instance_bits >> voter.0 & 1 == 1 {
                             self.get_second_instance(voter)
                         } else {
                             voter
                         })
                     });
-                    assert_ne!(verdict, ClaimVerdict::Confirmed, "stale claim: shard={shard} term={term}");
+                    assert_ne!(decision, ClaimDecision::Confirmed, "stale claim: shard={shard} term={term}");
                 }
             }
         }

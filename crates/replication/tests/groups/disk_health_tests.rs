@@ -40,7 +40,7 @@ fn hand_over_when_only_the_leader_has_slow_syncs() {
 }
 
 #[test]
-fn refuse_a_transfer_to_a_stalled_follower() {
+fn reject_a_transfer_to_a_stalled_follower() {
     let mut cluster = Cluster::with_group(2);
     stall_log(&mut cluster, B);
     cluster.advance_time(2000);
@@ -54,7 +54,7 @@ fn refuse_a_transfer_to_a_stalled_follower() {
 }
 
 #[test]
-fn refuse_writes_when_no_majority_has_disk_space() {
+fn reject_writes_when_no_majority_has_disk_space() {
     let mut cluster = Cluster::with_group(3);
     for (node, expected) in [(B, WritePressure::None), (C, WritePressure::DiskFull)] {
         stall_log(&mut cluster, node);
@@ -85,19 +85,20 @@ fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
     const MARGIN_BYTES: u64 = 1 << 30;
     for node in [A, B] {
         let mut cluster = Cluster::with_group(3);
-        let has_room = |cluster: &Cluster| cluster.get_process(A).unwrap().replication.has_room_for_moves(SHARD);
+        let has_capacity =
+            |cluster: &Cluster| cluster.get_process(A).unwrap().replication.has_capacity_for_moves(SHARD);
         for _measurement in 0..2 {
             let replication = &mut cluster.get_node(node).process.as_mut().unwrap().replication;
             replication.limit_moves(MARGIN_BYTES + 10_000, replication.get_appended_bytes(), MARGIN_BYTES);
             for expected in [true, true, false] {
                 cluster.propose_entry(A, SHARD, 1000).unwrap();
                 cluster.advance_time(50);
-                assert_eq!((has_room(&cluster), get_write_pressure(&cluster)), (expected, WritePressure::None));
+                assert_eq!((has_capacity(&cluster), get_write_pressure(&cluster)), (expected, WritePressure::None));
             }
         }
         cluster.get_node(B).is_paused = true;
         cluster.advance_time(2000);
-        assert_eq!(has_room(&cluster), node == B, "an unreachable follower stops no move");
+        assert_eq!(has_capacity(&cluster), node == B, "an unreachable follower stops no move");
     }
 }
 
@@ -112,7 +113,7 @@ fn count_segments_toward_the_measured_space() {
         cluster.update_replication(B, |replication| replication.record_segment(SHARD, 1000));
         cluster.propose_entry(A, SHARD, 10).unwrap();
         cluster.advance_time(50);
-        assert_eq!(cluster.get_process(A).unwrap().replication.has_room_for_moves(SHARD), expected);
+        assert_eq!(cluster.get_process(A).unwrap().replication.has_capacity_for_moves(SHARD), expected);
     }
 }
 

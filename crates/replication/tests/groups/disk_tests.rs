@@ -37,7 +37,7 @@ fn keep_synced_entries_through_torn_writes() {
 }
 
 #[test]
-fn refuse_corrupt_log_of_only_replica() {
+fn reject_corrupt_log_of_only_replica() {
     // Entry frames are 4,096 bytes long, with a 36-byte header. The first segment holds four frames.
     for (file_index, offset) in [(0, 3 * 4096 + 100), (1, 0), (1, 17), (1, 4096 + 34), (1, 4096 + 500)] {
         let mut cluster = create_single_node(2, create_small_config());
@@ -51,7 +51,7 @@ fn refuse_corrupt_log_of_only_replica() {
 }
 
 #[test]
-fn refuse_unknown_format_version() {
+fn reject_unknown_format_version() {
     let mut cluster = create_single_node(3, create_small_config());
     cluster.crash_node(A);
     let files = &cluster.get_node(A).disk.files;
@@ -102,7 +102,7 @@ fn send_snapshot_and_truncate_when_running_leader_finds_corruption() {
 }
 
 #[test]
-fn rebuild_damaged_replica_in_place() {
+fn rebuild_corrupt_replica_in_place() {
     for node in [A, B] {
         let mut cluster = Cluster::with_group(6);
         cluster.commit_entries(SHARD, 3);

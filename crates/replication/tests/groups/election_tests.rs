@@ -25,7 +25,7 @@ fn elect_quickly_after_connection_reset() {
 }
 
 #[test]
-fn elect_after_silent_failure() {
+fn elect_after_a_failure_without_a_reset() {
     let duration_ms = measure_failover_ms(|cluster| cluster.isolate_node(A));
     assert!(duration_ms <= 850, "duration_ms={duration_ms}");
 }

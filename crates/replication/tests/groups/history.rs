@@ -29,7 +29,7 @@ impl History {
     }
 
     /// Accepts the loss of the entries after `index`.
-    pub fn forget_entries(&mut self, shard: ShardId, index: u64) {
+    pub fn discard_entries(&mut self, shard: ShardId, index: u64) {
         self.checksums.retain(|key, _| key.0 != shard || key.1 <= index);
     }
 }

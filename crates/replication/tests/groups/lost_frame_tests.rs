@@ -1,4 +1,4 @@
-//! A replica without peers keeps every committed entry, or refuses to start, when parts of its log are lost.
+//! A replica without peers keeps every committed entry, or fails to start, when parts of its log are lost.
 
 use crate::cluster::{A, B, C, Cluster, SHARD, create_small_config};
 use crate::disk_tests::create_single_node;
@@ -34,8 +34,8 @@ fn assert_log_is_complete(cluster: &Cluster) {
     assert!(last.is_some_and(|last| last.index >= applied_index), "last={last:?} applied_index={applied_index}");
 }
 
-/// Damage in the last frame looks like a torn write.
-fn assert_each_corrupt_frame_is_refused(cluster: &mut Cluster) {
+/// Corruption in the last frame looks like a torn write.
+fn assert_each_corrupt_frame_is_rejected(cluster: &mut Cluster) {
     cluster.crash_node(A);
     let files = cluster.get_node(A).disk.files.clone();
     for (path, offset) in list_frames(&files).split_last().unwrap().1 {
@@ -49,12 +49,12 @@ fn assert_each_corrupt_frame_is_refused(cluster: &mut Cluster) {
 }
 
 #[test]
-fn refuse_any_corrupt_frame_of_a_truncated_log() {
-    assert_each_corrupt_frame_is_refused(&mut create_truncated_node(5));
+fn reject_any_corrupt_frame_of_a_truncated_log() {
+    assert_each_corrupt_frame_is_rejected(&mut create_truncated_node(5));
 }
 
 #[test]
-fn refuse_any_corrupt_frame_after_an_override_without_checkpoint() {
+fn reject_any_corrupt_frame_after_an_override_without_checkpoint() {
     let mut cluster = Cluster::with_group(2);
     cluster.commit_entries(SHARD, 3);
     [B, C].into_iter().for_each(|node| cluster.kill_node(node));
@@ -62,7 +62,7 @@ fn refuse_any_corrupt_frame_after_an_override_without_checkpoint() {
     cluster.update_replication(A, |replication| assert!(replication.override_quorum(SHARD, &[B, C])));
     cluster.wait_until(|cluster| cluster.find_leader(SHARD).is_some());
     cluster.commit_entries(SHARD, 5);
-    assert_each_corrupt_frame_is_refused(&mut cluster);
+    assert_each_corrupt_frame_is_rejected(&mut cluster);
 }
 
 /// Returns a group of three whose first voter, A, is down and has a checkpoint from before the others joined.
@@ -100,7 +100,7 @@ fn resume_an_interrupted_repair_of_a_former_sole_voter() {
 }
 
 #[test]
-fn refuse_a_log_whose_newest_segment_is_missing_or_shortened() {
+fn reject_a_log_whose_newest_segment_is_missing_or_shortened() {
     for (entry_count, is_removed) in (0..20).flat_map(|entry_count| [(entry_count, true), (entry_count, false)]) {
         let mut cluster = create_truncated_node(entry_count);
         cluster.advance_time(100);
@@ -135,7 +135,7 @@ fn repair_any_corrupt_frame_of_a_former_sole_voter_from_its_peers() {
 }
 
 #[test]
-fn refuse_a_log_without_its_oldest_segments() {
+fn reject_a_log_without_its_oldest_segments() {
     let mut cluster = create_truncated_node(25);
     cluster.crash_node(A);
     let files = cluster.get_node(A).disk.files.clone();

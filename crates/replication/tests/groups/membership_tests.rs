@@ -61,7 +61,7 @@ fn exclude_learner_from_quorums() {
 }
 
 #[test]
-fn refuse_unsafe_changes() {
+fn reject_unsafe_changes() {
     let mut cluster = Cluster::with_group(5);
     cluster.kill_node(C);
     cluster.kill_node(D);
@@ -136,7 +136,7 @@ fn elect_after_overwritten_promotion(voter_term: u64) {
         process.replication.handle_message(
             &mut process.context,
             D,
-            ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages },
+            ReplicationMessage { bootstrap_id: None, is_bulk: false, unix_time_ms: 0, messages },
         );
     }
     cluster.blocked_links.clear();

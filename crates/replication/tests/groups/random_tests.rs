@@ -20,8 +20,8 @@ struct Run {
     voter_count: usize,
     old_disks: BTreeMap<NodeId, Disk>,
     /// The nodes that have lost data and are not known to have recovered. Always a minority.
-    damaged_nodes: BTreeSet<NodeId>,
-    is_damage_allowed: bool,
+    corrupt_nodes: BTreeSet<NodeId>,
+    is_corruption_allowed: bool,
 }
 
 impl Run {
@@ -36,8 +36,8 @@ impl Run {
             cluster,
             voter_count,
             old_disks: BTreeMap::new(),
-            damaged_nodes: BTreeSet::new(),
-            is_damage_allowed: true,
+            corrupt_nodes: BTreeSet::new(),
+            is_corruption_allowed: true,
         };
         run.cluster.fault_probability = [0.0, 0.01, 0.1][run.cluster.random.random_range(0..3)];
         run.cluster.job_delay_us = 100..[2_000, 50_000][run.cluster.random.random_range(0..2)];
@@ -69,7 +69,7 @@ impl Run {
             8 if self.cluster.get_process(node).is_some() => self.cluster.get_node(node).disk.files.fail_next_syncs(2),
             9 if node == peer => nodes.iter().for_each(|&node| self.cluster.crash_node(node)),
             10..13 => _ = self.old_disks.insert(node, self.cluster.get_node(node).disk.copy_disk()),
-            13..19 => self.damage_node(node, shard),
+            13..19 => self.corrupt_node(node, shard),
             19 => self.create_groups(),
             20..24 => self.cluster.blocked_links.clear(),
             24..50 => self.repair_node(node),
@@ -88,7 +88,7 @@ impl Run {
         let node = *nodes.choose(&mut self.cluster.random).unwrap();
         let shard = get_shard(self.cluster.random.random_range(0..SHARD_COUNT));
         let Some(status) = self.cluster.get_status(node, shard) else { return };
-        if self.is_damage_allowed || self.cluster.random.random_bool(0.98) {
+        if self.is_corruption_allowed || self.cluster.random.random_bool(0.98) {
             let snapshot_index = status.applied_index / 32 * 32;
             self.cluster.update_replication(node, |replication| replication.hold_log(shard, snapshot_index));
         } else {
@@ -109,7 +109,7 @@ impl Run {
         let [node, peer] = [(); 2].map(|()| *nodes.choose(&mut self.cluster.random).unwrap());
         let (second, step) = (self.cluster.get_second_instance(node), self.cluster.random.random_range(0..100));
         if !self.has_second_instance(node) {
-            if step < 10 && self.reserve_damage(node) {
+            if step < 10 && self.reserve_corruption(node) {
                 let is_empty = self.cluster.random.random();
                 let disk = if is_empty { Disk::new(0) } else { create_usable_copy(&self.cluster.get_node(node).disk) };
                 self.cluster.start_second_instance(node, disk);
@@ -155,21 +155,21 @@ impl Run {
         }
     }
 
-    /// Returns false if the damaged nodes would no longer be a minority with `node`.
-    fn reserve_damage(&mut self, node: NodeId) -> bool {
-        let is_damaged = |node: &NodeId| {
+    /// Returns false if the corrupt nodes would no longer be a minority with `node`.
+    fn reserve_corruption(&mut self, node: NodeId) -> bool {
+        let is_corrupt = |node: &NodeId| {
             self.has_second_instance(*node) || (0..SHARD_COUNT).any(|index| !self.is_healthy(*node, get_shard(index)))
         };
-        let damaged_nodes: BTreeSet<_> = self.damaged_nodes.iter().copied().filter(is_damaged).chain([node]).collect();
-        let is_minority = damaged_nodes.len() <= self.voter_count / 2;
+        let corrupt_nodes: BTreeSet<_> = self.corrupt_nodes.iter().copied().filter(is_corrupt).chain([node]).collect();
+        let is_minority = corrupt_nodes.len() <= self.voter_count / 2;
         if is_minority {
-            self.damaged_nodes = damaged_nodes;
+            self.corrupt_nodes = corrupt_nodes;
         }
         is_minority
     }
 
-    fn damage_node(&mut self, node: NodeId, shard: ShardId) {
-        if !self.is_damage_allowed || !self.reserve_damage(node) {
+    fn corrupt_node(&mut self, node: NodeId, shard: ShardId) {
+        if !self.is_corruption_allowed || !self.reserve_corruption(node) {
             return;
         }
         match (self.cluster.random.random_range(0..5), self.old_disks.get(&node)) {
@@ -253,7 +253,7 @@ fn survive_random_faults_with_second_instances() {
 fn survive_random_faults_while_aged_segments_are_rewritten_and_detached() {
     run_seeds(|seed| {
         let config = ReplicationConfig { max_log_age: Duration::from_millis(700), ..create_small_config() };
-        let mut run = Run { is_damage_allowed: seed.is_multiple_of(2), ..Run::with_config(seed, config) };
+        let mut run = Run { is_corruption_allowed: seed.is_multiple_of(2), ..Run::with_config(seed, config) };
         for _ in 0..STEP_COUNT {
             run.run_step();
             run.run_aging_step();

@@ -186,7 +186,7 @@ fn rebuild_replica_that_diverged_through_override() {
     cluster.crash_node(A);
     cluster.crash_node(B);
     cluster.assert_stopped();
-    cluster.history.forget_entries(SHARD, common_index);
+    cluster.history.discard_entries(SHARD, common_index);
     cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[A, B]));
     cluster.change_membership(MembershipChange::AddLearner(A));
 
@@ -234,7 +234,7 @@ fn override_lagging_survivor(seed: u64, lost_entry_count: usize) -> Cluster {
     cluster.commit_entries(SHARD, lost_entry_count);
     cluster.advance_time(1000);
     [A, B].into_iter().for_each(|node| cluster.crash_node(node));
-    cluster.history.forget_entries(SHARD, common_index);
+    cluster.history.discard_entries(SHARD, common_index);
     cluster.update_replication(C, |replication| replication.override_quorum(SHARD, &[A, B]));
     cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(C));
     cluster
@@ -423,7 +423,7 @@ fn depose_no_survivor_when_lost_nodes_were_only_paused() {
     process.replication.handle_message(
         &mut process.context,
         C,
-        ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages: vec![message] },
+        ReplicationMessage { bootstrap_id: None, is_bulk: false, unix_time_ms: 0, messages: vec![message] },
     );
     [A, B].into_iter().for_each(|node| cluster.get_node(node).is_paused = false);
     cluster.update_replication(A, |_| ());

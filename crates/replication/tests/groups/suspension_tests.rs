@@ -20,8 +20,8 @@ fn wait_for_status(cluster: &mut Cluster, node: NodeId, status: VoterStatus) -> 
 #[track_caller]
 fn wait_for_recovery(cluster: &mut Cluster, nodes: &[NodeId]) -> Duration {
     cluster.wait_until(|cluster| {
-        let get_answer = |node| cluster.get_process(node)?.replication.get_probe_answer(SHARD);
-        let is_recovered = |&node: &NodeId| get_answer(node).is_some_and(|answer| answer.is_recovered);
+        let get_result = |node| cluster.get_process(node)?.replication.get_probe_result(SHARD);
+        let is_recovered = |&node: &NodeId| get_result(node).is_some_and(|probe_result| probe_result.is_recovered);
         nodes.iter().all(is_recovered) && cluster.find_leader(SHARD).is_some()
     })
 }
@@ -66,7 +66,7 @@ fn let_a_voter_replace_another_after_a_short_partition() {
 }
 
 #[test]
-fn resume_a_silent_voter_before_it_has_caught_up() {
+fn resume_an_unresponsive_voter_before_it_has_caught_up() {
     let mut cluster = create_group_with_suspended_voter(10);
     for _ in 0..400 {
         cluster.propose_entry(A, SHARD, 4 << 10).expect("A leads");

@@ -26,7 +26,7 @@ fn propose_to_all_groups(cluster: &mut Cluster, size_bytes: usize) {
 fn send_one_heartbeat_per_peer_when_idle() {
     let mut cluster = create_groups(75);
     cluster.advance_time(15_000);
-    // 100 heartbeats to each of two followers, which answer every third.
+    // 100 heartbeats to each of two followers, which respond to every third.
     assert!(cluster.counts.batch_count <= 270, "batch_count={}", cluster.counts.batch_count);
     assert_eq!(cluster.counts.sync_count, 0);
     assert_eq!(cluster.get_node(B).disk.files.get_used_bytes(), 256 << 10);

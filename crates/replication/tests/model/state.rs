@@ -177,7 +177,7 @@ impl State {
         sole_count + (shared_name_bits >> 1).count_ones() as usize
     }
 
-    /// Returns whether the campaign's candidate ignores the instance's votes, acknowledgements and probe answers.
+    /// Returns whether the campaign's candidate ignores the instance's votes, acknowledgements and probe results.
     pub fn is_superseded(&self, model: &Model, node: &Node, campaign: usize) -> bool {
         !node.is_recovering
             && !node.is_registered(campaign, self.campaigns[campaign].length)
@@ -198,14 +198,14 @@ impl State {
         prefix.length <= log.length && self.campaigns[usize::from(log.campaign)].get_prefix(prefix.length) == prefix
     }
 
-    /// Applies the quorum rule to the campaign's newest membership. `get_answer` returns whether a node agrees, and
+    /// Applies the quorum rule to the campaign's newest membership. `get_result` returns whether a node agrees, and
     /// whether it did so while recovered.
-    pub fn has_quorum(&self, model: &Model, campaign: usize, get_answer: impl Fn(&Node) -> (bool, bool)) -> bool {
+    pub fn has_quorum(&self, model: &Model, campaign: usize, get_result: impl Fn(&Node) -> (bool, bool)) -> bool {
         let length = self.campaigns[campaign].length;
         let is_first_instance = |index: usize| self.list_instances(index).all(|instance| instance >= index);
         let voters = (0..self.node_count).filter(|&index| self.nodes[index].is_voter(campaign, length));
         is_quorum(voters.filter(|&index| is_first_instance(index)).map(|index| {
-            let agreement = match self.list_instances(index).map(|instance| get_answer(&self.nodes[instance])).max() {
+            let agreement = match self.list_instances(index).map(|instance| get_result(&self.nodes[instance])).max() {
                 Some((true, true)) => Agreement::Recovered,
                 Some((true, false)) => Agreement::Recovering,
                 _ => Agreement::None,
@@ -238,11 +238,11 @@ impl State {
                 }
                 let is_serving = earlier.commit_index.is_some()
                     && self.get_nodes().iter().any(|node| node.campaign == Some(index as u8));
-                let get_probe_answer = |node: &Node| {
+                let get_probe_result = |node: &Node| {
                     let is_counted = node.disk.removal_index == 0 && !self.is_superseded(model, node, index);
                     (is_counted && node.disk.term <= earlier.term && !node.is_recovering, true)
                 };
-                if is_serving && later.commit_index.is_some() && self.has_quorum(model, index, get_probe_answer) {
+                if is_serving && later.commit_index.is_some() && self.has_quorum(model, index, get_probe_result) {
                     return Some("probes confirm a replaced leader");
                 }
             }

@@ -50,9 +50,9 @@ pub enum Action {
     StartSecondInstance {
         disk: Disk,
     },
-    /// Forgets the log, except where it ended. It counts as a restart.
+    /// Discards the log, except where it ended. It counts as a restart.
     Discard,
-    /// The node continues alone, in a term in which it refuses every other node. Those restart on their disks.
+    /// The node continues alone, in a term in which it rejects every other node. Those restart on their disks.
     Override,
 }
 
@@ -371,17 +371,17 @@ fn commit_entry(model: &Model, state: &mut State, leader: usize, length: u8) -> 
     require(Some(length) > state.campaigns[index].commit_index && length <= state.campaigns[index].length)?;
     require(usize::from(state.campaigns[index].get_prefix(length).campaign) == index)?;
     state.campaigns[index].commit_index = Some(length);
-    let get_answer = |node: &Node| {
+    let get_result = |node: &Node| {
         (node.counted_bits[index] >> length & 1 == 1, node.recovered_acknowledged_lengths[index] >= length)
     };
-    require(state.has_quorum(model, index, get_answer))?;
+    require(state.has_quorum(model, index, get_result))?;
     // The registration of a second instance may now be on fewer than a majority of the other nodes. To those that lack
     // it, the first instance is indistinguishable from a disk that was rolled back.
     let last_index = state.campaigns[index].length;
     let has_suspension = state.count_names(|node| node.get_status(index, last_index) != VoterStatus::Active) > 0;
     for second in (0..state.node_count).filter(|_| has_suspension && model.mutation != Mutation::UnlimitedSupersessions)
     {
-        if get_answer(&state.nodes[second]) == (true, false) {
+        if get_result(&state.nodes[second]) == (true, false) {
             state.list_instances(second).skip(1).for_each(|first| state.nodes[first].has_lost_data = true);
         }
     }

@@ -95,7 +95,7 @@ impl SpaceReserve {
         }
     }
 
-    /// Takes back what `release_space` has given up, even if no free space remains.
+    /// Takes back what `release_space` has released, even if no free space remains.
     fn restore_released_space(&self, sizes: &mut Sizes) {
         self.allocate_space(sizes, sizes.peak_bytes, 0);
     }

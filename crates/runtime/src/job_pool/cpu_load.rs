@@ -1,6 +1,6 @@
 //! Tells whether the process's CPUs have time left for threads of the idle scheduling class.
 //!
-//! Such a thread gives up its CPU the moment that a worker wakes, and the kernel places the worker as if that CPU were
+//! Such a thread yields its CPU the moment that a worker wakes, and the kernel places the worker as if that CPU were
 //! free. A nice value achieves neither. But on saturated CPUs the thread would hardly run at all.
 
 use std::sync::LazyLock;

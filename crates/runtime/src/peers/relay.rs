@@ -103,7 +103,7 @@ impl Peers {
             return self.metrics.dropped_messages.increment(1);
         };
         let connection = &mut self.connections[index];
-        connection.unanswered_write_time = None;
+        connection.unacknowledged_write_time = None;
         let mut remainder = &frames[..];
         while !remainder.is_empty() {
             let Ok(Some(Frame::Message(message))) = decode_frame(&mut remainder) else {

@@ -88,7 +88,7 @@ fn build_append(shard_index: u16, entry_lengths: &[usize]) -> GroupMessage {
 fn build_batch(messages: &[&GroupMessage]) -> Message {
     Message::Replication(ReplicationMessage {
         unix_time_ms: 0,
-        founding_id: None,
+        bootstrap_id: None,
         is_bulk: false,
         messages: messages.iter().copied().cloned().collect(),
     })

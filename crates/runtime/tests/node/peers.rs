@@ -62,7 +62,7 @@ fn exchange_small_and_large_messages_with_and_without_tls() {
     for tls in [None, Some(TlsContext::load(&issue_loopback_certificate(&directory)).unwrap())] {
         let front = TestNode::start(NodeOptions { tls: tls.clone(), ..build_options("front", NodeRole::Front) });
         let store = TestNode::start(NodeOptions { tls, ..build_options("store", NodeRole::Store) });
-        // The front has no peer address, so the store can only answer over the inbound connection.
+        // The front has no peer address, so the store can only respond over the inbound connection.
         for (sender, receiver) in [(&front, &store), (&store, &front)] {
             for length in lengths {
                 sender.send_message(&receiver.descriptor, 0, build_message(data.slice(..length)));
@@ -316,7 +316,7 @@ fn close_the_connection_to_a_process_that_is_replaced_at_a_new_address() {
 }
 
 #[test]
-fn probe_a_new_address_while_the_probe_of_the_old_one_is_unanswered() {
+fn probe_a_new_address_while_the_probe_of_the_old_one_is_outstanding() {
     let sender = TestNode::start(build_options("front", NodeRole::Front));
     let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -325,18 +325,18 @@ fn probe_a_new_address_while_the_probe_of_the_old_one_is_unanswered() {
     sender.send_message(&descriptor, 0, build_message("before"));
     forward_connection(proxy.accept().unwrap().0, TcpStream::connect(earlier_process.listen_address).unwrap());
     expect_message(&earlier_process, &sender, "before");
-    let (mut unanswered_probe, _) = proxy.accept().unwrap();
+    let (mut outstanding_probe, _) = proxy.accept().unwrap();
 
     let later_descriptor = later_process.descriptor.clone();
     sender.run_action(move |context| context.register_peer(&later_descriptor));
     expect_disconnection(&sender, &descriptor);
-    unanswered_probe.set_nonblocking(true).unwrap();
-    let read_result = std::io::copy(&mut unanswered_probe, &mut std::io::sink()).map_err(|error| error.kind());
+    outstanding_probe.set_nonblocking(true).unwrap();
+    let read_result = std::io::copy(&mut outstanding_probe, &mut std::io::sink()).map_err(|error| error.kind());
     assert_eq!(read_result, Err(std::io::ErrorKind::WouldBlock), "the probe of the old address has ended first");
 }
 
 #[test]
-fn keep_a_connection_if_no_other_process_answers_at_the_registered_address() {
+fn keep_a_connection_if_no_other_process_responds_at_the_registered_address() {
     let [sender, receiver, other_node] =
         ["a", "b", "c"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
     transfer_message(&sender, &receiver, "before");
@@ -349,13 +349,13 @@ fn keep_a_connection_if_no_other_process_answers_at_the_registered_address() {
 }
 
 #[test]
-fn keep_a_silent_connection_if_its_process_answers_under_the_host_name() {
+fn keep_an_unresponsive_connection_if_its_process_responds_under_the_host_name() {
     let sender = TestNode::start(build_options("front", NodeRole::Front));
     let receiver = TestNode::start(build_options("b", NodeRole::Store));
     let peer_address = format!("localhost:{}", receiver.listen_address.port());
     sender.send_message(&NodeDescriptor { peer_address, ..receiver.descriptor.clone() }, 0, build_message("payload"));
     expect_message(&receiver, &sender, "payload");
-    // The first probe confirms the address, and the second one follows the unanswered message.
+    // The first probe confirms the address, and the second one follows the outstanding message.
     assert!(sender.events.recv_timeout(Duration::from_secs(2)).is_err());
     let destination = Address { node: receiver.descriptor.get_id(), worker: 0 };
     sender.run_action(move |context| context.send_message(destination, &build_message("unanswered")));
@@ -365,7 +365,7 @@ fn keep_a_silent_connection_if_its_process_answers_under_the_host_name() {
 }
 
 #[test]
-fn close_a_silent_connection_if_its_ip_address_leads_to_another_process() {
+fn close_an_unresponsive_connection_if_its_ip_address_leads_to_another_process() {
     let sender = TestNode::start(build_options("front", NodeRole::Front));
     let [earlier_process, later_process] = ["b", "b"].map(|name| TestNode::start(build_options(name, NodeRole::Store)));
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -403,7 +403,7 @@ fn reach_a_store_whose_name_was_last_registered_in_another_region() {
 }
 
 #[test]
-fn refuse_a_peer_without_the_secret_or_a_trusted_certificate() {
+fn reject_a_peer_without_the_secret_or_a_trusted_certificate() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [trusted, untrusted] = directories.each_ref().map(issue_loopback_certificate);
     let untrusted = TlsFiles { ca_file: trusted.ca_file.clone(), ..untrusted };

@@ -106,7 +106,7 @@ fn allow_an_override_to_lose_only_the_end_of_its_period() {
     let attempts = [0, 1, 2, 3].map(|index| ([10, 30, 40, 60][index], Committed, &transactions[index][..]));
     let mut history = build_history(&attempts);
     let (start_time, end_time) = (20 * MILLISECOND, 50 * MILLISECOND);
-    history.add_loss(Loss { region: Some("east"), start_time, end_time, resting_databases: [].into() });
+    history.add_loss(Loss { region: Some("east"), start_time, end_time, stationary_databases: [].into() });
     assert_result(&history, &[(1, &[10, 60])], None);
     assert_result(&history, &[(1, &[10, 30, 60])], None);
     assert_result(&history, &[(1, &[10, 40, 60])], Some("kept the later"));
@@ -123,7 +123,7 @@ fn allow_an_override_to_lose_only_the_end_of_its_period() {
 fn allow_an_override_to_apply_an_aborted_transaction_only_after_a_commit_request() {
     let mut history = build_history(&[(30, Aborted, &[Append(1, 7), Append(1, 8)])]);
     let (start_time, end_time) = (20 * MILLISECOND, 50 * MILLISECOND);
-    history.add_loss(Loss { region: Some("east"), start_time, end_time, resting_databases: [].into() });
+    history.add_loss(Loss { region: Some("east"), start_time, end_time, stationary_databases: [].into() });
     assert_result(&history, &[(1, &[7, 8])], Some("an aborted write was applied"));
     history.databases.get_mut(NAME).unwrap().attempts[0].has_commit_request = true;
     assert_result(&history, &[(1, &[7, 8])], None);

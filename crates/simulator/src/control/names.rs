@@ -1,7 +1,7 @@
 //! Creates, restores and drops databases, and checks that a name always leads to its own, current data.
 //!
 //! Commands are repeated through other fronts until they succeed, so an earlier copy that landed late would destroy or
-//! revive a later database. A name is given up only if a command that no front orders, such as a write, has no reply.
+//! revive a later database. A name is abandoned only if a command that no front orders, such as a write, has no reply.
 
 use super::choose_home_region;
 use crate::driver::{Driver, Failure, REAUTHENTICATION_REQUIRED, RECOVERY_TIMEOUT, get_integer};
@@ -114,8 +114,8 @@ impl NameClient {
             driver.socket_timeout = SECOND;
         }
         let mut result = driver.run_command(database, &command).await;
-        let is_refusal = |failure: &Failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED);
-        if driver.resends_commands && result.as_ref().is_err_and(is_refusal) {
+        let is_rejection = |failure: &Failure| failure.get_code() == Some(REAUTHENTICATION_REQUIRED);
+        if driver.resends_commands && result.as_ref().is_err_and(is_rejection) {
             result = driver.run_command(database, &command).await;
         }
         driver.socket_timeout = socket_timeout;
@@ -356,14 +356,14 @@ pub async fn erase_documents(simulation: Rc<Simulation>, end_time: u64) {
 }
 
 /// Creates databases that stay, moves some of them once, and checks them all after the faults.
-pub async fn create_lasting_databases(simulation: Rc<Simulation>, end_time: u64) {
+pub async fn create_permanent_databases(simulation: Rc<Simulation>, end_time: u64) {
     while simulation.get_time() < end_time {
-        simulation.spawn_task(run_lasting_database(NameClient::new(&simulation, "lasting"), end_time));
+        simulation.spawn_task(run_permanent_database(NameClient::new(&simulation, "lasting"), end_time));
         simulation.sleep_for(simulation.draw_number(100 * MILLISECOND..2 * SECOND)).await;
     }
 }
 
-async fn run_lasting_database(mut client: NameClient, end_time: u64) {
+async fn run_permanent_database(mut client: NameClient, end_time: u64) {
     let simulation = client.simulation.clone();
     let mut result = client.create_database().await;
     let is_moved = result.is_ok() && simulation.draw_bool(0.5);

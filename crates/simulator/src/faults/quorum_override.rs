@@ -1,7 +1,7 @@
 //! Loses the data of a majority of a group, and follows the operator's procedure of `docs/operations/recovery.md`.
 
 use super::{Group, Injector, remove_limits};
-use crate::control::{create_root_driver, read_resting_region};
+use crate::control::{create_root_driver, read_stationary_region};
 use crate::driver::RECOVERY_TIMEOUT;
 use crate::executor::Simulation;
 use crate::history::Loss;
@@ -65,14 +65,14 @@ impl Injector {
         let lost_nodes = &group.nodes[..lost_count as usize];
         let survivors = Vec::from_iter(all_nodes.iter().copied().filter(|node| !lost_nodes.contains(node)));
 
-        let (mut driver, mut resting_databases) = (create_root_driver(simulation), BTreeMap::new());
+        let (mut driver, mut stationary_databases) = (create_root_driver(simulation), BTreeMap::new());
         for name in &self.moving_databases {
             let time = simulation.get_time();
-            resting_databases
-                .extend(read_resting_region(&mut driver, name).await.map(|region| (name.clone(), (region, time))));
+            stationary_databases
+                .extend(read_stationary_region(&mut driver, name).await.map(|region| (name.clone(), (region, time))));
         }
         let Some(start_time) = self.wait_for_survivors(&all_nodes, &survivors).await else { return false };
-        let loss = Loss { region: group.region, start_time, end_time: u64::MAX, resting_databases };
+        let loss = Loss { region: group.region, start_time, end_time: u64::MAX, stationary_databases };
         let loss_index = simulation.history.borrow_mut().add_loss(loss);
 
         let links = self.block_links(&survivors, lost_nodes, true);
@@ -100,7 +100,7 @@ impl Injector {
             |node: &NodeIndex| if is_rollback { self.get_disk(*node).copy_disk() } else { self.create_empty_disk() };
         let disks = Vec::from_iter(group.nodes.iter().map(draw_disk));
         // Only the directories hold what the catalog has lost, and nothing shows how far they have caught up.
-        let loss = Loss { region: None, start_time: 0, end_time: u64::MAX, resting_databases: BTreeMap::new() };
+        let loss = Loss { region: None, start_time: 0, end_time: u64::MAX, stationary_databases: BTreeMap::new() };
         let loss_index = simulation.history.borrow_mut().add_loss(loss);
         simulation.sleep_up_to(6 * SECOND).await;
         group.nodes.iter().for_each(|node| simulation.get_world().destroy_node(*node));

@@ -3,8 +3,8 @@
 use super::{Group, Injector};
 use crate::network::{MILLISECOND, SECOND};
 
-/// After this long a leader suspends a silent voter.
-const SILENCE_TIMEOUT: u64 = 6 * SECOND;
+/// After this long a leader suspends an unresponsive voter.
+const UNRESPONSIVE_TIMEOUT: u64 = 6 * SECOND;
 
 impl Injector {
     /// A minority dies. Around the time of its suspension another node restarts, on its own disk or a stale one.
@@ -27,13 +27,13 @@ impl Injector {
     pub(super) async fn split_during_suspension(&self, group: &Group) {
         let simulation = &self.simulation;
         let (bad_disk_nodes, others) = group.nodes.split_at(group.bad_disk_count);
-        let (leader, silent_nodes) = others.split_at(1);
-        let mut links = self.block_links(leader, silent_nodes, true);
-        simulation.sleep_for(SILENCE_TIMEOUT - simulation.draw_number(100 * MILLISECOND..500 * MILLISECOND)).await;
+        let (leader, unresponsive_nodes) = others.split_at(1);
+        let mut links = self.block_links(leader, unresponsive_nodes, true);
+        simulation.sleep_for(UNRESPONSIVE_TIMEOUT - simulation.draw_number(100 * MILLISECOND..500 * MILLISECOND)).await;
         let old_disks = Vec::from_iter(bad_disk_nodes.iter().map(|node| (*node, self.get_disk(*node).copy_disk())));
         let split_links = self.block_links(leader, bad_disk_nodes, true);
         simulation.sleep_for(2 * SECOND).await;
-        links.extend(self.block_links(bad_disk_nodes, silent_nodes, true));
+        links.extend(self.block_links(bad_disk_nodes, unresponsive_nodes, true));
         old_disks.into_iter().for_each(|(node, disk)| self.replace_disk(node, disk));
         self.unblock_links(&split_links);
         self.wait_for_fault_duration().await;

@@ -7,7 +7,7 @@ use crate::network::SECOND;
 use bson::doc;
 
 impl Client {
-    /// Returns whether the other front has answered, after which the transaction must not commit.
+    /// Returns whether the other front has responded, after which the transaction must not commit.
     ///
     /// The statement names a missing database, so that no leader sees both parts.
     pub(super) async fn divert_statement(&mut self, key: Key) -> bool {

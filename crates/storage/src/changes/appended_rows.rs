@@ -23,7 +23,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 const ROW_HEADER_BYTES: usize = 8;
 const TOMBSTONE_LENGTH: u32 = u32::MAX;
-/// Twice the largest commit that is not staged, so that a read after one commit needs no job. It takes about a millisecond.
+/// Twice the largest commit that has only one part, so that a read after one commit needs no job. It takes about a
+/// millisecond.
 const MAX_NON_BLOCKING_ROW_COUNT: usize = 8192;
 const MAX_NON_BLOCKING_BYTES: usize = 2 << 20;
 /// Below both sizes, indexing the rows again costs less than keeping their index until a job frees it.

@@ -115,7 +115,7 @@ impl Arena {
             if HEADER_BYTES + length > self.free_bytes {
                 self.add_chunk(HEADER_BYTES + length);
             }
-            // SAFETY: The chunk has room for the header, which nothing refers to yet.
+            // SAFETY: The chunk has space for the header, which nothing refers to yet.
             unsafe {
                 self.free_address.cast::<Record>().write_unaligned(*record);
                 self.free_address = self.free_address.add(HEADER_BYTES);

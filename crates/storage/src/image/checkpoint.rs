@@ -50,7 +50,11 @@ pub(crate) fn write_checkpoint(
     let (sizes, mut erasure) = (shard.directory.resources.sizes, shard.erasure.clone());
     erasure.erase_ranges(shard, clock)?;
     let mut collected_segments = policy::select_segments_to_collect(&shard.segments, &sizes);
-    collected_segments.extend(policy::select_condemned_segments(&shard.segments, &erasure.condemned_segments, &sizes));
+    collected_segments.extend(policy::select_segments_to_rewrite(
+        &shard.segments,
+        &erasure.segments_to_rewrite,
+        &sizes,
+    ));
     let mut pass_keyspaces = Vec::new();
     if should_advance_pass
         && erasure.purging_keyspaces.is_empty()
@@ -87,7 +91,7 @@ pub(crate) fn write_checkpoint(
 }
 
 fn describe_wrong_usage(number: u64) -> StorageError {
-    StorageError::Damaged(format!("a segment's live_bytes differs from the size of its tables: number={number}"))
+    StorageError::Corrupt(format!("a segment's live_bytes differs from the size of its tables: number={number}"))
 }
 
 struct CheckpointWriter<'a> {
@@ -307,7 +311,7 @@ impl CheckpointWriter<'_> {
         let is_in_order =
             image.runs[0].tables.last().is_none_or(|last| last.summary.last_key < table.summary.first_key);
         if !is_in_order || image.runs.len() > 1 {
-            return Err(StorageError::Damaged(format!(
+            return Err(StorageError::Corrupt(format!(
                 "a chunk was ingested out of order: keyspace={:?}",
                 self.keyspace
             )));

@@ -5,14 +5,14 @@
 //! 1. A *purge* merges the runs of its keyspace, after which no live table holds it. A drop needs no merge.
 //! 2. The keyspace *releases* its dead ranges: those of every table that it ever replaced.
 //! 3. A later job punches holes there, once no snapshot can read them. If one still can after a fifth of the deadline,
-//!    if copying the rest is cheaper, or if the file has a hard link, the segment is *condemned*: collected, whatever its
-//!    dead bytes.
+//!    if copying the rest is cheaper, or if the file has a hard link, the segment joins `segments_to_rewrite`: it is
+//!    collected, whatever its dead bytes.
 //!
 //! Descriptors hold the first and last key of each table, so the keyspace table then goes through the same steps.
 //!
 //! # Invariants
 //! - Every byte of a replaced table, in a segment that the shard still has, is erased, in its image's dead ranges, in
-//!   `released_ranges`, or in a condemned segment.
+//!   `released_ranges`, or in one of `segments_to_rewrite`.
 //! - A range is erased only after a durable manifest has stopped referring to it.
 
 use super::ImageShard;
@@ -72,7 +72,7 @@ pub(super) struct ErasureState {
     /// The keyspaces whose purge has steps left.
     pub purging_keyspaces: BTreeSet<KeyspaceId>,
     released_ranges: Vec<ReleasedRange>,
-    pub condemned_segments: BTreeSet<u64>,
+    pub segments_to_rewrite: BTreeSet<u64>,
     /// The segments that have or will get holes, so that the checksums of their extents no longer apply.
     pub punched_segments: BTreeSet<u64>,
     /// Replaced descriptors may hold keys that must be erased.
@@ -103,15 +103,15 @@ pub(crate) enum PassUrgency {
 impl ErasureState {
     /// Version 1 recorded no dead ranges, so any segment may hold erasable bytes, and any keyspace dead rows.
     pub fn for_version_1(segments: &SegmentMap) -> Self {
-        let condemned_segments = segments.keys().copied().collect();
-        Self { condemned_segments, is_keyspace_table_stale: true, first_change_unix_ms: Some(0), ..Self::default() }
+        let segments_to_rewrite = segments.keys().copied().collect();
+        Self { segments_to_rewrite, is_keyspace_table_stale: true, first_change_unix_ms: Some(0), ..Self::default() }
     }
 
     /// Returns whether a job must run even without changes. Ranges wait a little, so that one job erases many.
     pub fn is_job_due(&self, clock: Clock, settings: &StorageSettings) -> bool {
         let is_waiting = self.is_keyspace_table_stale || !self.released_ranges.is_empty();
         !self.purging_keyspaces.is_empty()
-            || !self.condemned_segments.is_empty()
+            || !self.segments_to_rewrite.is_empty()
             || (is_waiting
                 && self.last_job_time.is_none_or(|time| clock.now - time >= settings.get_erasure_step_interval()))
     }
@@ -173,7 +173,8 @@ impl ErasureState {
         self.released_ranges.extend(ranges.iter().map(create_entry));
     }
 
-    /// Erases the released ranges of `shard`, which is durable, or condemns their segments. Blocks.
+    /// Erases the released ranges of `shard`, which is durable, or adds their segments to `segments_to_rewrite`.
+    /// Blocks.
     pub fn erase_ranges(&mut self, shard: &ImageShard, clock: Clock) -> Result<()> {
         self.last_job_time = Some(clock.now);
         if self.released_ranges.is_empty() {
@@ -188,18 +189,18 @@ impl ErasureState {
             } else if clock.now - entry.release_time < max_wait {
                 self.released_ranges.push(entry);
             } else {
-                self.condemned_segments.insert(entry.range.segment_number);
+                self.segments_to_rewrite.insert(entry.range.segment_number);
             }
         }
         for (number, entries) in segment_entries {
             let mut ranges = entries.iter().map(|entry| entry.range).collect();
             coalesce_ranges(&mut ranges);
             let Some((segment, usage)) = shard.segments.get(&number) else { continue };
-            if self.condemned_segments.contains(&number)
+            if self.segments_to_rewrite.contains(&number)
                 || ranges.len() as u64 * RANGE_COST_BYTES > usage.live_bytes
                 || segment.has_hard_link()
             {
-                self.condemned_segments.insert(number);
+                self.segments_to_rewrite.insert(number);
                 continue;
             }
             match segment.erase_ranges(usage, &ranges) {
@@ -211,10 +212,10 @@ impl ErasureState {
         Ok(())
     }
 
-    /// Forgets the segments that the shard no longer has.
+    /// Discards the segments that the shard no longer has.
     pub fn retain_segments(&mut self, segments: &SegmentMap) {
         self.released_ranges.retain(|entry| segments.contains_key(&entry.range.segment_number));
-        self.condemned_segments.retain(|number| segments.contains_key(number));
+        self.segments_to_rewrite.retain(|number| segments.contains_key(number));
         self.punched_segments.retain(|number| segments.contains_key(number));
     }
 }
@@ -235,7 +236,7 @@ mod tests {
             98,
             clock,
         );
-        state.condemned_segments.insert(6);
+        state.segments_to_rewrite.insert(6);
         state.mark_keyspace_table_stale(clock);
         state.record_change(clock);
         state.resume_pass();

@@ -113,13 +113,13 @@ impl Image {
             for _ in 0..table_count {
                 let (number, offset) = (decoder.read_varint()?, decoder.read_varint()?);
                 let Some((segment, usage)) = segments.get(&number) else {
-                    return Err(StorageError::Damaged(format!(
+                    return Err(StorageError::Corrupt(format!(
                         "a descriptor names an unknown segment: number={number}"
                     )));
                 };
                 let summary = TableSummary::decode(&mut decoder, &descriptor)?;
                 if offset.saturating_add(summary.stored_bytes) > usage.data_bytes {
-                    return Err(StorageError::Damaged(format!(
+                    return Err(StorageError::Corrupt(format!(
                         "a table extends beyond {}: offset={offset}",
                         segment.path
                     )));
@@ -133,7 +133,7 @@ impl Image {
             });
         }
         if image.live_bytes > MAX_STORED_BYTES || image.runs.iter().any(|run| run.tables.is_empty()) {
-            return Err(StorageError::Damaged("a descriptor has an empty run or impossible live_bytes".into()));
+            return Err(StorageError::Corrupt("a descriptor has an empty run or impossible live_bytes".into()));
         }
         Ok(image)
     }

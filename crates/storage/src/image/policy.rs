@@ -60,7 +60,9 @@ pub(super) fn count_runs_to_merge(image: &Image, new_bytes: u64, is_due: bool, s
         if run.is_merging || newer_run_bytes + run_bytes > sizes.merge_step_bytes {
             break;
         }
-        if should_merge_all || is_delta(run_bytes, sizes) || is_outgrown(run_bytes, new_bytes + newer_run_bytes, sizes)
+        if should_merge_all
+            || is_delta(run_bytes, sizes)
+            || should_merge_run(run_bytes, new_bytes + newer_run_bytes, sizes)
         {
             merged_count = run_index + 1;
         }
@@ -70,7 +72,7 @@ pub(super) fn count_runs_to_merge(image: &Image, new_bytes: u64, is_due: bool, s
 }
 
 /// Returns whether a run of `run_bytes` should be merged with the `newer_bytes` above it.
-fn is_outgrown(run_bytes: u64, newer_bytes: u64, sizes: &Sizes) -> bool {
+fn should_merge_run(run_bytes: u64, newer_bytes: u64, sizes: &Sizes) -> bool {
     run_bytes <= newer_bytes && !is_delta(newer_bytes, sizes)
 }
 
@@ -80,7 +82,7 @@ pub(super) fn find_run_to_merge(image: &Image, sizes: &Sizes) -> Option<usize> {
     let mut newer_bytes = 0;
     image.runs.array_windows().position(|[newer, older]| {
         newer_bytes += Some(newer.get_raw_bytes()).filter(|raw_bytes| !is_delta(*raw_bytes, sizes)).unwrap_or(0);
-        let is_small = is_outgrown(older.get_raw_bytes(), newer_bytes, sizes);
+        let is_small = should_merge_run(older.get_raw_bytes(), newer_bytes, sizes);
         newer.is_merging || (!older.is_merging && (is_small || should_merge_all || newer.is_purging))
     })
 }
@@ -107,14 +109,14 @@ pub(super) fn select_tombstone_step(tables: &[Table], sizes: &Sizes) -> Option<R
     Some(start..tables.len().min(start + max_table_count))
 }
 
-/// Returns as many of the `condemned` segments as one job may move.
-pub(super) fn select_condemned_segments(
+/// Returns as many of the `segments_to_rewrite` segments as one job may move.
+pub(super) fn select_segments_to_rewrite(
     segments: &SegmentMap,
-    condemned: &BTreeSet<u64>,
+    segments_to_rewrite: &BTreeSet<u64>,
     sizes: &Sizes,
 ) -> BTreeSet<u64> {
     let mut moved_bytes = 0;
-    let selected_numbers = condemned.iter().take_while(|number| {
+    let selected_numbers = segments_to_rewrite.iter().take_while(|number| {
         let has_budget = moved_bytes < get_maintenance_bytes(sizes);
         moved_bytes += segments[number].1.live_bytes;
         has_budget

@@ -1,4 +1,4 @@
-//! Reads a shard's segments back from the disk to find damage early.
+//! Reads a shard's segments back from the disk to find corruption early.
 
 use super::ImageShard;
 use super::segment::{Segment, SegmentUsage};

@@ -23,7 +23,8 @@ use std::sync::{Arc, OnceLock};
 pub(crate) const EXTENT_BYTES: usize = 1 << 20;
 /// Checkpoints number their segments below this. The others arrive with a move, and are numbered by the shard's leader.
 pub(crate) const FIRST_RECEIVED_NUMBER: u64 = 1 << 36;
-/// A longer range is compared with the file's length before its buffer is allocated, because damage may have made it up.
+/// A longer range is compared with the file's length before its buffer is allocated, because corruption may have made
+/// it up.
 const MAX_UNCHECKED_READ_BYTES: u64 = 64 << 20;
 const NAME_SUFFIX: &str = ".segment";
 
@@ -111,7 +112,7 @@ impl Segment {
         for Range { start, end } in ranges.iter().map(SegmentRange::get_offsets) {
             if start >= end || end > usage.data_bytes {
                 return Err(
-                    self.describe_error(StorageError::Damaged(format!("impossible dead range: end={end}")), start)
+                    self.describe_error(StorageError::Corrupt(format!("impossible dead range: end={end}")), start)
                 );
             }
             let result = match file.punch_hole(start, end - start) {
@@ -122,7 +123,7 @@ impl Segment {
             metrics::counter!("hearthdb_storage_erased_bytes_total").increment(end - start);
         }
         // After a failed sync, the live bytes that share a block with a range may be lost.
-        file.sync_data().map_err(|error| self.describe_error(StorageError::Damaged(error.to_string()), 0))
+        file.sync_data().map_err(|error| self.describe_error(StorageError::Corrupt(error.to_string()), 0))
     }
 
     pub(super) fn read_footer(&self, usage: &SegmentUsage) -> Result<Footer> {
@@ -137,7 +138,7 @@ impl Segment {
         while offset < range.end {
             let extent = self.read_uncached(offset..usage.data_bytes.min(offset + EXTENT_BYTES as u64))?;
             if footer.extent_checksums.get(offset as usize / EXTENT_BYTES) != Some(&compute_checksum(&extent)) {
-                return Err(self.describe_error(StorageError::Damaged("checksum mismatch".into()), offset));
+                return Err(self.describe_error(StorageError::Corrupt("checksum mismatch".into()), offset));
             }
             offset += extent.len() as u64;
         }
@@ -191,7 +192,7 @@ impl Segment {
         match mode {
             ReadMode::NonBlocking => Err(StorageError::WouldBlock),
             ReadMode::Blocking if end <= self.open_file()?.get_length()? => Ok(()),
-            ReadMode::Blocking => Err(StorageError::Damaged(format!("a range extends beyond the file: end={end}"))),
+            ReadMode::Blocking => Err(StorageError::Corrupt(format!("a range extends beyond the file: end={end}"))),
         }
     }
 

@@ -141,7 +141,7 @@ impl BlockCache {
             return Err(StorageError::WouldBlock);
         }
         let stored = table.source.read_range(range, mode)?;
-        let block = Arc::new(Block::decode(&stored).map_err(|error| table.describe_damage(error))?);
+        let block = Arc::new(Block::decode(&stored).map_err(|error| table.describe_corruption(error))?);
         self.miss_count.increment(1);
         self.blocks.insert(key, block.clone());
         Ok(block)

@@ -250,7 +250,7 @@ impl TableInput<'_> {
         output: &mut impl MergeOutput,
     ) -> Result<()> {
         let table = &self.tables[0];
-        let describe_damage = |error: FormatError| table.describe_damage(error);
+        let describe_corruption = |error: FormatError| table.describe_corruption(error);
         let can_offer = |last_key: &[u8]| self.should_offer && is_before_end(last_key);
         let open_table = match &mut self.open_table {
             Some(open_table) => open_table,
@@ -258,7 +258,7 @@ impl TableInput<'_> {
             None if table.summary.is_single_block && !can_offer(&table.summary.last_key) => {
                 let range = table.offset..table.offset + table.summary.index_offset;
                 let stored_block = table.source.read_range(range, ReadMode::Blocking)?;
-                self.open_block = Some((Block::decode(&stored_block).map_err(describe_damage)?, 0));
+                self.open_block = Some((Block::decode(&stored_block).map_err(describe_corruption)?, 0));
                 return Ok(());
             }
             None => {
@@ -270,10 +270,10 @@ impl TableInput<'_> {
         let entry = IndexEntry::decode(&open_table.index, open_table.block_index)?;
         let stored_block = slice_checked(&open_table.contents, entry.stored_range.clone())?;
         if can_offer(entry.last_key) && output.offer_block(&entry, &stored_block)? {
-            verify_checksum(&stored_block).map_err(describe_damage)?;
+            verify_checksum(&stored_block).map_err(describe_corruption)?;
             return self.advance_block();
         }
-        self.open_block = Some((Block::decode(&stored_block).map_err(describe_damage)?, 0));
+        self.open_block = Some((Block::decode(&stored_block).map_err(describe_corruption)?, 0));
         Ok(())
     }
 

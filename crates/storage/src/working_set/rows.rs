@@ -90,7 +90,7 @@ impl Entry {
         self.version <= version && self.state == RowState::Excerpt
     }
 
-    fn knows_row(&self, version: Version) -> bool {
+    fn has_row_at(&self, version: Version) -> bool {
         self.version <= version && matches!(self.state, RowState::Present | RowState::Absent)
     }
 }
@@ -152,7 +152,7 @@ fn count_lower_entries(entries: &[Entry], prefix: u128) -> usize {
     start
 }
 
-/// Allocators round a size up to one of four per power of two, so the rest of that size is free room to grow.
+/// Allocators round a size up to one of four per power of two, so the rest of that size is spare capacity.
 fn round_to_size_class(size_bytes: usize) -> usize {
     size_bytes.next_multiple_of(size_bytes.next_power_of_two().div_ceil(8))
 }
@@ -169,7 +169,7 @@ pub(super) struct ResidentRows {
     added_bytes: usize,
     /// Likewise. An insertion that does not fit counts as enough.
     read_count: u8,
-    /// Above this, insertions are refused.
+    /// Above this, insertions are rejected.
     max_row_bytes: usize,
     complete_version: Version,
     /// The last one that deleted a row. A gap that is empty now has been empty since then.
@@ -178,7 +178,7 @@ pub(super) struct ResidentRows {
     history: Option<Box<History>>,
     /// The entries in this range of prefixes are never idle.
     pinned_prefixes: Range<u128>,
-    /// Set once a read has asked for excerpts.
+    /// Set once a read has requested excerpts.
     build_excerpt: Option<ExcerptBuilder>,
 }
 
@@ -279,7 +279,7 @@ impl ResidentRows {
                 self.history.as_ref()?.find_row(key, version)
             }
             Ok(index) => {
-                let entry = Some(&mut self.entries[index]).filter(|entry| entry.knows_row(version))?;
+                let entry = Some(&mut self.entries[index]).filter(|entry| entry.has_row_at(version))?;
                 entry.idle_count = 0;
                 let entry = *entry;
                 prefetch_start(self.get_value(&entry), MAX_SMALL_VALUE_BYTES);
@@ -323,7 +323,7 @@ impl ResidentRows {
         while remaining_count > 0
             && let Some(index) = range.take_next(&mut indexes)
         {
-            let entry = Some(&self.entries[index]).filter(|entry| entry.knows_row(version))?;
+            let entry = Some(&self.entries[index]).filter(|entry| entry.has_row_at(version))?;
             prefetch_memory(&self.data[entry.get_row_range()]);
             remaining_count -= usize::from(entry.state == RowState::Present);
         }
@@ -339,13 +339,13 @@ impl ResidentRows {
     /// Call it before each `write_row` while older snapshots exist, so that they still find the row.
     pub fn keep_replaced_row(&mut self, key: &[u8], version: Version) {
         let entry = self.find_entry(key).ok().map(|index| self.entries[index]);
-        if let Some(entry) = entry.filter(|entry| entry.knows_row(version - 1)) {
+        if let Some(entry) = entry.filter(|entry| entry.has_row_at(version - 1)) {
             let value = (entry.state == RowState::Present).then(|| self.share_value(&entry));
             self.history.get_or_insert_default().add_row(key, value, entry.version..version);
         }
     }
 
-    pub fn forget_replaced_rows(&mut self) {
+    pub fn discard_replaced_rows(&mut self) {
         self.history = None;
     }
 
@@ -359,7 +359,7 @@ impl ResidentRows {
         match self.find_entry(key) {
             Ok(index) => {
                 let growth_bytes = row.value.len().saturating_sub(self.get_value(&self.entries[index]).len());
-                if row.state == RowState::Unknown || (growth_bytes > 0 && !self.check_room(0, growth_bytes)) {
+                if row.state == RowState::Unknown || (growth_bytes > 0 && !self.check_capacity(0, growth_bytes)) {
                     (row, self.complete_version) = (KnownRow::UNKNOWN, version);
                 }
                 self.replace_row(index, key, row, version);
@@ -367,7 +367,7 @@ impl ResidentRows {
             }
             Err(index) => {
                 let should_insert = should_insert || self.pinned_prefixes.contains(&build_prefix(key));
-                let should_insert = should_insert && self.check_row_room(key, row);
+                let should_insert = should_insert && self.check_row_capacity(key, row);
                 if should_insert {
                     self.insert_entry(index, key, row, version);
                 } else {
@@ -381,7 +381,7 @@ impl ResidentRows {
 
     /// Records the result of a point read at `version`.
     pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
-        if version >= self.complete_version && self.check_row_room(key, KnownRow::new(value)) {
+        if version >= self.complete_version && self.check_row_capacity(key, KnownRow::new(value)) {
             self.merge_row(key, KnownRow::new(value), version);
         }
     }
@@ -391,7 +391,7 @@ impl ResidentRows {
         let large_value = value.filter(|value| value.len() > MAX_SMALL_VALUE_BYTES);
         let excerpt = large_value.and_then(|value| (request.build)(key, value));
         match excerpt.as_deref().filter(|excerpt| (request.is_sufficient)(excerpt)).and_then(KnownRow::from_excerpt) {
-            Some(row) if version >= self.complete_version && self.check_row_room(key, row) => {
+            Some(row) if version >= self.complete_version && self.check_row_capacity(key, row) => {
                 self.merge_row(key, row, version);
             }
             Some(_) => {}
@@ -405,7 +405,7 @@ impl ResidentRows {
         let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         if version < self.complete_version
             || keys.map(<[u8]>::len).max() > Some(MAX_KEY_BYTES)
-            || !self.check_room(rows.len() + 2, size_bytes)
+            || !self.check_capacity(rows.len() + 2, size_bytes)
         {
             return false;
         }
@@ -492,19 +492,21 @@ impl ResidentRows {
         index
     }
 
-    fn check_row_room(&mut self, key: &[u8], row: KnownRow<'_>) -> bool {
-        key.len() <= MAX_KEY_BYTES && row.state != RowState::Unknown && self.check_room(1, key.len() + row.value.len())
+    fn check_row_capacity(&mut self, key: &[u8], row: KnownRow<'_>) -> bool {
+        key.len() <= MAX_KEY_BYTES
+            && row.state != RowState::Unknown
+            && self.check_capacity(1, key.len() + row.value.len())
     }
 
-    /// Returns whether the entries fit. If not, they still count as growth, so that a full set ages and makes room.
-    fn check_room(&mut self, entry_count: usize, size_bytes: usize) -> bool {
-        let has_room = self.entries.len() + entry_count <= MAX_ENTRY_COUNT
+    /// Returns whether the entries fit. If not, they still count as growth, so that a full set ages and evicts entries.
+    fn check_capacity(&mut self, entry_count: usize, size_bytes: usize) -> bool {
+        let has_capacity = self.entries.len() + entry_count <= MAX_ENTRY_COUNT
             && self.get_used_bytes() + size_bytes < self.max_row_bytes;
-        if !has_room {
+        if !has_capacity {
             self.added_bytes += size_bytes + entry_count * size_of::<Entry>();
             self.read_count = MIN_AGING_READ_COUNT;
         }
-        has_room
+        has_capacity
     }
 
     fn insert_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
@@ -576,7 +578,7 @@ impl ResidentRows {
         round_to_size_class(self.row_bytes + reserved_bytes + growth_bytes)
     }
 
-    /// Copies the rows, in the order of their keys, to a buffer that has room to grow after `reserved_bytes`.
+    /// Copies the rows, in the order of their keys, to a buffer that has spare capacity after `reserved_bytes`.
     fn compact_rows(&mut self, reserved_bytes: usize) {
         let mut data = Vec::with_capacity(self.get_compact_capacity(reserved_bytes));
         prefetch_start(&*self.data, MAX_PREFETCH_BYTES);
@@ -608,14 +610,14 @@ impl ResidentRows {
         }
     }
 
-    /// Frees the large values, except for excerpts, and the room to grow. Small rows save the most misses per byte.
+    /// Frees the large values, except for excerpts, and the spare capacity. Small rows save the most misses per byte.
     pub fn trim_rows(&mut self) {
         if let Some(build) = self.build_excerpt {
             self.excerpt_large_values(build);
         }
         (self.history, self.large_values) = Default::default();
         for entry in self.entries.iter_mut().filter(|entry| entry.large_value.is_some()) {
-            // The entry stays, because the gaps beside it answer the next insert.
+            // The entry stays, because the gaps beside it serve the next insert.
             entry.large_value = None;
             (entry.state, self.complete_version) = (RowState::Unknown, self.complete_version.max(entry.version));
         }

@@ -1,4 +1,4 @@
-//! A snapshot that asks its keyspace's working set first, and adds to it what it had to read elsewhere.
+//! A snapshot that queries its keyspace's working set first, and adds to it what it had to read elsewhere.
 
 use super::WorkingSet;
 use super::rows::Version;
@@ -56,7 +56,7 @@ impl ResidentSnapshot {
         for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
             let mut range = ScanRange { start, end, is_reverse, limit: MAX_NEIGHBOUR_COUNT };
             rows.clear();
-            // The read has its answer, so a failure only leaves some neighbours unknown.
+            // The read has its result, so a failure only leaves some neighbours unknown.
             if self.layered.scan_prefix(range, MAX_NEIGHBOUR_BYTES, ReadMode::NonBlocking, &mut rows) != Ok(true) {
                 range.limit = rows.len();
             }

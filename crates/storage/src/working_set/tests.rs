@@ -37,7 +37,7 @@ const ANY_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excer
 const NO_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| false };
 
 #[test]
-fn answer_every_version_like_the_model_or_miss() {
+fn read_every_version_like_the_model_or_miss() {
     let (mut hit_counts, mut excerpt_count) = ([0; 2], 0);
     for seed in 0..300 {
         let random = &mut SmallRng::seed_from_u64(seed);

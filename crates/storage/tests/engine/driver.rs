@@ -108,8 +108,8 @@ impl Driver {
         read_rows(&*self.engine.get_snapshot(SHARD, KeyspaceId(keyspace)), ALL_ROWS, ReadMode::Blocking)
     }
 
-    pub fn count_damage_events(&self) -> usize {
-        self.events.iter().filter(|event| matches!(event, EngineEvent::Damaged { shard: SHARD, .. })).count()
+    pub fn count_corruption_events(&self) -> usize {
+        self.events.iter().filter(|event| matches!(event, EngineEvent::Corrupt { shard: SHARD, .. })).count()
     }
 
     pub fn import_shard(&mut self, export: &dyn ShardExport) {

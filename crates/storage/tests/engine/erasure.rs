@@ -65,7 +65,7 @@ impl Store {
     fn assert_erased(&mut self) {
         assert!(!self.has_marker());
         self.driver.advance_time(100);
-        assert_eq!(self.driver.count_damage_events(), 0);
+        assert_eq!(self.driver.count_corruption_events(), 0);
         for keyspace in (0..KEYSPACE_COUNT).filter(|id| *id != SECRET.0) {
             assert!(self.driver.read_keyspace(keyspace).unwrap().len() as u64 > ROW_COUNT);
         }
@@ -187,7 +187,7 @@ fn snapshot_of_another_keyspace_causes_no_rewrite() {
 }
 
 #[test]
-fn scrub_finds_damage_beside_a_hole() {
+fn scrub_finds_corruption_beside_a_hole() {
     let mut store = Store::open();
     let [(_, erased_value), (_, live_value)] =
         [SECRET.0, SECRET.0 + 1].map(|keyspace| store.driver.read_keyspace(keyspace).unwrap().remove(0));
@@ -200,14 +200,14 @@ fn scrub_finds_damage_beside_a_hole() {
     let offset = contents.windows(32).position(|window| *window == live_value[100..132]).unwrap();
     store.disk.flip_bit(&path, offset as u64, 0);
     store.driver.advance_time(100);
-    assert_eq!(store.driver.count_damage_events(), 1);
+    assert_eq!(store.driver.count_corruption_events(), 1);
 }
 
 #[test]
-fn checkpointed_parts_of_a_staged_commit_are_erased() {
+fn checkpointed_parts_of_a_multipart_commit_are_erased() {
     let mut store = Store::open();
-    let parts = encode_staged_parts([(&store.key[..], Some(&store.value[..]))]);
-    store.driver.apply_batch(|batch| batch.stage_part(SECRET, 1, 0, &parts[0]));
+    let parts = encode_commit_parts([(&store.key[..], Some(&store.value[..]))]);
+    store.driver.apply_batch(|batch| batch.append_part(SECRET, 1, 0, &parts[0]));
     store.driver.write_checkpoint();
     store.driver.apply_batch(|batch| batch.drop_keyspace(SECRET));
     store.driver.advance_time(DEADLINE_S);

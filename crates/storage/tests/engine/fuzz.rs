@@ -2,7 +2,7 @@
 //! also ignores the inner ones.
 
 use crate::driver::{ALL_ROWS, Driver, SHARD, get_options, read_rows};
-use crate::staging::commit_parts;
+use crate::multipart::commit_parts;
 use bytes::Bytes;
 use hearthdb_base::MemoryFileSystem;
 use hearthdb_base::file_system::{FileSystem, OpenOptions};
@@ -38,7 +38,7 @@ fn add_checksum(payload: &[u8]) -> Bytes {
     [payload, &crc32c::crc32c(payload).to_le_bytes()].concat().into()
 }
 
-/// Reads, exports and rewrites the keyspace, and returns whether the engine found no damage.
+/// Reads, exports and rewrites the keyspace, and returns whether the engine found no corruption.
 fn use_keyspace(mut driver: Driver) -> bool {
     let snapshot = driver.engine.get_snapshot(SHARD, KEYSPACE);
     let can_scan = |is_reverse| read_rows(&*snapshot, ScanRange { is_reverse, ..ALL_ROWS }, ReadMode::Blocking).is_ok();
@@ -48,7 +48,7 @@ fn use_keyspace(mut driver: Driver) -> bool {
         && snapshot.export_chunk(None, 1 << 20).is_ok();
     driver.apply_batch(|batch| fill_batch(batch, 40));
     driver.write_checkpoint();
-    is_readable && driver.count_damage_events() == 0
+    is_readable && driver.count_corruption_events() == 0
 }
 
 /// Returns the contents of the first file whose path contains `name`, and a function that tries other contents.
@@ -77,8 +77,8 @@ fn fuzz_write_batches() {
 }
 
 #[test]
-fn fuzz_staged_parts() {
-    run_target(encode_staged_parts([(&[1, 2][..], None), (&[1, 30][..], Some(&[7; 40][..]))]), |part| {
+fn fuzz_commit_parts() {
+    run_target(encode_commit_parts([(&[1, 2][..], None), (&[1, 30][..], Some(&[7; 40][..]))]), |part| {
         let (mut driver, mut batch) = (populate_disk(&MemoryFileSystem::new(0)), WriteBatch::default());
         commit_parts(&mut batch, KEYSPACE, &[Bytes::copy_from_slice(part)]);
         driver.engine.apply(SHARD, 2, &batch.into_bytes()).is_ok() && use_keyspace(driver)

@@ -1,13 +1,13 @@
 //! Tests of the engine through the public interface.
 
-mod damage;
+mod corruption;
 mod driver;
 mod erasure;
 mod fuzz;
 mod long_keys;
 mod model;
+mod multipart;
 mod received_segments;
+mod resource_exhaustion;
 mod resource_use;
-mod shortages;
-mod staging;
 mod working_sets;

@@ -24,10 +24,10 @@ type Rows = OrdMap<Bytes, Bytes>;
 type Writes = Vec<(Bytes, Option<Bytes>)>;
 
 #[derive(Clone)]
-struct StagedCommit {
+struct MultipartCommit {
     writes: Writes,
     parts: Vec<Bytes>,
-    staged_part_count: usize,
+    appended_part_count: usize,
 }
 
 #[derive(Clone, Default)]
@@ -35,7 +35,7 @@ struct Keyspace {
     rows: Rows,
     /// The chunks that are still to be ingested. Until then the keyspace holds a prefix of `rows`.
     pending_chunks: VecDeque<Bytes>,
-    staged: Option<StagedCommit>,
+    parts_state: Option<MultipartCommit>,
     /// Every row that the keyspace has replaced or deleted since its last purge request.
     unpurged_rows: imbl::Vector<(Bytes, Bytes)>,
 }
@@ -135,24 +135,27 @@ impl Simulation {
         writes
     }
 
-    /// Takes one step of a staged commit. Parts are cut small, so that crashes, exports and other writes separate them.
-    fn advance_staged_commit(&mut self, batch: &mut WriteBatch, id: KeyspaceId, keyspace: &mut Keyspace) {
-        let mut staged = keyspace.staged.take().filter(|_| self.random.random_bool(0.95)).unwrap_or_else(|| {
-            let writes = BTreeMap::from_iter(self.generate_writes(&keyspace.rows));
-            let encoded = encode_staged_parts(writes.iter().map(|(key, value)| (&key[..], value.as_deref()))).concat();
-            let part_bytes = self.random.random_range(encoded.len() / 3..=encoded.len());
-            let parts = encoded.chunks(part_bytes).map(Bytes::copy_from_slice).collect();
-            StagedCommit { writes: writes.into_iter().collect(), parts, staged_part_count: 0 }
-        });
-        if let Some(part) = staged.parts.get(staged.staged_part_count) {
-            batch.stage_part(id, 1, staged.staged_part_count, part);
-            staged.staged_part_count += 1;
-            keyspace.staged = Some(staged);
+    /// Takes one step of a multipart commit. Parts are cut small, so that crashes, exports and other writes separate
+    /// them.
+    fn advance_multipart_commit(&mut self, batch: &mut WriteBatch, id: KeyspaceId, keyspace: &mut Keyspace) {
+        let mut parts_state =
+            keyspace.parts_state.take().filter(|_| self.random.random_bool(0.95)).unwrap_or_else(|| {
+                let writes = BTreeMap::from_iter(self.generate_writes(&keyspace.rows));
+                let encoded =
+                    encode_commit_parts(writes.iter().map(|(key, value)| (&key[..], value.as_deref()))).concat();
+                let part_bytes = self.random.random_range(encoded.len() / 3..=encoded.len());
+                let parts = encoded.chunks(part_bytes).map(Bytes::copy_from_slice).collect();
+                MultipartCommit { writes: writes.into_iter().collect(), parts, appended_part_count: 0 }
+            });
+        if let Some(part) = parts_state.parts.get(parts_state.appended_part_count) {
+            batch.append_part(id, 1, parts_state.appended_part_count, part);
+            parts_state.appended_part_count += 1;
+            keyspace.parts_state = Some(parts_state);
         } else if self.random.random_bool(0.1) {
-            batch.discard_staged(id);
+            batch.discard_parts(id);
         } else {
-            batch.commit_staged(id, staged.parts.len());
-            keyspace.apply_writes(staged.writes);
+            batch.commit_parts(id, parts_state.parts.len());
+            keyspace.apply_writes(parts_state.writes);
         }
     }
 
@@ -179,7 +182,7 @@ impl Simulation {
                 batch.purge_keyspace(id);
                 keyspace.unpurged_rows.clear();
             } else if self.random.random_bool(0.25) {
-                self.advance_staged_commit(&mut batch, id, keyspace);
+                self.advance_multipart_commit(&mut batch, id, keyspace);
             } else {
                 let writes = self.generate_writes(&keyspace.rows);
                 for (key, value) in &writes {
@@ -233,7 +236,7 @@ impl Simulation {
                     (*shard, Some(checkpoint.applied_index as usize))
                 }
                 EngineEvent::Removed { shard } => (*shard, None),
-                EngineEvent::Damaged { reason, .. } => panic!("unexpected damage: {reason}"),
+                EngineEvent::Corrupt { reason, .. } => panic!("unexpected damage: {reason}"),
             };
             let shard = self.shards.get_mut(&id).unwrap();
             if matches!(event, EngineEvent::ImportInstalled { .. }) {
@@ -280,8 +283,8 @@ impl Simulation {
         }
     }
 
-    /// Runs jobs for `duration_s` after a crash. Then every marker in a file must belong to a live or a staged row or,
-    /// unless `is_period_over`, to one that was replaced after its keyspace's last purge request.
+    /// Runs jobs for `duration_s` after a crash. Then every marker in a file must belong to a live or an uncommitted
+    /// row or, unless `is_period_over`, to one that was replaced after its keyspace's last purge request.
     fn check_erasure(&mut self, duration_s: u64, is_period_over: bool) {
         self.disk.set_capacity_bytes(u64::MAX / 2);
         self.crash_and_check();
@@ -298,9 +301,9 @@ impl Simulation {
         for keyspace in states.flat_map(Keyspaces::values) {
             let unpurged_rows =
                 keyspace.unpurged_rows.iter().filter(|_| !is_period_over).map(|(key, value)| (key, value));
-            let staged_writes = keyspace.staged.iter().flat_map(|staged| &staged.writes);
-            let staged_rows = staged_writes.map(|(key, value)| (key, value.as_ref().unwrap_or(key)));
-            for (key, value) in keyspace.rows.iter().chain(unpurged_rows).chain(staged_rows) {
+            let uncommitted_writes = keyspace.parts_state.iter().flat_map(|parts_state| &parts_state.writes);
+            let part_rows = uncommitted_writes.map(|(key, value)| (key, value.as_ref().unwrap_or(key)));
+            for (key, value) in keyspace.rows.iter().chain(unpurged_rows).chain(part_rows) {
                 find_markers(key).chain(find_markers(value)).for_each(|marker| _ = erased_markers.remove(marker));
             }
         }

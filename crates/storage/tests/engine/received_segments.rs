@@ -66,7 +66,7 @@ fn write_each_byte_once() {
     wait_for_erasure(&mut driver, 1, 1);
     assert!(write_segment(&mut driver, &segment));
     wait_for_erasure(&mut driver, 1, 1);
-    assert_eq!(driver.count_damage_events(), 0);
+    assert_eq!(driver.count_corruption_events(), 0);
     assert!(disk.get_written_bytes() < 1_300_000, "written_bytes={}", disk.get_written_bytes());
     disk.crash();
     driver.restart_engine(get_options(&disk, BUDGET_BYTES));
@@ -128,8 +128,8 @@ fn serve_a_dropped_segment_to_a_lagging_replica_and_still_erase_it() {
     assert!(driver.engine.prepare_segment_read(SHARD, segment.id)().is_ok());
     wait_for_erasure(&mut driver, 2, 1);
     assert_eq!(disk.find_files_containing(&rows[0].1[..32]), [""; 0]);
-    assert!(matches!(driver.engine.prepare_segment_read(SHARD, segment.id)(), Err(ReadError::Damaged(_))));
-    assert_eq!(driver.count_damage_events(), 0);
+    assert!(matches!(driver.engine.prepare_segment_read(SHARD, segment.id)(), Err(ReadError::Corrupt(_))));
+    assert_eq!(driver.count_corruption_events(), 0);
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn retain_only_the_newest_obsolete_segments() {
 }
 
 #[test]
-fn refuse_a_segment_that_is_corrupt_or_does_not_fit() {
+fn reject_a_segment_that_is_corrupt_or_does_not_fit() {
     let ((segment, _), (mut driver, disk)) = (create_segment(), open_target(0));
     let mut corrupt_segment = segment.clone();
     corrupt_segment.pieces[1] = corrupt_segment.pieces[1].slice(1..);
@@ -165,16 +165,16 @@ fn refuse_a_segment_that_is_corrupt_or_does_not_fit() {
     let used_bytes = disk.get_used_bytes();
     disk.set_capacity_bytes(used_bytes + 600_000);
     assert!(!write_segment(&mut driver, &segment));
-    assert_eq!((disk.get_used_bytes(), driver.count_damage_events()), (used_bytes, 0));
+    assert_eq!((disk.get_used_bytes(), driver.count_corruption_events()), (used_bytes, 0));
     disk.set_capacity_bytes(u64::MAX);
     assert!(write_segment(&mut driver, &segment));
 }
 
 #[test]
-fn report_damage_for_an_entry_without_its_segment() {
+fn report_corruption_for_an_entry_without_its_segment() {
     let ((segment, _), (mut driver, _disk)) = (create_segment(), open_target(0));
     ingest_segment(&mut driver, &segment);
     driver.run_jobs();
-    assert_eq!(driver.count_damage_events(), 1);
+    assert_eq!(driver.count_corruption_events(), 1);
     assert!(driver.read_keyspace(KEYSPACE.0).is_err());
 }

@@ -71,7 +71,7 @@ fn pressure_rises_while_jobs_do_not_run() {
 }
 
 #[test]
-fn non_blocking_scan_refuses_to_skip_many_tombstones() {
+fn non_blocking_scan_fails_instead_of_skipping_many_tombstones() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
     driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"last key", &[0; 200_000]));
     driver.write_checkpoint();
@@ -141,7 +141,7 @@ fn small_changes_to_many_keyspaces_are_rewritten_rarely_and_end_up_compressed() 
 }
 
 #[test]
-fn non_blocking_read_refuses_to_index_many_rows_until_a_job_has() {
+fn non_blocking_read_fails_until_a_job_has_indexed_many_rows() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
     driver.apply_batch(|batch| (0..10_000u64).for_each(|row| batch.put(KeyspaceId(1), &row.to_be_bytes(), b"old")));
     let old_snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
@@ -189,7 +189,7 @@ fn caches_shrink_while_the_process_exceeds_the_budget() {
 }
 
 #[test]
-fn shards_take_turns_to_write_and_replicas_write_at_different_times() {
+fn shards_and_replicas_write_checkpoints_at_different_times() {
     const SHARD_COUNT: u32 = 6;
     let mut batch = WriteBatch::default();
     batch.put(KeyspaceId(1), b"key", &vec![0; 300 << 10]);

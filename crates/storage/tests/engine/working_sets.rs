@@ -13,7 +13,7 @@ type Rows = OrdMap<Bytes, Bytes>;
 const KEYSPACE_COUNT: usize = 12;
 
 #[test]
-fn answer_repeated_reads_from_memory_after_writes_and_checkpoints() {
+fn serve_repeated_reads_from_memory_after_writes_and_checkpoints() {
     let (disk, keyspace) = (MemoryFileSystem::new(0), KeyspaceId(1));
     let mut driver = Driver::open(get_options(&disk, 1 << 30));
     driver.apply_batch(|batch| (0..100).for_each(|row| batch.put(keyspace, &[1, row], &[row; 1000])));

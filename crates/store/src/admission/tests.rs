@@ -8,7 +8,7 @@ use hearthdb_protocol::data::{Statement, TransactionId};
 use hearthdb_protocol::message::CallId;
 
 const REQUEST_COST_US: u64 = 40;
-const REFUSAL_COST_US: u64 = 2;
+const REJECTION_COST_US: u64 = 2;
 const ITERATION_COST_US: u64 = 100;
 /// Requests per second if iterations had no fixed cost.
 const CAPACITY: u64 = 1_000_000 / REQUEST_COST_US;
@@ -41,12 +41,12 @@ struct Model {
 struct Report {
     run_serials: Vec<u64>,
     granted_serials: Vec<u64>,
-    refusal_count: usize,
+    rejection_count: usize,
     max_waiting_count: usize,
     /// When each first occurred.
     congested_at_us: Option<u64>,
     queued_at_us: Option<u64>,
-    refused_at_us: Option<u64>,
+    rejected_at_us: Option<u64>,
 }
 
 impl Model {
@@ -55,7 +55,7 @@ impl Model {
         Self { admission, now_us: 0, iteration_durations_us: [0; 2], last_serial: 0, resent_serials: Vec::new() }
     }
 
-    fn submit_request(&mut self, client: ClientRequest, in_progress_count: Option<usize>) -> Verdict {
+    fn submit_request(&mut self, client: ClientRequest, in_progress_count: Option<usize>) -> AdmissionDecision {
         self.admission.submit_request(Instant::from_micros(self.now_us), client, in_progress_count)
     }
 
@@ -64,34 +64,38 @@ impl Model {
         let (mut report, start_us, first_serial) = (Report::default(), self.now_us, self.last_serial);
         while self.now_us < start_us + duration_ms * 1000 {
             let arrived_serial = first_serial + (self.now_us - start_us) * CAPACITY * load_percent / 100_000_000;
-            let mut verdicts = Vec::new();
+            let mut decisions = Vec::new();
             for serial in std::mem::take(&mut self.resent_serials) {
-                verdicts.push(self.submit_request(build_read(serial, 100), Some(0)));
-                assert!(matches!(verdicts.last(), Some(Verdict::Run(_))), "the resend of serial={serial} waits");
+                decisions.push(self.submit_request(build_read(serial, 100), Some(0)));
+                assert!(
+                    matches!(decisions.last(), Some(AdmissionDecision::Run(_))),
+                    "the resend of serial={serial} waits"
+                );
             }
-            let resent_count = verdicts.len();
-            while self.last_serial < arrived_serial && verdicts.len() < resent_count + MAX_READ_COUNT {
+            let resent_count = decisions.len();
+            while self.last_serial < arrived_serial && decisions.len() < resent_count + MAX_READ_COUNT {
                 self.last_serial += 1;
-                verdicts.push(self.submit_request(build_read(self.last_serial, 100), Some(0)));
+                decisions.push(self.submit_request(build_read(self.last_serial, 100), Some(0)));
             }
             let delay = Duration::from_micros(self.iteration_durations_us[0].min(self.iteration_durations_us[1]));
-            verdicts.extend(self.admission.poll_verdicts(Instant::from_micros(self.now_us), delay));
+            decisions.extend(self.admission.poll_decisions(Instant::from_micros(self.now_us), delay));
             let mut duration_us = ITERATION_COST_US;
-            for verdict in verdicts {
-                match verdict {
-                    Verdict::Run(client) => {
+            for decision in decisions {
+                match decision {
+                    AdmissionDecision::Run(client) => {
                         duration_us += REQUEST_COST_US;
                         report.run_serials.push(client.caller.call.0);
                     }
-                    Verdict::Wait => _ = report.queued_at_us.get_or_insert(self.now_us),
-                    Verdict::Respond(caller, DataResponse::Admitted) => {
-                        duration_us += REFUSAL_COST_US;
+                    AdmissionDecision::Wait => _ = report.queued_at_us.get_or_insert(self.now_us),
+                    AdmissionDecision::Respond(caller, DataResponse::Admitted) => {
+                        duration_us += REJECTION_COST_US;
                         report.granted_serials.push(caller.call.0);
                         self.resent_serials.push(caller.call.0);
                     }
-                    Verdict::Respond(..) => {
-                        (duration_us, report.refusal_count) = (duration_us + REFUSAL_COST_US, report.refusal_count + 1);
-                        report.refused_at_us.get_or_insert(self.now_us);
+                    AdmissionDecision::Respond(..) => {
+                        (duration_us, report.rejection_count) =
+                            (duration_us + REJECTION_COST_US, report.rejection_count + 1);
+                        report.rejected_at_us.get_or_insert(self.now_us);
                     }
                 }
             }
@@ -115,18 +119,18 @@ impl Model {
 fn keep_goodput_and_bound_the_queue_with_many_fronts_and_shards() {
     let mut model = Model::new();
     let steady = model.run_load(70, 1000);
-    assert_eq!((steady.congested_at_us, steady.queued_at_us, steady.refusal_count), (None, None, 0));
+    assert_eq!((steady.congested_at_us, steady.queued_at_us, steady.rejection_count), (None, None, 0));
 
-    let Report { congested_at_us, queued_at_us, refused_at_us, .. } = model.run_load(200, 10_000);
-    assert!(None < congested_at_us && congested_at_us < queued_at_us && queued_at_us < refused_at_us);
-    let Report { run_serials, refusal_count, max_waiting_count, .. } = model.run_load(200, 1000);
+    let Report { congested_at_us, queued_at_us, rejected_at_us, .. } = model.run_load(200, 10_000);
+    assert!(None < congested_at_us && congested_at_us < queued_at_us && queued_at_us < rejected_at_us);
+    let Report { run_serials, rejection_count, max_waiting_count, .. } = model.run_load(200, 1000);
     let goodput = run_serials.len() as u64;
-    assert!(goodput >= CAPACITY * 9 / 10 && refusal_count > 0, "goodput={goodput} refusal_count={refusal_count}");
+    assert!(goodput >= CAPACITY * 9 / 10 && rejection_count > 0, "goodput={goodput} rejection_count={rejection_count}");
     assert!(max_waiting_count as u64 <= CAPACITY / 10, "max_waiting_count={max_waiting_count}");
 
     model.run_load(70, 1000);
     let recovered = model.run_load(70, 1000);
-    assert_eq!((recovered.max_waiting_count, recovered.refusal_count), (0, 0));
+    assert_eq!((recovered.max_waiting_count, recovered.rejection_count), (0, 0));
     model.run_load(0, 3000);
     assert_eq!((model.admission.get_deadline(), model.admission.waiting_bytes), (None, 0));
 }
@@ -137,17 +141,17 @@ fn run_a_resent_request_once_and_a_cancelled_one_never() {
     const CANCELLED: u64 = RESENT + 1;
     let mut model = Model::start_backlog();
     for serial in [RESENT, RESENT, CANCELLED] {
-        assert!(matches!(model.submit_request(build_read(serial, 100), Some(0)), Verdict::Wait));
+        assert!(matches!(model.submit_request(build_read(serial, 100), Some(0)), AdmissionDecision::Wait));
     }
     let mut cancel = build_read(CANCELLED, 0);
     cancel.request.operation = DataOperation::Cancel { call: CallId(CANCELLED) };
-    assert!(matches!(model.submit_request(cancel, None), Verdict::Run(_)));
+    assert!(matches!(model.submit_request(cancel, None), AdmissionDecision::Run(_)));
     let serials = model.run_load(0, 3000).run_serials;
     assert_eq!(Vec::from_iter(serials.into_iter().filter(|serial| *serial >= RESENT)), [RESENT]);
 }
 
 #[test]
-fn ask_the_front_to_resend_only_after_a_long_wait() {
+fn request_a_resend_from_the_front_only_after_a_long_wait() {
     let mut model = Model::start_backlog();
     assert!(model.run_load(0, 3000).granted_serials.is_empty());
     let mut report = model.run_load(200, 2000);
@@ -161,8 +165,8 @@ fn ask_the_front_to_resend_only_after_a_long_wait() {
 #[test]
 fn never_delay_admitted_work_or_a_large_command() {
     let mut model = Model::start_backlog();
-    assert!(matches!(model.submit_request(build_read(1 << 40, 100), None), Verdict::Run(_)));
-    assert!(matches!(model.submit_request(build_read(1 << 41, 1 << 20), Some(0)), Verdict::Run(_)));
+    assert!(matches!(model.submit_request(build_read(1 << 40, 100), None), AdmissionDecision::Run(_)));
+    assert!(matches!(model.submit_request(build_read(1 << 41, 1 << 20), Some(0)), AdmissionDecision::Run(_)));
 }
 
 #[test]
@@ -181,15 +185,15 @@ fn bound_the_queue_memory_and_keep_half_for_databases_without_a_waiting_request(
     let mut serials = 1 << 40..;
     // Each database sends `request_count` requests, which are too few to make it concurrent.
     let mut fill_queue = |request_count: u64| {
-        let refusal = serials.by_ref().take(4096).find_map(|serial| {
+        let rejection = serials.by_ref().take(4096).find_map(|serial| {
             let mut client = build_read(serial, 60 << 10);
             client.request.database = DatabaseId(serial - serial % request_count);
             match model.submit_request(client, Some(0)) {
-                Verdict::Respond(_, response) => Some(response),
+                AdmissionDecision::Respond(_, response) => Some(response),
                 _ => None,
             }
         });
-        (refusal, model.admission.waiting_bytes * 100 / max_bytes)
+        (rejection, model.admission.waiting_bytes * 100 / max_bytes)
     };
     let result = fill_queue(2);
     assert!(matches!(result, (Some(DataResponse::Overloaded), 50)), "{result:?}");
@@ -208,7 +212,10 @@ impl Model {
     fn start_failover(request_count: u64) -> Self {
         let mut model = Self { now_us: 100_000_000, last_serial: request_count, ..Self::new() };
         for serial in 1..=request_count {
-            assert!(matches!(model.submit_request(build_delayed_read(serial, 50 + serial), Some(0)), Verdict::Wait));
+            assert!(matches!(
+                model.submit_request(build_delayed_read(serial, 50 + serial), Some(0)),
+                AdmissionDecision::Wait
+            ));
         }
         model
     }
@@ -221,21 +228,21 @@ fn start_the_backlog_of_a_failover_in_batches_and_oldest_first() {
         model.admission.is_congested() && model.admission.get_deadline() <= Some(Instant::from_micros(model.now_us))
     );
     assert_eq!(model.run_load(0, 1).run_serials.len(), BATCH_SIZE);
-    let Report { run_serials, refusal_count, .. } = model.run_load(70, 1000);
+    let Report { run_serials, rejection_count, .. } = model.run_load(70, 1000);
     let (delayed_serials, later_serials) = run_serials.split_at(2000 - BATCH_SIZE);
     assert!(delayed_serials.iter().copied().eq((1..=2000 - BATCH_SIZE as u64).rev()));
-    assert!(later_serials.is_sorted() && refusal_count == 0);
+    assert!(later_serials.is_sorted() && rejection_count == 0);
     assert_eq!(model.run_load(70, 100).queued_at_us, None);
     model.run_load(0, 3000);
     assert_eq!((model.admission.get_deadline(), model.admission.waiting_bytes), (None, 0));
 }
 
 #[test]
-fn refuse_an_overload_that_follows_a_failover() {
+fn reject_an_overload_that_follows_a_failover() {
     let mut model = Model::start_failover(2000);
     model.run_load(200, 12_000);
-    let Report { run_serials, refusal_count, .. } = model.run_load(200, 1000);
-    assert!(run_serials.len() as u64 >= CAPACITY * 9 / 10 && refusal_count > 0, "refusal_count={refusal_count}");
+    let Report { run_serials, rejection_count, .. } = model.run_load(200, 1000);
+    assert!(run_serials.len() as u64 >= CAPACITY * 9 / 10 && rejection_count > 0, "rejection_count={rejection_count}");
     assert_eq!(model.admission.backlog.get_request_count(), 0);
 }
 
@@ -251,7 +258,7 @@ fn start_the_retry_of_an_interrupted_transaction_before_the_backlog() {
         client.request.operation = DataOperation::Begin { id, statement, schema: Default::default() };
         model.submit_request(client, Some(0))
     };
-    assert!(matches!((submit_begin(1000), submit_begin(1001)), (Verdict::Run(_), Verdict::Wait)));
+    assert!(matches!((submit_begin(1000), submit_begin(1001)), (AdmissionDecision::Run(_), AdmissionDecision::Wait)));
 }
 
 #[test]

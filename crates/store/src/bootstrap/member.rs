@@ -4,7 +4,7 @@
 //! - Only a request that names this process creates a replica, and only on an empty initial member.
 
 use crate::bootstrap::store_registry::StoreRegistry;
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
 use hearthdb_base::ShardId;
 use hearthdb_placement::select_initial_members;
@@ -26,7 +26,7 @@ pub(crate) struct BootstrapMember {
 }
 
 impl BootstrapMember {
-    pub fn new(context: &mut dyn Context, host: &Host) -> Self {
+    pub fn new(context: &mut dyn Context, host: &ReplicaHost) -> Self {
         let topology = &host.settings.topology;
         let (first_shard, initial_members) = match topology.get_region(host.region) {
             Some(region) => {
@@ -39,13 +39,13 @@ impl BootstrapMember {
         member
     }
 
-    pub fn explain_wait(&self, host: &Host) -> Option<String> {
+    pub fn explain_wait(&self, host: &ReplicaHost) -> Option<String> {
         (host.is_empty() && host.address.worker == self.first_shard.worker).then(|| EMPTY_NODE_REASON.to_owned())
     }
 
     pub fn handle_request(
         &self,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         leaders: &Leaders,
         registry: &StoreRegistry,
         BootstrapRequest { round, topology_version, action }: BootstrapRequest,
@@ -67,7 +67,7 @@ impl BootstrapMember {
             ShardId::CATALOG => ShardId::CATALOG,
             _ => ShardId::for_directory(host.region),
         };
-        let probe_answer = host.replication.get_probe_answer(serving_shard);
+        let probe_result = host.replication.get_probe_result(serving_shard);
         let topology = host.router.get_topology();
         BootstrapStatus {
             round,
@@ -76,7 +76,8 @@ impl BootstrapMember {
             configured_regions: host.settings.topology.regions.iter().map(|region| region.name.clone()).collect(),
             has_replica_data,
             has_data: has_replica_data || host.get_map().version > 0,
-            has_leader: probe_answer.is_some_and(|answer| answer.has_commits && answer.leader.is_some()),
+            has_leader: probe_result
+                .is_some_and(|probe_result| probe_result.has_commits && probe_result.leader.is_some()),
             catalog_state: leaders.get_service(ShardId::CATALOG).map(|service| match service.explain_wait() {
                 Some(wait_reason) => CatalogState::Recovering { wait_reason },
                 None => CatalogState::Serving,

@@ -3,7 +3,7 @@
 //! The topology is the durable source. Stores also announce themselves to the catalog nodes, because the topology lacks
 //! their new addresses, and the catalog nodes may have lost their disks.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::{NodeDescriptor, NodeRole};
@@ -23,7 +23,7 @@ pub(crate) struct StoreRegistry {
 }
 
 impl StoreRegistry {
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &ReplicaHost, now: Instant) {
         self.announced_stores.retain(|_, (_, time)| now - *time < ANNOUNCEMENT_LIFETIME);
         let topology = host.router.get_topology();
         let message = match host.settings.node.role {
@@ -39,7 +39,7 @@ impl StoreRegistry {
             NodeRole::Store if host.address.worker == 0 && now >= self.next_announcement_time => {
                 self.next_announcement_time = now + ANNOUNCEMENT_INTERVAL;
                 match (host.get_map().version, host.replicas.len()) {
-                    // The answer is a newer topology, which lists the stores that have replaced the configured ones.
+                    // The response is a newer topology, which lists the stores that have replaced the configured ones.
                     (0, 0) => StoreMessage::Topology(Box::new(topology.clone())),
                     (1.., 1..) => StoreMessage::StoreAnnouncement(Box::new(host.settings.node.clone())),
                     _ => return,
@@ -56,7 +56,7 @@ impl StoreRegistry {
 
     /// Lets stores that have all changed their addresses find each other, because the map needs their quorum first.
     /// A store of a removed region gets the topology instead, because the exit of the others may have left it no quorum.
-    pub fn build_address_notice(&self, host: &Host, receiver: &NodeDescriptor) -> Option<StoreMessage> {
+    pub fn build_address_notice(&self, host: &ReplicaHost, receiver: &NodeDescriptor) -> Option<StoreMessage> {
         let topology = host.router.get_topology();
         if topology.removed_regions.iter().any(|region| region.name == receiver.region) {
             return Some(StoreMessage::Topology(Box::new(topology.clone())));
@@ -71,7 +71,7 @@ impl StoreRegistry {
     }
 
     /// Returns the stores that have announced themselves, and those in use according to this worker's maps.
-    pub fn list_known_stores(&self, host: &Host) -> Vec<NodeDescriptor> {
+    pub fn list_known_stores(&self, host: &ReplicaHost) -> Vec<NodeDescriptor> {
         let maps = host.router.get_topology().regions.iter().filter_map(|region| host.router.get_region_map(region.id));
         let records = maps.flat_map(|map| map.stores.values()).map(|store| &store.record);
         let mapped_stores = records.filter(|store| !store.is_decommissioned).map(|store| &store.node);

@@ -2,7 +2,7 @@
 //!
 //! Commits and catch-up close the budget through the shard's write pressure. Replica copies use its window first.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::service::{BulkBudget, WritePressure};
 
@@ -21,7 +21,7 @@ pub(crate) struct BulkWindow {
     pub copy_bytes: u64,
 }
 
-impl Host {
+impl ReplicaHost {
     /// Returns whether a segment may follow `segment_bytes` of others. One always may, so that moves never starve.
     pub(super) fn is_bulk_window_open(&self, segment_bytes: u64) -> bool {
         let margin_bytes = self.settings.storage.min_free_disk_bytes / u64::from(self.settings.worker_count);
@@ -32,7 +32,7 @@ impl Host {
     pub fn get_bulk_budget(&self, shard: ShardId, pressure: WritePressure) -> BulkBudget {
         match pressure {
             WritePressure::DiskFull => BulkBudget::NoDiskSpace,
-            _ if !self.replication.has_room_for_moves(shard) => BulkBudget::NoDiskSpace,
+            _ if !self.replication.has_capacity_for_moves(shard) => BulkBudget::NoDiskSpace,
             WritePressure::None if self.is_bulk_window_open(self.bulk_window.segment_bytes) => BulkBudget::Available,
             _ => BulkBudget::Exhausted,
         }

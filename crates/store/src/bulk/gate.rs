@@ -1,7 +1,7 @@
 //! Delays a follower's appends from the first entry whose segment it lacks, and fetches those segments.
 
 use super::{compute_resend_timeout, send_message};
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::{Append, GroupMessage, LogPosition, MessageBody, ReplicationMessage};
@@ -60,16 +60,16 @@ fn compute_append_bytes(append: &Append) -> usize {
 }
 
 /// Returns whether the log may take the entry at `log_index`. The segment then stays for as long as the log needs it.
-fn claim_segment(host: &mut Host, shard: ShardId, log_index: u64, id: SegmentId) -> bool {
+fn claim_segment(host: &mut ReplicaHost, shard: ShardId, log_index: u64, id: SegmentId) -> bool {
     let is_applied = host.replicas.get(&shard).map(|replica| log_index <= replica.applied_index);
     is_applied.is_some_and(|is_applied| is_applied || host.engine.claim_segment(shard, id.number, log_index))
         || is_planted(PlantedBug::AppendWithoutSegment)
 }
 
-fn deliver_message(context: &mut dyn Context, host: &mut Host, from: NodeId, message: GroupMessage) {
+fn deliver_message(context: &mut dyn Context, host: &mut ReplicaHost, from: NodeId, message: GroupMessage) {
     // Replication reads no clock from a bulk batch.
     let batch =
-        ReplicationMessage { founding_id: host.founding_id, is_bulk: true, unix_time_ms: 0, messages: vec![message] };
+        ReplicationMessage { bootstrap_id: host.bootstrap_id, is_bulk: true, unix_time_ms: 0, messages: vec![message] };
     host.replication.handle_message(context, from, batch);
 }
 
@@ -77,7 +77,7 @@ impl AppendGate {
     pub fn deliver_batch(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         from: NodeId,
         mut batch: ReplicationMessage,
     ) {
@@ -103,7 +103,7 @@ impl AppendGate {
     fn hold_append(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         (leader, term): (NodeId, u64),
         shard: ShardId,
         mut append: Append,
@@ -113,7 +113,7 @@ impl AppendGate {
         }
         let is_gap = host.replication.get_last_position(shard).is_none_or(|last| last.index < append.previous.index);
         if is_gap && !self.shards.contains_key(&shard) {
-            // The leader needs the rejection now, and may answer it with a snapshot.
+            // The leader needs the rejection now, and may respond to it with a snapshot.
             append.entries.clear();
             let message = GroupMessage { shard, term, body: MessageBody::Append(append) };
             return deliver_message(context, host, leader, message);
@@ -140,14 +140,14 @@ impl AppendGate {
         }
     }
 
-    pub fn advance_shards(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn advance_shards(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         for shard in Vec::from_iter(self.shards.keys().copied()) {
             self.advance_shard(context, host, shard);
         }
     }
 
     /// Delivers the entries before the first missing segment, and requests the next segments.
-    fn advance_shard(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    fn advance_shard(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) {
         let Some(mut held) = self.shards.remove(&shard) else { return };
         held.deliver_entries(context, host, shard);
         if !held.appends.is_empty()
@@ -185,7 +185,7 @@ impl AppendGate {
     fn request_segments(
         &self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         shard: ShardId,
         held: &mut HeldAppends,
     ) -> bool {
@@ -227,7 +227,7 @@ impl AppendGate {
 }
 
 impl HeldAppends {
-    fn deliver_entries(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    fn deliver_entries(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) {
         while let Some(append) = self.appends.front_mut() {
             let missing = iterate_segments(append).find(|(index, id)| !claim_segment(host, shard, *index, *id));
             let ready_append = match missing.map(|(index, _)| (index - append.previous.index - 1) as usize) {

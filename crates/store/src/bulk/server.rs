@@ -1,7 +1,7 @@
 //! Reads segments for the replicas that lack them. Each requesting worker limits what it has outstanding.
 
 use super::{BulkJob, send_message};
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use bytes::Bytes;
 use hearthdb_base::{Job, JobClass, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::store::SegmentMessage;
@@ -36,7 +36,7 @@ impl SegmentServer {
         }
     }
 
-    pub fn start_reads(&mut self, context: &mut dyn Context, host: &mut Host) {
+    pub fn start_reads(&mut self, context: &mut dyn Context, host: &mut ReplicaHost) {
         while let Some(request) = self.queued_requests.pop_front_if(|_| self.running_requests.len() < MAX_READ_COUNT) {
             let FetchRequest { shard, node, id, .. } = request;
             if host.replicas.contains_key(&shard) {
@@ -49,7 +49,13 @@ impl SegmentServer {
         }
     }
 
-    pub fn handle_job(&mut self, context: &mut dyn Context, host: &mut Host, request: FetchRequest, output: JobOutput) {
+    pub fn handle_job(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        request: FetchRequest,
+        output: JobOutput,
+    ) {
         self.running_requests.retain(|other| *other != request);
         let FetchRequest { shard, node, id, log_index } = request;
         match *output.downcast::<Result<Vec<Bytes>, ReadError>>().expect("the job reads a segment") {
@@ -57,7 +63,7 @@ impl SegmentServer {
                 counter!("hearthdb_store_served_segments_total").increment(1);
                 send_message(context, host, node, shard, SegmentMessage::Contents { id, pieces });
             }
-            Err(ReadError::Damaged(reason)) => {
+            Err(ReadError::Corrupt(reason)) => {
                 tracing::info!(%shard, log_index, reason, "a replica has requested a segment that is no longer readable");
                 counter!("hearthdb_store_unavailable_segments_total").increment(1);
                 if host.is_leader(shard) {

@@ -126,7 +126,7 @@ impl Follower {
         let previous = get_position(previous_index);
         let body = MessageBody::Append(Append { previous, previous_history_id: 0, entries, commit_index: 1 });
         let messages = vec![GroupMessage { shard: SHARD, term: TERM, body }];
-        let batch = ReplicationMessage { founding_id: None, is_bulk: false, unix_time_ms: 0, messages };
+        let batch = ReplicationMessage { bootstrap_id: None, is_bulk: false, unix_time_ms: 0, messages };
         self.send_message(LEADER, Message::Replication(batch))
     }
 
@@ -184,7 +184,7 @@ fn accept_a_snapshot_when_no_peer_has_a_segment() {
     follower.send_entries();
     assert_eq!(follower.send_unavailable(LEADER).fetch_peers, [OTHER_FOLLOWER]);
     assert!(follower.send_unavailable(OTHER_FOLLOWER).fetch_peers.is_empty());
-    // The leader answers this rejection with a snapshot.
+    // The leader responds to this rejection with a snapshot.
     assert!(follower.send_append(4, &[]).is_append_rejected);
     assert!(follower.send_snapshot(4).is_snapshot_installed);
     assert_eq!(follower.send_append(4, &[Bytes::new()]).accepted_index, Some(5));

@@ -4,7 +4,7 @@
 //! no commit waits for a fetch, and one corrupt file cannot keep an entry from committing.
 
 use super::{compute_resend_timeout, send_message, write_segment};
-use crate::host::{Host, ServiceId};
+use crate::host::{ReplicaHost, ServiceId};
 use crate::leaders::Leaders;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::replication::DiskSpace;
@@ -52,7 +52,7 @@ pub(super) struct Uploads {
 }
 
 impl Waiter {
-    fn finish(self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders, result: SegmentResult) {
+    fn finish(self, context: &mut dyn Context, host: &mut ReplicaHost, leaders: &mut Leaders, result: SegmentResult) {
         host.bulk_window.segment_bytes -= self.charged_bytes;
         match result {
             Some(_) => counter!("hearthdb_store_replicated_segments_total").increment(1),
@@ -96,7 +96,7 @@ impl Uploads {
         self.has_changed = true;
     }
 
-    pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders) {
+    pub fn flush(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, leaders: &mut Leaders) {
         while std::mem::take(&mut self.has_changed) {
             self.start_uploads(context, host, leaders);
             let running_bytes = self.count_running_bytes();
@@ -119,7 +119,7 @@ impl Uploads {
         self.running.iter().map(|upload| upload.segment.id.size_bytes).sum()
     }
 
-    fn start_uploads(&mut self, context: &mut dyn Context, host: &mut Host, leaders: &mut Leaders) {
+    fn start_uploads(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, leaders: &mut Leaders) {
         while host.is_bulk_window_open(self.count_running_bytes())
             && let Some((waiter, result)) = self.queued.pop_front()
         {
@@ -142,7 +142,7 @@ impl Upload {
     fn advance(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         reply_times: &BTreeMap<NodeId, Instant>,
         running_bytes: u64,
     ) -> Option<bool> {

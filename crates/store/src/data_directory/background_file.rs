@@ -1,7 +1,7 @@
 //! A file of the worker's directory that background jobs keep current.
 
 use super::WorkerDirectory;
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use hearthdb_base::{Instant, Job, JobClass, JobOutput};
 use hearthdb_protocol::worker::Context;
 use serde::Serialize;
@@ -24,7 +24,7 @@ impl BackgroundFile {
         Self { directory, name, needs_write: false, next_write_time: Some(Instant::default()) }
     }
 
-    /// Returns `None` if the file is missing or damaged. Blocks.
+    /// Returns `None` if the file is missing or corrupt. Blocks.
     pub fn read_value<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
         match self.directory.read_value(self.name) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => Ok(None),
@@ -36,7 +36,7 @@ impl BackgroundFile {
     /// a worker with data lacks the file only after an upgrade.
     pub fn read_or_create_value<T: Serialize + DeserializeOwned>(
         &mut self,
-        host: &Host,
+        host: &ReplicaHost,
         initial_value: T,
     ) -> io::Result<Option<T>> {
         if !self.directory.read_value::<T>(self.name).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
@@ -57,7 +57,7 @@ impl BackgroundFile {
     pub fn start_due_write<T: Clone + Serialize + Send + 'static>(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         owner: JobOwner,
         value: &T,
     ) {

@@ -54,7 +54,7 @@ impl StoredView {
         (
             topology,
             RegionMap {
-                founding_id: None,
+                bootstrap_id: None,
                 version: self.map_version,
                 stores: stores.collect(),
                 shards: shards.collect(),
@@ -87,7 +87,7 @@ mod tests {
         let store = StoreRecord { node: build_node(NodeRole::Store), is_decommissioned: false };
         let shard = ShardRecord { target: [NodeId(4)][..].into(), ..ShardRecord::default() };
         let map = RegionMap {
-            founding_id: None,
+            bootstrap_id: None,
             version: 7,
             stores: [(NodeId(4), Versioned { version: 5, record: store })].into(),
             shards: [(ShardId::for_placement(RegionId(1)), Versioned { version: 6, record: shard })].into(),

@@ -4,7 +4,7 @@
 //! # Invariants
 //! - A start deletes the declaration durably before it acts on it. The named nodes may return and hold the only copies
 //!   of later commits, which a second override would discard.
-//! - A declaration expires, because a forgotten one, or one in a copy of the disk, would have the same effect.
+//! - A declaration expires, because a stale one, or one in a copy of the disk, would have the same effect.
 
 use crate::data_directory::WorkerDirectory;
 use hearthdb_base::file_system::FileSystem;

@@ -7,9 +7,10 @@
 //! # Invariants
 //! - A replica may override only while no other node reports a later end of the shard's log, or the same end and a
 //!   higher node id. A survivor that lags does not know the newest members, and each of two memberships would otherwise
-//!   elect a leader of its own. So every node that is neither lost nor decommissioned must answer, not only the voters.
+//!   elect a leader of its own. So every node that is neither lost nor decommissioned must respond, not only the
+//!   voters.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::recovery::sole_voters::is_sole_voter;
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::{LogPosition, ReplicaState};
@@ -28,7 +29,7 @@ const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const POSITION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The search for the most complete surviving replica of one leaderless shard.
-struct Survey {
+struct PositionQuery {
     declared_nodes: Vec<NodeId>,
     expiry_time: Instant,
     /// Each with the time of its last report.
@@ -39,29 +40,29 @@ struct Survey {
 pub(crate) struct QuorumOverride {
     /// The replicas to which this node's declaration still applies, each with its last entry at the start.
     pending_shards: BTreeMap<ShardId, LogPosition>,
-    surveys: BTreeMap<ShardId, Survey>,
+    position_queries: BTreeMap<ShardId, PositionQuery>,
 }
 
 impl QuorumOverride {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(host: &ReplicaHost) -> Self {
         let shards = host.replicas.keys().filter(|_| !host.list_lost_nodes().is_empty());
         let pending_shards = shards.filter_map(|shard| Some((*shard, host.replication.get_last_position(*shard)?)));
-        Self { pending_shards: pending_shards.collect(), surveys: BTreeMap::new() }
+        Self { pending_shards: pending_shards.collect(), position_queries: BTreeMap::new() }
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, uptime: Duration) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, uptime: Duration) {
         let now = context.get_time();
         self.pending_shards
             .retain(|shard, position| uptime < ACTIVE_UPTIME.end && may_need_override(host, *shard, *position));
         if ACTIVE_UPTIME.contains(&uptime) {
             for shard in Vec::from_iter(self.pending_shards.keys().copied()) {
-                self.start_survey(shard, &host.list_lost_nodes(), now, ACTIVE_UPTIME.end - uptime);
+                self.start_position_query(shard, &host.list_lost_nodes(), now, ACTIVE_UPTIME.end - uptime);
             }
         }
-        self.surveys.retain(|&shard, survey| {
-            let is_running = now < survey.expiry_time && host.replication.get_leader(shard).is_none();
+        self.position_queries.retain(|&shard, query| {
+            let is_running = now < query.expiry_time && host.replication.get_leader(shard).is_none();
             if is_running {
-                survey.advance_survey(context, host, shard, self.pending_shards.contains_key(&shard));
+                query.advance_position_query(context, host, shard, self.pending_shards.contains_key(&shard));
             } else {
                 host.replication.cancel_quorum_override(shard);
             }
@@ -69,8 +70,8 @@ impl QuorumOverride {
         });
     }
 
-    fn start_survey(&mut self, shard: ShardId, declared_nodes: &[NodeId], now: Instant, duration: Duration) {
-        self.surveys.entry(shard).or_insert_with(|| Survey {
+    fn start_position_query(&mut self, shard: ShardId, declared_nodes: &[NodeId], now: Instant, duration: Duration) {
+        self.position_queries.entry(shard).or_insert_with(|| PositionQuery {
             declared_nodes: declared_nodes.to_vec(),
             expiry_time: now + duration,
             positions: BTreeMap::new(),
@@ -79,7 +80,13 @@ impl QuorumOverride {
     }
 
     /// Handles `OverrideQuery` and `OverrideReply`. A query also passes the operator's declaration on.
-    pub fn handle_message(&mut self, context: &mut dyn Context, host: &mut Host, from: NodeId, message: StoreMessage) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        from: NodeId,
+        message: StoreMessage,
+    ) {
         let (shard, position) = match message {
             StoreMessage::OverrideQuery { shard, lost_nodes, lost_regions, remaining_time, position } => {
                 // Any survivor of the catalog may become its leader, and must not use the names of an earlier command.
@@ -88,7 +95,7 @@ impl QuorumOverride {
                 }
                 let own_position = host.replication.get_last_position(shard);
                 if own_position.is_some() {
-                    self.start_survey(shard, &lost_nodes, context.get_time(), remaining_time);
+                    self.start_position_query(shard, &lost_nodes, context.get_time(), remaining_time);
                 }
                 host.send_to_peer(context, from, StoreMessage::OverrideReply { shard, position: own_position });
                 (shard, Some(position))
@@ -96,8 +103,8 @@ impl QuorumOverride {
             StoreMessage::OverrideReply { shard, position } => (shard, position),
             _ => return,
         };
-        if let Some(survey) = self.surveys.get_mut(&shard) {
-            let (known_position, report_time) = survey.positions.entry(from).or_default();
+        if let Some(query) = self.position_queries.get_mut(&shard) {
+            let (known_position, report_time) = query.positions.entry(from).or_default();
             if position >= *known_position || context.get_time() - *report_time >= POSITION_LIFETIME {
                 (*known_position, *report_time) = (position, context.get_time());
             }
@@ -112,7 +119,7 @@ impl QuorumOverride {
 /// The lost nodes may return and hold the only copies of later commits, so a declaration ends for a group once that has
 /// recovered. A group that has recovered beside a lost minority of its voters needs the override after a restart of
 /// another survivor, unless one of those voters has registered since `start_position`.
-fn may_need_override(host: &Host, shard: ShardId, start_position: LogPosition) -> bool {
+fn may_need_override(host: &ReplicaHost, shard: ShardId, start_position: LogPosition) -> bool {
     let Some(GroupStatus { state, membership, .. }) = host.replication.get_status(shard) else { return false };
     let lost_nodes = host.list_lost_nodes();
     let lost_voter_count = lost_nodes.iter().filter(|node| membership.voters.contains(node)).count();
@@ -123,8 +130,14 @@ fn may_need_override(host: &Host, shard: ShardId, start_position: LogPosition) -
             && positions.all(|position| position <= start_position))
 }
 
-impl Survey {
-    fn advance_survey(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId, is_declared_here: bool) {
+impl PositionQuery {
+    fn advance_position_query(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        shard: ShardId,
+        is_declared_here: bool,
+    ) {
         let (Some(position), Some(status)) =
             (host.replication.get_last_position(shard), host.replication.get_status(shard))
         else {
@@ -137,7 +150,7 @@ impl Survey {
         }
         let now = context.get_time();
         let mut blocking_nodes = Vec::new();
-        for node in self.list_surveyed_nodes(host, voters) {
+        for node in self.list_queried_nodes(host, voters) {
             let (lost_nodes, remaining_time) = (self.declared_nodes.clone(), self.expiry_time - now);
             let lost_regions = host.catalog_permission.lost_regions.clone();
             host.send_to_peer(
@@ -157,11 +170,11 @@ impl Survey {
             }
         }
         if blocking_nodes.is_empty() {
-            // A voter without data may have been removed in the lost entries, and then refuses its vote.
+            // A voter without data may have been removed in the lost entries, and then rejects its vote.
             let is_lost = |node: &NodeId| {
                 self.declared_nodes.contains(node) || matches!(self.positions.get(node), Some((None, _)))
             };
-            // A sole voter gives up only the entries that its disk has lost.
+            // A sole voter loses only the entries that its disk has lost.
             let lost_voters: Vec<_> =
                 voters.iter().copied().filter(|node| is_lost(node) && !accepts_own_disk).collect();
             host.replication.override_quorum(shard, &lost_voters);
@@ -176,7 +189,7 @@ impl Survey {
         }
     }
 
-    fn list_surveyed_nodes(&self, host: &Host, voters: &[NodeId]) -> BTreeSet<NodeId> {
+    fn list_queried_nodes(&self, host: &ReplicaHost, voters: &[NodeId]) -> BTreeSet<NodeId> {
         let mut nodes: BTreeSet<_> = host.get_map().stores.keys().copied().collect();
         if nodes.is_empty() {
             let region = host.router.get_topology().get_region(host.region);

@@ -1,11 +1,12 @@
-//! Decides when a damaged replica may discard its data, after which its leader rebuilds it from a snapshot.
+//! Decides when a corrupt replica may discard its data, after which its leader rebuilds it from a snapshot.
 //!
-//! A damaged replica may still be needed: its log for the quorum, and its undamaged files as the last copy.
-//! So the replica asks its leader, which agrees for one replica at a time, and only if the leader's own data is intact
-//! and the other voters form a majority.
+//! A corrupt replica may still be needed: its log for the quorum, and its intact files as the last copy.
+//! So the replica requests permission from its leader, which agrees for one replica at a time, and only if the leader's
+//! own data is intact and the other voters form a majority.
 //!
-//! A replica on a full disk asks too. It cannot write the entries that precede a drop, nor a snapshot beside its data,
-//! so nothing else frees its space. The leader agrees only if its own copy is small enough for that to help.
+//! A replica on a full disk requests a rebuild too. It cannot write the entries that precede a drop, nor a snapshot
+//! beside its data, so nothing else frees its space. The leader agrees only if its own copy is small enough for that to
+//! help.
 //!
 //! # Invariants
 //! - An intact replica is discarded only if every entry in its log is on a majority of the voters without it, however
@@ -15,7 +16,7 @@ mod grants;
 
 pub(crate) use grants::Grant;
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use crate::snapshot::receiver::SnapshotReceiver;
 use bytes::Bytes;
 use grants::IssuedGrants;
@@ -29,14 +30,15 @@ use std::time::Duration;
 
 /// Longer than a leader needs to notice that a replica has discarded its data.
 const RECORD_LIFETIME: Duration = Duration::from_secs(2);
-/// How long a full disk blocks the worker before it asks. It exceeds the time that a discarded replica takes to free space.
+/// How long a full disk blocks the worker before it requests a rebuild. It exceeds the time that a discarded replica
+/// takes to free space.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(4);
 /// A rebuild that would free less than this, plus a sixteenth of the replica, is not requested.
 const MIN_FREED_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
-pub(crate) struct RebuildArbiter {
-    last_damage_time: Option<Instant>,
+pub(crate) struct RebuildCoordinator {
+    last_corruption_time: Option<Instant>,
     /// Since when a full disk has blocked this worker, without a discarded replica since.
     full_disk_time: Option<Instant>,
     request_times: BTreeMap<(ShardId, NodeId), Instant>,
@@ -46,20 +48,20 @@ pub(crate) struct RebuildArbiter {
     required_indexes: BTreeMap<(ShardId, NodeId), (u64, Instant)>,
 }
 
-impl RebuildArbiter {
-    pub fn record_own_damage(&mut self, host: &mut Host, shard: ShardId, reason: &str, now: Instant) {
+impl RebuildCoordinator {
+    pub fn record_own_corruption(&mut self, host: &mut ReplicaHost, shard: ShardId, reason: &str, now: Instant) {
         tracing::error!(%shard, reason, "replica is damaged and will be rebuilt");
         counter!("hearthdb_store_damaged_replicas_total").increment(1);
-        host.replicas.entry(shard).and_modify(|replica| replica.is_damaged = true);
-        self.last_damage_time = Some(now);
+        host.replicas.entry(shard).and_modify(|replica| replica.is_corrupt = true);
+        self.last_corruption_time = Some(now);
     }
 
-    pub fn is_damage_recent(&self, now: Instant) -> bool {
-        self.last_damage_time.is_some_and(|time| now - time < RECORD_LIFETIME)
+    pub fn is_corruption_recent(&self, now: Instant) -> bool {
+        self.last_corruption_time.is_some_and(|time| now - time < RECORD_LIFETIME)
     }
 
-    /// Returns whether `node` has recently asked this worker to rebuild its replica.
-    pub fn is_replica_damaged(&self, shard: ShardId, node: NodeId) -> bool {
+    /// Returns whether `node` has recently requested this worker's permission to rebuild its replica.
+    pub fn is_replica_corrupt(&self, shard: ShardId, node: NodeId) -> bool {
         self.request_times.contains_key(&(shard, node))
     }
 
@@ -67,7 +69,7 @@ impl RebuildArbiter {
     pub fn handle_tick(
         &mut self,
         context: &mut dyn Context,
-        host: &Host,
+        host: &ReplicaHost,
         receiver: &SnapshotReceiver,
         has_backlog: bool,
     ) {
@@ -76,16 +78,16 @@ impl RebuildArbiter {
         self.grant_times.retain(|_, time| now - *time < RECORD_LIFETIME);
         self.required_indexes.retain(|_, (_, time)| now - *time < RECORD_LIFETIME);
         self.issued_grants.retain(|shard, _| host.is_leader(*shard));
-        let shortages = Vec::from_iter(receiver.iterate_shortages(host));
+        let deficits = Vec::from_iter(receiver.iterate_deficits(host));
         let is_blocked = host.replication.get_disk_health().space == DiskSpace::Exhausted
             || host.engine.has_exhausted_disk()
             || (has_backlog && host.is_disk_full());
-        self.full_disk_time = (is_blocked || !shortages.is_empty()).then(|| self.full_disk_time.unwrap_or(now));
+        self.full_disk_time = (is_blocked || !deficits.is_empty()).then(|| self.full_disk_time.unwrap_or(now));
         for (&shard, replica) in &host.replicas {
-            let max_size_bytes = if replica.is_damaged {
+            let max_size_bytes = if replica.is_corrupt {
                 None
-            } else if self.needs_space(now) && (is_blocked || shortages.contains(&shard)) {
-                Some(self.compute_max_size_bytes(host, shard, shortages.contains(&shard), now))
+            } else if self.needs_space(now) && (is_blocked || deficits.contains(&shard)) {
+                Some(self.compute_max_size_bytes(host, shard, deficits.contains(&shard), now))
             } else {
                 continue;
             };
@@ -96,17 +98,17 @@ impl RebuildArbiter {
     }
 
     /// A rebuild helps if the new copy is smaller, or if it fits once the freed space has let the log be truncated.
-    fn compute_max_size_bytes(&self, host: &Host, shard: ShardId, needs_snapshot: bool, now: Instant) -> u64 {
+    fn compute_max_size_bytes(&self, host: &ReplicaHost, shard: ShardId, needs_snapshot: bool, now: Instant) -> u64 {
         let size_bytes = host.engine.get_shard_size_bytes(shard);
         let used_bytes = size_bytes + host.replication.get_unapplied_bytes(shard);
         let smaller_bytes = (used_bytes / 16 * 15).saturating_sub(MIN_FREED_BYTES);
-        let room_bytes = (size_bytes + host.replication.get_releasable_bytes())
+        let available_bytes = (size_bytes + host.replication.get_releasable_bytes())
             .saturating_add_signed(host.engine.get_spare_disk_bytes());
-        // Small replicas free little, so they ask only after the others have had their turn.
+        // Small replicas free little, so they request a rebuild only after the larger ones.
         let is_eligible = needs_snapshot
             || size_bytes >= MIN_FREED_BYTES
             || self.full_disk_time.is_some_and(|time| now - time >= FULL_DISK_DELAY + RECORD_LIFETIME);
-        if is_eligible { room_bytes.max(smaller_bytes) } else { smaller_bytes }
+        if is_eligible { available_bytes.max(smaller_bytes) } else { smaller_bytes }
     }
 
     fn needs_space(&self, now: Instant) -> bool {
@@ -114,16 +116,16 @@ impl RebuildArbiter {
     }
 
     /// Returns whether to discard the replica. On a full disk that is one at a time, because one may free enough.
-    pub fn accept_grant(&mut self, host: &Host, shard: ShardId, grant: Grant, now: Instant) -> bool {
+    pub fn accept_grant(&mut self, host: &ReplicaHost, shard: ShardId, grant: Grant, now: Instant) -> bool {
         let is_redundant = host.replicas.contains_key(&shard)
             && host.replication.get_status(shard).is_some_and(|status| grant.covers_replica(&status));
-        host.is_damaged(shard) || (is_redundant && self.needs_space(now) && self.full_disk_time.take().is_some())
+        host.is_corrupt(shard) || (is_redundant && self.needs_space(now) && self.full_disk_time.take().is_some())
     }
 
     pub fn handle_request(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         shard: ShardId,
         node: NodeId,
         max_size_bytes: Option<u64>,
@@ -133,7 +135,7 @@ impl RebuildArbiter {
             self.request_times.insert((shard, node), now);
         }
         if !host.is_leader(shard)
-            || host.is_damaged(shard)
+            || host.is_corrupt(shard)
             || self.grant_times.contains_key(&shard)
             || max_size_bytes.is_some_and(|max_bytes| host.engine.get_shard_size_bytes(shard) >= max_bytes)
         {

@@ -6,7 +6,7 @@
 //! # Invariants
 //! - Without `allow_sole_voters`, a restarted sole voter leads only after a quorum override.
 
-use crate::host::Host;
+use crate::host::ReplicaHost;
 use hearthdb_base::ShardId;
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ pub(crate) struct SoleVoterGuard {
 }
 
 impl SoleVoterGuard {
-    pub fn new(host: &mut Host) -> Self {
+    pub fn new(host: &mut ReplicaHost) -> Self {
         let shards = host.replicas.keys().copied().filter(|shard| *shard != ShardId::CATALOG);
         let blocked_shards = BTreeSet::from_iter(
             shards.filter(|shard| !host.settings.allows_sole_voters && is_sole_voter(host, *shard)),
@@ -25,9 +25,10 @@ impl SoleVoterGuard {
     }
 
     /// Releases the replicas that an override or another leader has made current.
-    pub fn handle_tick(&mut self, host: &mut Host) {
+    pub fn handle_tick(&mut self, host: &mut ReplicaHost) {
         self.blocked_shards.retain(|shard| {
-            let is_recovered = host.replication.get_probe_answer(*shard).is_some_and(|answer| answer.is_recovered);
+            let is_recovered =
+                host.replication.get_probe_result(*shard).is_some_and(|probe_result| probe_result.is_recovered);
             if is_recovered {
                 host.replication.set_self_election_blocked(*shard, false);
             }
@@ -35,7 +36,7 @@ impl SoleVoterGuard {
         });
     }
 
-    pub fn explain_wait(&self, host: &Host) -> Option<String> {
+    pub fn explain_wait(&self, host: &ReplicaHost) -> Option<String> {
         let shard = self.blocked_shards.iter().find(|shard| is_sole_voter(host, **shard))?;
         Some(format!(
             "shard {shard}: the replica is the only voter that it knows, and cannot tell whether its disk is an old copy. \
@@ -47,6 +48,6 @@ impl SoleVoterGuard {
     }
 }
 
-pub(crate) fn is_sole_voter(host: &Host, shard: ShardId) -> bool {
+pub(crate) fn is_sole_voter(host: &ReplicaHost, shard: ShardId) -> bool {
     host.replication.get_status(shard).is_some_and(|status| *status.membership.voters == [host.address.node])
 }

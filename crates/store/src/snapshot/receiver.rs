@@ -5,7 +5,7 @@
 //! - An installation is never superseded or timed out, because the engine may already have replaced the data.
 
 use super::sender::{KEEPALIVE_INTERVAL, TRANSFER_TIMEOUT, WINDOW_CHUNK_COUNT};
-use crate::host::{Host, create_checkpoint};
+use crate::host::{ReplicaHost, create_checkpoint};
 use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::SnapshotMetadata;
 use hearthdb_protocol::store::{SnapshotChunk, SnapshotProgress, StoreMessage};
@@ -16,13 +16,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// After this long without a message from the sender, another leader may replace the import.
-const SENDER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const SENDER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica's size exceeds that of its copy by up to about this factor.
 const MAX_SIZE_RATIO: u64 = 3;
-const SHORTAGE_LIFETIME: Duration = Duration::from_secs(60);
+const DEFICIT_LIFETIME: Duration = Duration::from_secs(60);
 
-/// A snapshot for which the disk had no room.
-struct Shortage {
+/// A snapshot for which the disk had no space.
+struct SpaceDeficit {
     required_bytes: u64,
     time: Instant,
 }
@@ -33,7 +33,7 @@ struct Import {
     metadata: SnapshotMetadata,
     /// Stays at the last chunk's index during the installation.
     next_index: u64,
-    /// Chunks within the window that arrived early, or while the engine had no room.
+    /// Chunks within the window that arrived early, or while the engine had no capacity.
     waiting_chunks: BTreeMap<u64, SnapshotChunk>,
     is_installing: bool,
     /// The applied index of the replica, if there is one, when the installation began.
@@ -47,7 +47,7 @@ struct Import {
 #[derive(Default)]
 pub(crate) struct SnapshotReceiver {
     imports: BTreeMap<ShardId, Import>,
-    shortages: BTreeMap<ShardId, Shortage>,
+    deficits: BTreeMap<ShardId, SpaceDeficit>,
 }
 
 impl SnapshotReceiver {
@@ -55,14 +55,20 @@ impl SnapshotReceiver {
         self.imports.get(&shard).is_some_and(|import| import.is_installing)
     }
 
-    pub fn handle_chunk(&mut self, context: &mut dyn Context, host: &mut Host, sender: NodeId, chunk: SnapshotChunk) {
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut dyn Context,
+        host: &mut ReplicaHost,
+        sender: NodeId,
+        chunk: SnapshotChunk,
+    ) {
         let SnapshotChunk { shard, transfer_id, .. } = chunk;
         let now = context.get_time();
         let current = self.imports.get(&shard);
         if current.is_none_or(|import| import.transfer_id != transfer_id) {
             if current.is_some_and(|import| import.is_installing || import.metadata.position > chunk.metadata.position)
                 || !host.replication.can_install_snapshot(shard, &chunk.metadata)
-                || !self.check_room(host, shard, chunk.size_bytes, now)
+                || !self.check_capacity(host, shard, chunk.size_bytes, now)
             {
                 let progress = SnapshotProgress::Rejected;
                 return host.send_to_peer(context, sender, StoreMessage::SnapshotReply { transfer_id, progress });
@@ -97,35 +103,35 @@ impl SnapshotReceiver {
     }
 
     /// Imports run together only if all of them are certain to fit. A single one is tried if it may fit.
-    fn check_room(&mut self, host: &Host, shard: ShardId, size_bytes: u64, now: Instant) -> bool {
+    fn check_capacity(&mut self, host: &ReplicaHost, shard: ShardId, size_bytes: u64, now: Instant) -> bool {
         let other_imports = self.imports.iter().filter(|(other_shard, _)| **other_shard != shard);
         let remaining_bytes = other_imports.map(|(_, import)| import.size_bytes.saturating_sub(import.imported_bytes));
         if let Some(reserved_bytes) = remaining_bytes.reduce(u64::saturating_add) {
-            return host.has_disk_room(size_bytes.saturating_add(reserved_bytes));
+            return host.has_disk_space(size_bytes.saturating_add(reserved_bytes));
         }
-        let known_bytes = self.shortages.get(&shard).map_or(0, |shortage| shortage.required_bytes);
+        let known_bytes = self.deficits.get(&shard).map_or(0, |deficit| deficit.required_bytes);
         let required_bytes = known_bytes.clamp(size_bytes / MAX_SIZE_RATIO, size_bytes);
-        let has_room = host.has_disk_room(required_bytes);
-        if has_room {
-            self.shortages.remove(&shard);
+        let has_capacity = host.has_disk_space(required_bytes);
+        if has_capacity {
+            self.deficits.remove(&shard);
         } else {
-            self.shortages.insert(shard, Shortage { required_bytes, time: now });
+            self.deficits.insert(shard, SpaceDeficit { required_bytes, time: now });
         }
-        has_room
+        has_capacity
     }
 
-    /// Returns the shards whose recent snapshots still have no room on the disk.
-    pub fn iterate_shortages(&self, host: &Host) -> impl Iterator<Item = ShardId> {
-        self.shortages
+    /// Returns the shards whose recent snapshots still have no space on the disk.
+    pub fn iterate_deficits(&self, host: &ReplicaHost) -> impl Iterator<Item = ShardId> {
+        self.deficits
             .iter()
-            .filter(|(_, shortage)| !host.has_disk_room(shortage.required_bytes))
+            .filter(|(_, deficit)| !host.has_disk_space(deficit.required_bytes))
             .map(|(shard, _)| *shard)
     }
 
     pub fn handle_keepalive(
         &mut self,
         context: &mut dyn Context,
-        host: &Host,
+        host: &ReplicaHost,
         sender: NodeId,
         shard: ShardId,
         transfer_id: u64,
@@ -140,10 +146,10 @@ impl SnapshotReceiver {
     }
 
     /// Tells the members of each shard about its import, so that the import survives a change of the leader.
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &Host, now: Instant) {
-        self.shortages.retain(|_, shortage| now - shortage.time < SHORTAGE_LIFETIME);
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &ReplicaHost, now: Instant) {
+        self.deficits.retain(|_, deficit| now - deficit.time < DEFICIT_LIFETIME);
         for (&shard, import) in &mut self.imports {
-            if now >= import.notice_time && now - import.last_chunk_time < SENDER_SILENCE_TIMEOUT {
+            if now >= import.notice_time && now - import.last_chunk_time < SENDER_IDLE_TIMEOUT {
                 import.notice_time = now + KEEPALIVE_INTERVAL / 2;
                 for node in import.metadata.membership.iterate_nodes().filter(|node| *node != host.address.node) {
                     host.send_to_peer(
@@ -157,30 +163,31 @@ impl SnapshotReceiver {
     }
 
     /// The sender abandons its transfers too.
-    pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, host: &mut Host, node: NodeId) {
+    pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, node: NodeId) {
         let imports = self.imports.iter().filter(|(_, import)| import.sender == node && !import.is_installing);
         for shard in Vec::from_iter(imports.map(|(shard, _)| *shard)) {
             self.cancel_import(context, host, shard);
         }
     }
 
-    /// Passes waiting chunks to the engine while it has room.
-    pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    /// Passes waiting chunks to the engine while it has capacity.
+    pub fn flush(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         let mut failed_shards = Vec::new();
         for (&shard, import) in self.imports.iter_mut().filter(|(_, import)| !import.is_installing) {
             if let Err(reason) = import.import_chunks(context, host, shard, now) {
                 tracing::warn!(%shard, reason, "snapshot import failed");
                 failed_shards.push(shard);
                 if host.is_disk_full() {
-                    // The next attempt needs clearly more room than this one had.
-                    self.shortages.insert(shard, Shortage { required_bytes: import.imported_bytes / 2 * 3, time: now });
+                    // The next attempt needs clearly more space than this one had.
+                    self.deficits
+                        .insert(shard, SpaceDeficit { required_bytes: import.imported_bytes / 2 * 3, time: now });
                 }
             }
         }
         failed_shards.into_iter().for_each(|shard| self.cancel_import(context, host, shard));
     }
 
-    pub fn cancel_import(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) {
+    pub fn cancel_import(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) {
         if let Some(import) = self.imports.remove(&shard) {
             host.engine.cancel_import(shard);
             import.send_progress(context, host, SnapshotProgress::Rejected);
@@ -188,7 +195,7 @@ impl SnapshotReceiver {
     }
 
     /// Called at the end of an installation, before the replica takes the snapshot's index.
-    pub fn assert_no_entry_applied(&self, host: &Host, shard: ShardId) {
+    pub fn assert_no_entry_applied(&self, host: &ReplicaHost, shard: ShardId) {
         if let Some(import) = self.imports.get(&shard).filter(|import| import.is_installing)
             && let Some(replaced_index) = import.replaced_index
         {
@@ -201,7 +208,7 @@ impl SnapshotReceiver {
     }
 
     /// Handles `EngineEvent::ImportInstalled`. Returns false if the log cannot continue from the installed data.
-    pub fn finish_installation(&mut self, context: &mut dyn Context, host: &mut Host, shard: ShardId) -> bool {
+    pub fn finish_installation(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, shard: ShardId) -> bool {
         let Some(import) = self.imports.get(&shard).filter(|import| import.is_installing) else { return false };
         if !host.replication.install_snapshot(shard, import.metadata.clone()) {
             return false;
@@ -214,12 +221,12 @@ impl SnapshotReceiver {
     }
 }
 
-fn get_applied_index(host: &Host, shard: ShardId) -> Option<u64> {
+fn get_applied_index(host: &ReplicaHost, shard: ShardId) -> Option<u64> {
     host.replicas.get(&shard).map(|replica| replica.applied_index)
 }
 
 /// An installation deletes the replica's files, but keeps the later entries of its log, which may name received segments.
-fn has_later_segment(host: &Host, shard: ShardId, snapshot_index: u64) -> bool {
+fn has_later_segment(host: &ReplicaHost, shard: ShardId, snapshot_index: u64) -> bool {
     host.replicas.contains_key(&shard)
         && host.replication.get_last_position(shard).is_some_and(|last| last.index > snapshot_index)
         && host.engine.has_claims_after(shard, snapshot_index)
@@ -229,7 +236,7 @@ impl Import {
     fn import_chunks(
         &mut self,
         context: &mut dyn Context,
-        host: &mut Host,
+        host: &mut ReplicaHost,
         shard: ShardId,
         now: Instant,
     ) -> Result<(), String> {
@@ -260,7 +267,7 @@ impl Import {
         Ok(())
     }
 
-    fn send_progress(&self, context: &mut dyn Context, host: &Host, progress: SnapshotProgress) {
+    fn send_progress(&self, context: &mut dyn Context, host: &ReplicaHost, progress: SnapshotProgress) {
         host.send_to_peer(
             context,
             self.sender,

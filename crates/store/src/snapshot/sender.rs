@@ -2,9 +2,9 @@
 //!
 //! Jobs export the chunks. A transfer keeps a window of unacknowledged chunks, and resends them all after a timeout that
 //! grows with their size. It outlasts the leadership that started it, because the applied state stays valid. A failed
-//! transfer is not resumed: replication asks for a new one.
+//! transfer is not resumed: replication requests a new one.
 
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use bytes::Bytes;
 use hearthdb_base::{Instant, Job, JobClass, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::replication::SnapshotMetadata;
@@ -68,7 +68,7 @@ struct ExportPosition(Option<Bytes>);
 
 #[derive(Default)]
 pub(crate) struct SnapshotSender {
-    /// Replication asks once per replica until it is told the result, which bounds the queues.
+    /// Replication requests one snapshot per replica until it has the result, which bounds the queues.
     queued_transfers: VecDeque<(ShardId, NodeId)>,
     active_transfers: Vec<Transfer>,
     failed_transfers: VecDeque<(Instant, ShardId, NodeId)>,
@@ -83,14 +83,21 @@ impl SnapshotSender {
         self.queued_transfers.retain(|queued| *queued != (shard, node));
         self.failed_transfers.retain(|(_, failed_shard, failed_node)| (*failed_shard, *failed_node) != (shard, node));
         if self.notice_times.contains_key(&(shard, node)) {
-            // Replication asks again after the delay, unless the running import has made that unnecessary.
+            // Replication retries after the delay, unless the running import has made that unnecessary.
             return self.failed_transfers.push_back((now, shard, node));
         }
         self.active_transfers.retain(|transfer| (transfer.shard, transfer.node) != (shard, node));
         self.queued_transfers.push_back((shard, node));
     }
 
-    pub fn handle_import_notice(&mut self, host: &mut Host, shard: ShardId, node: NodeId, index: u64, now: Instant) {
+    pub fn handle_import_notice(
+        &mut self,
+        host: &mut ReplicaHost,
+        shard: ShardId,
+        node: NodeId,
+        index: u64,
+        now: Instant,
+    ) {
         self.notice_times.insert((shard, node), now);
         host.replication.hold_log(shard, index);
     }
@@ -101,7 +108,7 @@ impl SnapshotSender {
     }
 
     /// Starts transfers and export jobs. Returns when the rate limit allows the next job, if one is waiting.
-    pub fn flush(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) -> Option<Instant> {
+    pub fn flush(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) -> Option<Instant> {
         host.bulk_window.copy_bytes =
             self.active_transfers.iter().map(Transfer::get_window_bytes).sum::<usize>() as u64;
         while self.active_transfers.len() < MAX_ACTIVE_TRANSFER_COUNT
@@ -142,12 +149,12 @@ impl SnapshotSender {
         None
     }
 
-    pub fn handle_job(&mut self, context: &mut dyn Context, host: &Host, transfer_id: u64, output: JobOutput) {
+    pub fn handle_job(&mut self, context: &mut dyn Context, host: &ReplicaHost, transfer_id: u64, output: JobOutput) {
         let now = context.get_time();
         let Some(transfer) = self.active_transfers.iter_mut().find(|transfer| transfer.id == transfer_id) else {
             return;
         };
-        // The engine reports a failed read as damage.
+        // The engine reports a failed read as corruption.
         let Ok(ExportChunk { data, next_position }) =
             *output.downcast::<Result<ExportChunk, ReadError>>().expect("the job exports a chunk")
         else {
@@ -174,12 +181,12 @@ impl SnapshotSender {
         transfer.next_export = next_position.map(|position| ExportPosition(Some(position)));
     }
 
-    pub fn handle_reply(&mut self, host: &mut Host, transfer_id: u64, progress: SnapshotProgress, now: Instant) {
+    pub fn handle_reply(&mut self, host: &mut ReplicaHost, transfer_id: u64, progress: SnapshotProgress, now: Instant) {
         let Some(transfer) = self.active_transfers.iter_mut().find(|transfer| transfer.id == transfer_id) else {
             return;
         };
         match progress {
-            // A receiver that asks for a chunk it has acknowledged has lost the transfer, which then times out.
+            // A receiver that requests a chunk it has acknowledged has lost the transfer, which then times out.
             SnapshotProgress::Receiving { next_index } => {
                 if transfer.unacknowledged_chunks.front().is_some_and(|chunk| chunk.index <= next_index) {
                     transfer.last_reply_time = now;
@@ -200,7 +207,7 @@ impl SnapshotSender {
         self.fail_transfers(now, |transfer| transfer.node == node);
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         self.fail_transfers(now, |transfer| {
             let is_awaiting_reply = !transfer.unacknowledged_chunks.is_empty();
             !host.replicas.contains_key(&transfer.shard)

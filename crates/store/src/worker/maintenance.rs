@@ -30,7 +30,7 @@ pub(super) struct Shutdown {
 impl StoreWorker {
     /// Returns the applied state of an intact replica, for checks that compare replicas.
     pub fn export_replica(&mut self, shard: ShardId) -> Option<Arc<dyn ShardExport>> {
-        let is_intact = self.host.replicas.get(&shard).is_some_and(|replica| !replica.is_damaged);
+        let is_intact = self.host.replicas.get(&shard).is_some_and(|replica| !replica.is_corrupt);
         is_intact.then(|| self.host.engine.export_shard(shard))
     }
 
@@ -57,12 +57,12 @@ impl StoreWorker {
         let condition = self.get_condition(context);
         let host = &mut self.host;
         host.engine.set_unix_time_ms(context.get_unix_time_ms());
-        self.founding_guard.handle_tick(context, host, now);
+        self.bootstrap_guard.handle_tick(context, host, now);
         self.store_registry.handle_tick(context, host, now);
         self.session_registry.handle_tick(context, host.get_map());
         if host.settings.node.role == NodeRole::Store {
-            let shortage = self.snapshot_receiver.iterate_shortages(host).next();
-            let disk_problem = host.find_disk_problem().or(shortage.map(|_| DiskProblem::Full));
+            let deficit = self.snapshot_receiver.iterate_deficits(host).next();
+            let disk_problem = host.find_disk_problem().or(deficit.map(|_| DiskProblem::Full));
             self.placement_client.handle_tick(
                 context,
                 host,
@@ -73,7 +73,7 @@ impl StoreWorker {
             );
         }
         self.leaders.retry_held_requests(context, host);
-        self.rebuild_arbiter.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
+        self.rebuild_coordinator.handle_tick(context, host, &self.snapshot_receiver, self.applier.has_backlog());
         self.snapshot_receiver.handle_tick(context, host, now);
         self.sole_voter_guard.handle_tick(host);
         self.quorum_override.handle_tick(context, host, now - self.start_time);
@@ -87,7 +87,7 @@ impl StoreWorker {
         self.catalog_reachability.handle_tick(context, host, condition == Condition::Healthy, now);
         for shard in self.leaders.list_shards() {
             let target = self.placement_client.get_target(host, shard, now).unwrap_or_default();
-            self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_arbiter, shard, &target);
+            self.handover.review_shard(context, host, &mut self.leaders, &self.rebuild_coordinator, shard, &target);
         }
         self.gauges.update_values(host);
         self.update_status(condition, now);
@@ -161,7 +161,7 @@ impl StoreWorker {
         if self.shutdown.is_some() {
             Some("the node is shutting down".to_owned())
         } else if let Some(reason) = (self.bootstrap_member.explain_wait(host))
-            .or_else(|| self.founding_guard.explain_conflict(host))
+            .or_else(|| self.bootstrap_guard.explain_conflict(host))
             .or_else(|| self.sole_voter_guard.explain_wait(host))
         {
             Some(reason)

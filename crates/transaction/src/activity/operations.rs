@@ -38,7 +38,7 @@ impl KilledRequests {
     pub fn add_request(&mut self, caller: Caller, now: Instant) -> DataResponse {
         self.0.insert(caller, now);
         let message = "the operation was interrupted by killOp".to_owned();
-        DataResponse::Refused { code: ErrorCode::Interrupted.get_number(), message }
+        DataResponse::Rejected { code: ErrorCode::Interrupted.get_number(), message }
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

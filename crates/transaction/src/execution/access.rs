@@ -5,7 +5,7 @@ use super::{
     build_error_output,
 };
 use crate::memory::MemoryGrant;
-use crate::state::outcome::{LogPosition, erase_replies};
+use crate::state::outcome::{DatabasePosition, erase_replies};
 use crate::state::read_set::ReadSet;
 use crate::state::view::{LOOKUP_NS, Rows, ScanError, View};
 use crate::state::write_set::{CursorSerial, UndoLog, compute_write_bytes};
@@ -131,7 +131,7 @@ impl<'a> Access<'a> {
         let result = catch_panic(|| match &program.kind {
             ProgramKind::Command => {
                 let output = hearthdb_query::execute_statement(self, cache, &context, command)?;
-                self.request_erasure(output.requests_erasure.then_some(LogPosition::MAX)).map(|()| output)
+                self.request_erasure(output.requests_erasure.then_some(DatabasePosition::MAX)).map(|()| output)
             }
             ProgramKind::GetMore(cursor) => hearthdb_query::continue_cursor(self, cache, &context, cursor, command),
             ProgramKind::ReadChanges(request) => hearthdb_query::read_changes(self, cache, &context, command, request),
@@ -203,7 +203,7 @@ impl<'a> Access<'a> {
     }
 
     /// With a `reply_cutoff`, erases the earlier stored replies, and makes the commit purge the database.
-    fn request_erasure(&mut self, reply_cutoff: Option<LogPosition>) -> Result<(), Interrupt> {
+    fn request_erasure(&mut self, reply_cutoff: Option<DatabasePosition>) -> Result<(), Interrupt> {
         let Some(reply_cutoff) = reply_cutoff else { return Ok(()) };
         erase_replies(self, reply_cutoff)?;
         self.read_write_set.writes.should_purge = true;

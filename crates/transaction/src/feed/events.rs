@@ -47,7 +47,7 @@ impl FeedEvents {
         }
         self.parts = match rows.is_empty() {
             true => Vec::new(),
-            false => hearthdb_storage::encode_staged_parts(rows.iter().map(|(key, value)| (&key[..], Some(*value)))),
+            false => hearthdb_storage::encode_commit_parts(rows.iter().map(|(key, value)| (&key[..], Some(*value)))),
         };
     }
 }

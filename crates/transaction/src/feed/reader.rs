@@ -60,7 +60,7 @@ pub(super) fn build_failure(error: CommandError) -> FeedResponse {
     FeedResponse::Failed { code: error.code.get_number(), message: error.message }
 }
 
-fn build_damage_error(time: CommitTime) -> ReadFailure {
+fn build_corruption_error(time: CommitTime) -> ReadFailure {
     CommandError::new(ErrorCode::InternalError, format!("cannot decode a record of the feed: time={}", time.0)).into()
 }
 
@@ -124,7 +124,7 @@ impl BatchReader<'_> {
         Ok(())
     }
 
-    /// Returns whether the batch had room for the whole record.
+    /// Returns whether the batch had space for the whole record.
     fn read_record(
         &mut self,
         formatter: &FeedFormatter<'_, '_>,
@@ -132,7 +132,7 @@ impl BatchReader<'_> {
         value: &[u8],
     ) -> Result<bool, ReadFailure> {
         let (Record { database, database_name, kind }, events) =
-            Record::decode_record(value).ok_or_else(|| build_damage_error(time))?;
+            Record::decode_record(value).ok_or_else(|| build_corruption_error(time))?;
         let plan = self.plan;
         if !formatter.get_partition().contains_database(database_name)
             || find_role(&plan.read.roles, database_name) < Some(Role::Read)
@@ -180,15 +180,18 @@ impl BatchReader<'_> {
         origin: FeedOrigin<'_>,
     ) -> Result<bool, ReadFailure> {
         let attachment = self.plan.attachments.iter().find(|(time, _)| *time == origin.time);
-        let (_, snapshot) = attachment.ok_or_else(|| build_damage_error(origin.time))?;
+        let (_, snapshot) = attachment.ok_or_else(|| build_corruption_error(origin.time))?;
         let mut offset = if self.batch.end.time == origin.time { self.batch.end.offset } else { 0 };
         loop {
             let (start, mut rows) = (offset.saturating_add(1).to_be_bytes(), Vec::new());
             let range = ScanRange { start: &start, end: &[u8::MAX; 5], is_reverse: false, limit: 1 };
             snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
             let Some((key, events)) = rows.first() else { return Ok(true) };
-            offset =
-                key.first_chunk().copied().map(u32::from_be_bytes).ok_or_else(|| build_damage_error(origin.time))?;
+            offset = key
+                .first_chunk()
+                .copied()
+                .map(u32::from_be_bytes)
+                .ok_or_else(|| build_corruption_error(origin.time))?;
             if !self.read_events(formatter, origin, offset.saturating_sub(events.len() as u32), events)? {
                 return Ok(false);
             }
@@ -196,7 +199,7 @@ impl BatchReader<'_> {
         }
     }
 
-    /// `events` starts at `base_offset` of its commit. Returns whether the batch had room for all of them.
+    /// `events` starts at `base_offset` of its commit. Returns whether the batch had space for all of them.
     fn read_events(
         &mut self,
         formatter: &FeedFormatter<'_, '_>,

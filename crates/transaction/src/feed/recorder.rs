@@ -4,7 +4,7 @@ use super::FeedEvents;
 use super::stored::{Erasure, FeedState, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key};
 use super::subscriptions::{SubscriptionTime, Subscriptions};
 use crate::shard::{Shard, ShardState};
-use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, Residence, decode_value, encode_value, scan_records};
+use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use crate::task::{Blocked, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
@@ -44,7 +44,7 @@ pub(crate) struct FeedRecorder {
 
 /// The parts of a large commit's events that are in the log.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct StagedEvents {
+pub(crate) struct EventParts {
     pub keyspace: Option<KeyspaceId>,
     pub part_count: usize,
 }
@@ -54,17 +54,17 @@ pub(crate) struct StagedEvents {
 #[must_use]
 pub(crate) struct FeedWrites {
     record: Option<(KeyspaceId, CommitTime, Vec<u8>)>,
-    staged: StagedEvents,
-    commits_staged_events: bool,
+    event_parts: EventParts,
+    commits_event_parts: bool,
     state: Option<Bytes>,
     erasure: Option<(CommitTime, Erasure)>,
 }
 
 impl FeedWrites {
     pub fn write_rows(&self, batch: &mut WriteBatch) {
-        match self.staged.keyspace {
-            Some(keyspace) if self.commits_staged_events => batch.commit_staged(keyspace, self.staged.part_count),
-            Some(keyspace) => batch.discard_staged(keyspace),
+        match self.event_parts.keyspace {
+            Some(keyspace) if self.commits_event_parts => batch.commit_parts(keyspace, self.event_parts.part_count),
+            Some(keyspace) => batch.discard_parts(keyspace),
             None => {}
         }
         self.record.iter().for_each(|(keyspace, time, value)| batch.put(*keyspace, &time.0.to_be_bytes(), value));
@@ -97,7 +97,7 @@ impl FeedRecorder {
         shard.feed.clock_read_at = context.get_time();
         if should_record {
             Self::change_subscriptions(context, shard, |subscriptions, time| {
-                *subscriptions = Subscriptions::build_founding(time.clock_ms)
+                *subscriptions = Subscriptions::build_bootstrapping(time.clock_ms)
             });
         }
         Ok(())
@@ -133,15 +133,15 @@ impl FeedRecorder {
         shard: &mut Shard<'_>,
         database_name: &str,
         events: &FeedEvents,
-        staged: StagedEvents,
+        event_parts: EventParts,
         transaction: Option<TransactionId>,
     ) -> FeedWrites {
         if !shard.state.feed.records_database(database_name) || (events.get_size_bytes() == 0 && !events.is_incomplete)
         {
-            return FeedWrites { staged, ..FeedWrites::default() };
+            return FeedWrites { event_parts, ..FeedWrites::default() };
         }
         let has_attachment =
-            !events.is_incomplete && staged.keyspace.is_some() && staged.part_count == events.parts.len();
+            !events.is_incomplete && event_parts.keyspace.is_some() && event_parts.part_count == events.parts.len();
         let transaction = transaction.map(|id| (id.session.0, id.number));
         let kind = match events.is_incomplete {
             true => RecordKind::LostCommit,
@@ -149,28 +149,33 @@ impl FeedRecorder {
         };
         let inline_events = if has_attachment || events.is_incomplete { &[] } else { events.as_bytes() };
         let value = Record { database: shard.database, database_name, kind }.encode_record(inline_events);
-        let attachment = staged.keyspace.filter(|_| has_attachment).map(|keyspace| (keyspace, events.get_size_bytes()));
-        FeedWrites { staged, commits_staged_events: has_attachment, ..Self::append_record(shard, value, attachment) }
+        let attachment =
+            event_parts.keyspace.filter(|_| has_attachment).map(|keyspace| (keyspace, events.get_size_bytes()));
+        FeedWrites { event_parts, commits_event_parts: has_attachment, ..Self::append_record(shard, value, attachment) }
     }
 
     /// Records the change of a database's record that has the latest time of the shard's clock.
-    pub fn record_residence(shard: &mut Shard<'_>, previous: &DatabaseRecord, current: &DatabaseRecord) -> FeedWrites {
+    pub fn record_ownership_state(
+        shard: &mut Shard<'_>,
+        previous: &DatabaseRecord,
+        current: &DatabaseRecord,
+    ) -> FeedWrites {
         let (feed, database) = (&mut shard.state.feed, shard.database);
         feed.state.iter_mut().for_each(|state| state.is_unused = false);
         let source = current.incoming.is_none().then(|| feed.sources.remove(&database)).flatten();
-        let (kind, database_name) = match (previous.residence, current.residence) {
+        let (kind, database_name) = match (previous.ownership_state, current.ownership_state) {
             _ if !feed.is_recording() || previous.get_serving_copy() == current.get_serving_copy() => {
                 return FeedWrites::default();
             }
             // Another keyspace has replaced the copy, without an event for its documents.
-            (Residence::Serving(_), Residence::Serving(_)) => (RecordKind::LostCommit, &current.name),
-            (_, Residence::Serving(copy)) if copy.epoch == 1 => (RecordKind::Created, &current.name),
-            (_, Residence::Serving(copy)) => (RecordKind::MovedIn { epoch: copy.epoch, source }, &current.name),
-            (_, Residence::Moved(home)) => {
+            (OwnershipState::Serving(_), OwnershipState::Serving(_)) => (RecordKind::LostCommit, &current.name),
+            (_, OwnershipState::Serving(copy)) if copy.epoch == 1 => (RecordKind::Created, &current.name),
+            (_, OwnershipState::Serving(copy)) => (RecordKind::MovedIn { epoch: copy.epoch, source }, &current.name),
+            (_, OwnershipState::Moved(home)) => {
                 (RecordKind::MovedOut { epoch: home.epoch, target: home.shard }, &previous.name)
             }
-            (_, Residence::Dropped) => (RecordKind::Dropped, &previous.name),
-            (_, Residence::Absent) => (RecordKind::LostCommit, &previous.name),
+            (_, OwnershipState::Dropped) => (RecordKind::Dropped, &previous.name),
+            (_, OwnershipState::Absent) => (RecordKind::LostCommit, &previous.name),
         };
         // The segments can have events of a subscription that has ended.
         let erasure = current.get_serving_copy().is_none().then(|| {

@@ -1,4 +1,4 @@
-//! Answers the requests of a shard's feed, and runs its timers and jobs.
+//! Serves the requests of a shard's feed, and runs its timers and jobs.
 
 use super::FeedRecorder;
 use super::eraser::Eraser;
@@ -19,7 +19,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const SUBSCRIPTION_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A read makes an idle shard store a new ceiling if the watermark is this old.
 const MAX_WATERMARK_LAG_MS: i64 = 1000;
-/// Each holds a command. Further reads are refused, and their fronts repeat them.
+/// Each holds a command. Further reads are rejected, and their fronts repeat them.
 const MAX_WAITING_READ_COUNT: usize = 256;
 const MAX_USER_WAITING_READ_COUNT: usize = 64;
 /// Each holds snapshots and a batch.
@@ -243,10 +243,10 @@ impl FeedServer {
     ) {
         self.subscription_check = None;
         if let Some(Response::Feed(FeedResponse::Subscribed(patterns))) = response
-            && shard.feed.get_state().subscriptions.is_founding()
+            && shard.feed.get_state().subscriptions.is_bootstrapping()
         {
             FeedRecorder::change_subscriptions(context, shard, |subscriptions, time| {
-                subscriptions.replace_founding(&patterns, time)
+                subscriptions.finish_bootstrap(&patterns, time)
             });
         }
     }
@@ -262,7 +262,7 @@ impl FeedServer {
         let now = context.get_time();
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
-            if self.subscription_check.is_none() && shard.feed.get_state().subscriptions.is_founding() {
+            if self.subscription_check.is_none() && shard.feed.get_state().subscriptions.is_bootstrapping() {
                 self.subscription_check = context.find_older_shard().map(|older_shard| {
                     let request = Request::Feed(FeedRequest::CheckSubscription);
                     context.start_call(older_shard, request, SUBSCRIPTION_CHECK_TIMEOUT)

@@ -124,7 +124,7 @@ mod tests {
         let (keyspace, start_time) = (KeyspaceId(1 << 36), CommitTime(1 << 60));
         let attachments = vec![(start_time, keyspace)];
         let segment = Segment { keyspace, start_time, creation_time_ms: 5, size_bytes: 6, attachments };
-        let subscriptions = Subscriptions::build_founding(7);
+        let subscriptions = Subscriptions::build_bootstrapping(7);
         let state = FeedState { segments: vec![segment], subscriptions, ..FeedState::default() };
         hearthdb_fuzz::run_target(
             [record.encode_record(events.as_bytes()), encode_value(&state).to_vec()],

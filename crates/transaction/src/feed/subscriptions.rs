@@ -3,7 +3,7 @@
 //!
 //! # Invariants
 //! - The patterns are sorted and distinct, and there are at most `MAX_SUBSCRIPTION_COUNT`.
-//! - Only `remove_unread` and `replace_founding` make a database uncovered.
+//! - Only `remove_unread` and `finish_bootstrap` make a database uncovered.
 //! - A read prolongs no broader subscription than its own patterns, unless those have been merged.
 
 use hearthdb_base::CommitTime;
@@ -21,7 +21,7 @@ enum SubscriptionKind {
     /// Stands for all narrower patterns, which were too many.
     Merged,
     /// A new shard records everything until it knows the subscriptions of its region.
-    Founding,
+    Bootstrapping,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,8 +52,8 @@ fn find_common_prefix<'a>(first: &'a str, second: &str) -> &'a str {
 }
 
 impl Subscriptions {
-    pub fn build_founding(clock_ms: i64) -> Self {
-        let (kind, complete_time) = (SubscriptionKind::Founding, CommitTime::default());
+    pub fn build_bootstrapping(clock_ms: i64) -> Self {
+        let (kind, complete_time) = (SubscriptionKind::Bootstrapping, CommitTime::default());
         Self(vec![Subscription { pattern: "*".into(), kind, complete_time, read_time_ms: clock_ms }])
     }
 
@@ -61,8 +61,8 @@ impl Subscriptions {
         self.0.is_empty()
     }
 
-    pub fn is_founding(&self) -> bool {
-        self.0.iter().any(|subscription| subscription.kind == SubscriptionKind::Founding)
+    pub fn is_bootstrapping(&self) -> bool {
+        self.0.iter().any(|subscription| subscription.kind == SubscriptionKind::Bootstrapping)
     }
 
     pub fn covers_database(&self, database_name: &str) -> bool {
@@ -84,7 +84,7 @@ impl Subscriptions {
         self.0.iter().rposition(|subscription| match subscription.kind {
             SubscriptionKind::Granted => subscription.pattern == pattern,
             SubscriptionKind::Merged => covers_pattern(&subscription.pattern, pattern),
-            SubscriptionKind::Founding => false,
+            SubscriptionKind::Bootstrapping => false,
         })
     }
 
@@ -116,9 +116,9 @@ impl Subscriptions {
     }
 
     /// `patterns` are those of an older shard of the region.
-    pub fn replace_founding(&mut self, patterns: &[String], time: SubscriptionTime) {
+    pub fn finish_bootstrap(&mut self, patterns: &[String], time: SubscriptionTime) {
         patterns.iter().for_each(|pattern| self.record_read(pattern, time));
-        self.0.retain(|subscription| subscription.kind != SubscriptionKind::Founding);
+        self.0.retain(|subscription| subscription.kind != SubscriptionKind::Bootstrapping);
     }
 
     pub fn has_unread(&self, min_read_time_ms: i64) -> bool {
@@ -168,10 +168,10 @@ mod tests {
     }
 
     #[test]
-    fn inherit_the_complete_time_of_the_founding() {
-        let mut subscriptions = Subscriptions::build_founding(0);
+    fn inherit_the_complete_time_of_the_bootstrap() {
+        let mut subscriptions = Subscriptions::build_bootstrapping(0);
         subscriptions.record_read("first", build_time(4));
-        subscriptions.replace_founding(&["second_*".into()], build_time(5));
+        subscriptions.finish_bootstrap(&["second_*".into()], build_time(5));
         let times = ["first", "second_1", "third"].map(|name| subscriptions.find_complete_time(name));
         assert_eq!(times, [Some(CommitTime::default()), Some(CommitTime::default()), None]);
     }

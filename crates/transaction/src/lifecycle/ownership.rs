@@ -1,7 +1,7 @@
 //! Compares a database's record with the catalog after a quorum override, before any task may use it.
 //!
 //! The lost entries may have dropped the database or moved it away, so the record cannot be trusted. The catalog knows
-//! every ended operation. Only the target knows the outcome of a move that is still running, so it is asked next.
+//! every ended operation. Only the target knows the outcome of a move that is still running, so it is queried next.
 //! A home in the same region may have lost commits too, so an outdated copy is deleted only if that home has one.
 //!
 //! # Invariants
@@ -13,7 +13,7 @@ use crate::moves::compute_next_epoch;
 use crate::recovery::reconcile_record;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
-use crate::state::record::{ActivatedCopy, DatabaseRecord, Residence};
+use crate::state::record::{ActivatedCopy, DatabaseRecord, OwnershipState};
 use crate::task::{Blocked, TaskKind};
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, ShardId};
@@ -37,7 +37,7 @@ pub(crate) enum OwnershipCheck {
     Idle,
     Locating(CallId),
     Resolving(CallId, Box<Resolution>),
-    /// The call asks the source of an arriving move whether it still has its copy.
+    /// The call queries the source of an arriving move whether it still has its copy.
     FindingSourceCopy(CallId, Box<Alternatives>),
     /// The call asks the home to return the database if it has lost it. The record is for a home that has not.
     OfferingCopy(CallId, Box<DatabaseRecord>),
@@ -50,7 +50,7 @@ pub(crate) enum OwnershipCheck {
 pub(crate) struct Resolution {
     /// Reconciled with the catalog, but not proposed.
     record: DatabaseRecord,
-    /// The shards that may have taken the database over and are not asked yet, each with the attempts to complete.
+    /// The shards that may have taken the database over and are not queried yet, each with the attempts to complete.
     targets: Vec<(ShardId, Range<AttemptId>)>,
 }
 
@@ -91,7 +91,7 @@ fn start_call(shard: &mut Shard<'_>, destination: ShardId, request: Request) -> 
     call
 }
 
-/// Only a request without effects is refused: an earlier delivery of any other may have been applied. Its caller
+/// Only a request without effects is rejected: an earlier delivery of any other may have been applied. Its caller
 /// sends it again.
 fn fail_task(shard: &mut Shard<'_>, task: &TaskKind, reason: &str) {
     if let TaskKind::Data(caller, request) = task
@@ -101,7 +101,7 @@ fn fail_task(shard: &mut Shard<'_>, task: &TaskKind, reason: &str) {
             "the database is unavailable: after a quorum override, shard {} must confirm that it is the home, but {reason}",
             shard.context.get_shard()
         );
-        let response = DataResponse::Refused { code: ErrorCode::FailedToSatisfyReadPreference.get_number(), message };
+        let response = DataResponse::Rejected { code: ErrorCode::FailedToSatisfyReadPreference.get_number(), message };
         shard.send_response(*caller, Response::Data(response), Validity::CurrentTerm);
     }
 }
@@ -113,7 +113,7 @@ impl Database {
 
     /// Returns whether the task may run. After `false` it has ended.
     pub fn check_ownership(&mut self, shard: &mut Shard<'_>, task: &TaskKind) -> Result<bool, Blocked> {
-        // A listing changes nothing, and the catalog may need it before it can answer a check.
+        // A listing changes nothing, and the catalog may need it before it can respond to a check.
         if !self.is_unchecked(shard) || matches!(task, TaskKind::Lifecycle(_, LifecycleOperation::ListUnusedCopies)) {
             return Ok(true);
         }
@@ -153,7 +153,7 @@ impl Database {
                     (LifecycleResponse::Moved(home), _) => record.retire_copy(home),
                     _ => {}
                 }
-                return self.ask_next_target(shard, resolution);
+                return self.query_next_target(shard, resolution);
             }
             (OwnershipCheck::FindingSourceCopy(_, records), Ok(Response::Lifecycle(response))) => {
                 let has_copy = !matches!(response, LifecycleResponse::NotHere);
@@ -174,7 +174,7 @@ impl Database {
                 "the source of the database's move does not answer".to_owned()
             }
             (OwnershipCheck::Resolving(..), _) => "the target of the database's move does not answer".to_owned(),
-            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(refusal))))) => refusal.message,
+            (_, Ok(Response::Catalog(CatalogResponse::Completed(Err(rejection))))) => rejection.message,
             _ => "the catalog does not answer".to_owned(),
         };
         self.fail_ownership_check(shard, reason);
@@ -198,7 +198,7 @@ impl Database {
             return self.finish_ownership_check(shard, record);
         };
         // An override can also have taken the source's copy.
-        if let Some(source) = activating_source.filter(|_| record.residence == Residence::Absent) {
+        if let Some(source) = activating_source.filter(|_| record.ownership_state == OwnershipState::Absent) {
             let location = DatabaseLocation { activating_source: None, ..*location };
             let without_source_copy = reconcile_record(self.record.clone(), Some(&location), own_shard, applied_index);
             if without_source_copy.get_serving_copy().is_some() {
@@ -240,12 +240,12 @@ impl Database {
             let attempt_bound = self.list_possibly_decided_attempts(shard, move_id).end;
             targets.push((target, attempt_bound..attempt_bound));
         }
-        if let (Residence::Moved(decided_home), Some(copy)) = (record.residence, record.retired)
+        if let (OwnershipState::Moved(decided_home), Some(copy)) = (record.ownership_state, record.retired)
             && copy.epoch >= home.epoch
         {
             // Only the override may have committed this decision, and the lost leaders may have replaced the target's
             // copy since. So the decision stands only if a target confirms it.
-            (record.residence, record.retired) = (Residence::Serving(copy), None);
+            (record.ownership_state, record.retired) = (OwnershipState::Serving(copy), None);
             let no_attempt = AttemptId { move_id: MoveId::default(), source_term: 0, serial: 0 };
             targets.push((decided_home.shard, no_attempt..no_attempt));
         }
@@ -260,7 +260,7 @@ impl Database {
             targets.retain(|(other, _)| *other != target);
             targets.push((target, attempts));
         }
-        self.ask_next_target(shard, Box::new(Resolution { record, targets }));
+        self.query_next_target(shard, Box::new(Resolution { record, targets }));
     }
 
     fn count_checked_overrides(&self, shard: &Shard<'_>) -> usize {
@@ -268,7 +268,7 @@ impl Database {
         overrides.filter(|other| other.term <= self.record.checked_override_term).count()
     }
 
-    fn ask_next_target(&mut self, shard: &mut Shard<'_>, mut resolution: Box<Resolution>) {
+    fn query_next_target(&mut self, shard: &mut Shard<'_>, mut resolution: Box<Resolution>) {
         let Some(((target, attempts), copy)) = resolution.targets.pop().zip(resolution.record.get_serving_copy())
         else {
             return self.finish_ownership_check(shard, resolution.record);
@@ -292,9 +292,9 @@ impl Database {
     }
 
     fn finish_ownership_check(&mut self, shard: &mut Shard<'_>, record: DatabaseRecord) {
-        if record.residence != self.record.residence {
+        if record.ownership_state != self.record.ownership_state {
             tracing::warn!(
-                database = self.record.name, from = ?self.record.residence, to = ?record.residence,
+                database = self.record.name, from = ?self.record.ownership_state, to = ?record.ownership_state,
                 "corrected a database's record after a quorum override"
             );
         }

@@ -1,6 +1,6 @@
 //! Checks every database of an overridden shard in the background.
 //!
-//! A request would start the same check. The sweep also deletes the copies that nobody asks for, and ends the shard's
+//! A request would start the same check. The sweep also deletes the copies that nobody requests, and ends the shard's
 //! dependence on the catalog. It sends `Describe` to its own shard for each unchecked record, a page at a time.
 
 use super::ownership::get_override_term;

@@ -8,7 +8,7 @@ const MIN_COUNTED_COMMAND_BYTES: usize = 4 << 10;
 /// A database may hold this much whatever the others hold.
 const MAX_SMALL_DATABASE_BYTES: usize = 1 << 20;
 const DATABASE_BUDGET_DIVISOR: usize = 16;
-/// Room for concurrent bulk writes, however small the memory budget is.
+/// Suffices for concurrent bulk writes, however small the memory budget is.
 const MIN_DATABASE_LIMIT_BYTES: usize = 64 << 20;
 
 pub(crate) struct CommandTotal {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 const BUDGET_DIVISOR: usize = 4;
-/// Room for one sorted cursor beside the transactions of a busy store, however small its budget is.
+/// Suffices for one sorted cursor beside the transactions of a busy store, however small its budget is.
 const MIN_LIMIT_BYTES: usize = 128 << 20;
 /// A report counts for one or two of these periods. Shards repeat theirs more often.
 const REPORT_PERIOD: Duration = Duration::from_millis(100);

@@ -66,7 +66,7 @@ struct Pool {
 }
 
 impl Pool {
-    fn has_room(&self, size_bytes: usize) -> bool {
+    fn has_capacity(&self, size_bytes: usize) -> bool {
         self.used_bytes == 0 || self.used_bytes + size_bytes <= self.capacity_bytes
     }
 
@@ -189,7 +189,7 @@ impl MemoryGrant {
 
     /// Returns the request for the next run of a statement that could not grow to `needed_bytes`.
     pub fn create_request(&self, needed_bytes: usize) -> MemoryRequest {
-        // Asking for more than was needed bounds the number of restarts.
+        // Requesting more than was needed bounds the number of restarts.
         let size_bytes = match SIZE_CLASSES[find_class(needed_bytes)].0 {
             usize::MAX if needed_bytes <= MAX_READ_BYTES => MAX_READ_BYTES,
             max_bytes => max_bytes.min(2 * needed_bytes),
@@ -210,7 +210,7 @@ impl MemoryGrant {
             return true;
         }
         let pool = &mut lock_mutex(&self.pools.0)[find_class(request.size_bytes)];
-        if !pool.has_room(request.size_bytes)
+        if !pool.has_capacity(request.size_bytes)
             && pool.preempt_statement(self.consumer.database, request.needed_bytes, now)
         {
             pool.queue.retain(|other| other.0 != serial);
@@ -241,8 +241,8 @@ impl MemoryGrant {
         self.leave_pool(&mut pools[..]);
         let pool = &pools[class];
         let is_granted = match self.has_write_priority() {
-            true => pool.has_room(size_bytes) || pool.running.is_empty(),
-            false => pool.has_room(size_bytes) && (is_in_pool || pool.can_pass_queue(serial)),
+            true => pool.has_capacity(size_bytes) || pool.running.is_empty(),
+            false => pool.has_capacity(size_bytes) && (is_in_pool || pool.can_pass_queue(serial)),
         };
         if is_granted {
             (self.size_bytes, self.consumer.granted_bytes) = (size_bytes, size_bytes);

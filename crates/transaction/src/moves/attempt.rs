@@ -160,7 +160,7 @@ impl Attempt {
         target: ShardId,
         queue_position: QueuePosition,
     ) -> Self {
-        // The answer is ignored. The call opens the connection that the seal will use, before writes are frozen.
+        // The response is ignored. The call opens the connection that the seal will use, before writes are frozen.
         start_probe(shard, target);
         let accounts = shard.resources.get_move_accounts(target.region);
         Self {
@@ -253,7 +253,7 @@ impl Attempt {
                 if self.unconfirmed_parts.len() < MAX_PARTS_IN_FLIGHT =>
             {
                 let window_bytes = self.accounts.window.borrow().get_size_bytes();
-                // Otherwise the copy that receives a response would always take the room that it frees.
+                // Otherwise the copy that receives a response would always take the capacity that it frees.
                 let waiter = window_position.get_or_insert_with(|| self.accounts.window_queue.add_move());
                 if self.accounts.transfer_bytes.get_total() + waiter.count_earlier_moves() * PART_BYTES < window_bytes {
                     *window_position = None;

@@ -1,7 +1,8 @@
 //! Waits until every replica of a shard holds a log entry, which the steps of a rebalancing move require.
 //!
-//! No client has asked for such a move, so it must not expose a database to a quorum override. Any replica may be the only
-//! survivor. Each of the source's therefore knows the target, and each of the target's has the prepared copy, before the decision.
+//! No client has requested such a move, so it must not expose a database to a quorum override. Any replica may be the
+//! only survivor. Each of the source's therefore knows the target, and each of the target's has the prepared copy,
+//! before the decision.
 
 use crate::shard::Shard;
 use hearthdb_base::Instant;

@@ -1,4 +1,4 @@
-//! Runs attempts at the source shard for as long as the catalog asks for a move, and decides the move.
+//! Runs attempts at the source shard for as long as the catalog requests a move, and decides the move.
 
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
@@ -8,16 +8,16 @@ use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
 use hearthdb_base::{Instant, JobOutput, ShardId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::Refusal;
+use hearthdb_protocol::catalog::Rejection;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{CallError, Caller};
 use hearthdb_protocol::transfer::AttemptId;
 use std::time::Duration;
 
-/// An undecided `Move` request is answered with `Moving` after this long.
+/// An undecided `Move` request receives `Moving` after this long.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// No new attempt starts if the catalog has not asked for this long.
+/// No new attempt starts if the catalog has sent no request for this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Writes run at least this long between two attempts. The delay doubles up to `MAX_BACKOFF`.
@@ -26,7 +26,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// From this age on, a move whose target accepts nothing is reported as blocked.
 const TARGET_TIMEOUT: Duration = Duration::from_secs(3);
 /// So is a move of which this many attempts could not catch up with the database's writes.
-const MAX_OUTPACED_ATTEMPT_COUNT: u32 = 3;
+const MAX_LAGGING_ATTEMPT_COUNT: u32 = 3;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A queued move checks its position after this long for each move that it waits for.
 const QUEUE_POLL_STEP: Duration = Duration::from_millis(1);
@@ -39,7 +39,7 @@ pub(crate) struct OutgoingMove {
     is_rebalancing: bool,
     /// Of the record that names the target of a rebalancing move.
     record_replication: Option<FullReplication>,
-    /// The catalog's unanswered request.
+    /// The catalog's outstanding request.
     caller: Option<Caller>,
     requested_at: Instant,
     /// Present while the next attempt waits for other moves.
@@ -51,10 +51,10 @@ pub(crate) struct OutgoingMove {
     deadline: Instant,
     backoff: Duration,
     started_at: Instant,
-    outpaced_attempt_count: u32,
+    lagging_attempt_count: u32,
     last_failure: Option<String>,
     /// The error for a client that waits for the move, until it has been reported.
-    blocking_error: Option<Refusal>,
+    blocking_error: Option<Rejection>,
 }
 
 fn allocate_attempt_id(shard: &mut Shard<'_>, move_id: MoveId) -> AttemptId {
@@ -83,8 +83,8 @@ impl OutgoingMove {
             _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
             AttemptFailure::NoConvergence | AttemptFailure::FreezeTimeout => {
-                self.outpaced_attempt_count += 1;
-                (self.outpaced_attempt_count >= MAX_OUTPACED_ATTEMPT_COUNT)
+                self.lagging_attempt_count += 1;
+                (self.lagging_attempt_count >= MAX_LAGGING_ATTEMPT_COUNT)
                     .then_some(ErrorCode::ConflictingOperationInProgress)
             }
             _ if now - self.started_at < TARGET_TIMEOUT => None,
@@ -93,7 +93,7 @@ impl OutgoingMove {
             }
             AttemptFailure::Export(_) => Some(ErrorCode::OperationFailed),
         };
-        self.blocking_error = code.map(|code| Refusal { code: code.get_number(), message: failure.to_string() });
+        self.blocking_error = code.map(|code| Rejection { code: code.get_number(), message: failure.to_string() });
         self.last_failure = Some(failure.to_string());
         self.deadline = now + self.backoff;
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
@@ -145,7 +145,7 @@ impl Database {
                 deadline: shard.now,
                 backoff: MIN_BACKOFF,
                 started_at: shard.now,
-                outpaced_attempt_count: 0,
+                lagging_attempt_count: 0,
                 last_failure: None,
                 blocking_error: None,
             })
@@ -283,7 +283,7 @@ impl Database {
         }
     }
 
-    /// Gives up an undecided move.
+    /// Abandons an undecided move.
     fn end_move(&mut self, shard: &mut Shard<'_>) {
         if let Some(outgoing) = &mut self.outgoing {
             outgoing.report_progress(shard);

@@ -11,7 +11,7 @@ use super::full_replication::{FullReplication, ReplicationStatus};
 use crate::resources::Charge;
 use crate::shard::{JobContinuation, Shard, Validity};
 use crate::state::database::Database;
-use crate::state::record::{DatabaseRecord, IncomingCopy, Residence};
+use crate::state::record::{DatabaseRecord, IncomingCopy, OwnershipState};
 use crate::task::{Blocked, Progress};
 use bytes::Bytes;
 use hearthdb_base::{Instant, JobOutput};
@@ -85,8 +85,8 @@ impl IncomingMove {
 }
 
 impl Database {
-    /// Deletes a partial copy whose attempt is silent or began in an earlier term. It may hold values that the source
-    /// has since deleted and compacted. A prepared copy stays, because the source may have decided its move.
+    /// Deletes a partial copy whose attempt is unresponsive or began in an earlier term. It may hold values that the
+    /// source has since deleted and compacted. A prepared copy stays, because the source may have decided its move.
     pub fn delete_abandoned_copy(&mut self, shard: &mut Shard<'_>) {
         if self.record.has_partial_copy()
             && self.incoming.as_ref().is_none_or(|progress| shard.now - progress.last_part_at >= ABANDON_TIMEOUT)
@@ -152,7 +152,7 @@ impl Database {
     /// Runs again after each wait, so it must recognize a part that it has stored.
     fn store_part(&mut self, shard: &mut Shard<'_>, request: &TransferRequest) -> Result<TransferResponse, Blocked> {
         let TransferRequest { attempt, part_index, ref part, .. } = *request;
-        if !matches!(self.record.residence, Residence::Absent | Residence::Moved(_))
+        if !matches!(self.record.ownership_state, OwnershipState::Absent | OwnershipState::Moved(_))
             || attempt.move_id <= self.record.last_cancelled_move
             || Some(attempt) < self.record.last_attempt
         {

@@ -3,7 +3,7 @@
 //! One of those holders fails after an acknowledged write, which an object mapper cannot retry. So transactions that
 //! need any of these keys at their first writes get priority one at a time. Other keys keep their concurrency.
 
-use super::Footprint;
+use super::AccessSet;
 use crate::state::read_set::ReadSet;
 use hearthdb_base::Instant;
 use std::time::Duration;
@@ -20,12 +20,12 @@ pub(super) struct DeadlockKeys {
 }
 
 impl DeadlockKeys {
-    /// `footprint` is that of the statement that has closed a cycle of waits.
-    pub fn add_footprint(&mut self, footprint: &Footprint, now: Instant) {
+    /// `access_set` is that of the statement that has closed a cycle of waits.
+    pub fn add_access_set(&mut self, access_set: &AccessSet, now: Instant) {
         if self.keys.iter().len() >= MAX_RANGE_COUNT {
             self.keys = ReadSet::default();
         }
-        self.keys.merge_with(footprint.get_reads().iter());
+        self.keys.merge_with(access_set.get_reads().iter());
         self.expires_at = now + RETENTION;
     }
 
@@ -33,7 +33,7 @@ impl DeadlockKeys {
         self.expires_at <= now
     }
 
-    pub fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
-        self.keys.overlaps_reads(footprint.get_reads())
+    pub fn overlaps_access_set(&self, access_set: &AccessSet) -> bool {
+        self.keys.overlaps_reads(access_set.get_reads())
     }
 }

@@ -13,7 +13,7 @@
 //! - A retry takes the slots of all its ranges at once, and all queues have the same order.
 //! - The commit of a holder waits only for holders that are ahead of it in that order.
 
-use super::{Footprint, MAX_IDLE_DURATION};
+use super::{AccessSet, MAX_IDLE_DURATION};
 use crate::execution::ReadWriteSet;
 use crate::state::read_set::ReadSet;
 use crate::state::versions::Conflict;
@@ -100,9 +100,9 @@ impl Queue {
             || self.widened_for.iter().any(|(_, reads)| reads.overlaps_writes(writes))
     }
 
-    pub fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
-        footprint.uses_range(&self.start, &self.end)
-            || self.widened_for.iter().any(|(_, reads)| footprint.overwrites_reads(reads))
+    pub fn overlaps_access_set(&self, access_set: &AccessSet) -> bool {
+        access_set.uses_range(&self.start, &self.end)
+            || self.widened_for.iter().any(|(_, reads)| access_set.overwrites_reads(reads))
     }
 
     fn is_held_by(&self, session: SessionKey) -> bool {
@@ -151,8 +151,8 @@ impl RetryQueues {
         self.last_admitted_task = TaskId::default();
     }
 
-    pub(super) fn overlaps_footprint(&self, footprint: &Footprint) -> bool {
-        self.queues.iter().any(|queue| queue.overlaps_footprint(footprint))
+    pub(super) fn overlaps_access_set(&self, access_set: &AccessSet) -> bool {
+        self.queues.iter().any(|queue| queue.overlaps_access_set(access_set))
     }
 
     pub fn count_queued_retries(&self) -> usize {
@@ -342,7 +342,7 @@ impl RetryQueues {
         }
     }
 
-    /// Forgets the session's retry if `task` is queued for it.
+    /// Discards the session's retry if `task` is queued for it.
     pub fn remove_task(&mut self, session: SessionKey, task: TaskId) {
         if self.retries.get(&session).is_some_and(|retry| retry.task == Some(task)) {
             self.remove_retry(session);

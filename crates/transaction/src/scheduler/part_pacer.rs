@@ -1,8 +1,8 @@
 //! Limits the log bandwidth of a store's large commits while other databases make small ones.
 //!
 //! Every sync of the log also writes the parts that were appended before it, on the leader and on its followers, so
-//! unlimited parts delay the commits of all databases. Large commits reserve times in turn, and so share the rate
-//! equally. The limit is a rate and not a smaller window, which would starve a shard with distant replicas.
+//! unlimited parts delay the commits of all databases. Large commits reserve times in round-robin order, and so share
+//! the rate equally. The limit is a rate and not a smaller window, which would starve a shard with distant replicas.
 
 use hearthdb_base::{DatabaseId, Instant};
 use std::cell::Cell;

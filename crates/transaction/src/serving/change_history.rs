@@ -100,7 +100,7 @@ impl ServingCopy {
     /// Returns whether the statements of `writes` must run again for the feed. A commit whose parts are in the log cannot.
     pub(super) fn must_capture_again(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
         shard.state.feed.lacks_events(self.get_name(), &writes.feed_events)
-            && self.write_priority.get_staged_part_count() == 0
+            && self.write_priority.get_appended_part_count() == 0
     }
 
     /// Returns a time such that every commit that the applied state lacks has this time or a later one.

@@ -10,7 +10,7 @@ use super::{HandlerResult, ServingCopy, build_rejection};
 use crate::execution::{Interruption, ProgramKind};
 use crate::feed::FeedRecorder;
 use crate::shard::{Shard, Validity};
-use crate::state::outcome::{LogPosition, SessionOutcome};
+use crate::state::outcome::{DatabasePosition, SessionOutcome};
 use crate::state::write_set::{WriteSet, append_write};
 use crate::task::{Blocked, Progress};
 use bytes::Bytes;
@@ -77,7 +77,7 @@ impl ServingCopy {
                 let interruption = Interruption::NeedsQueryThread;
                 return Err(self.start_commit_job(shard, id.session, progress.id, ProgramKind::Encode, interruption));
             }
-            self.write_priority.stage_writes(shard, self.identity, progress.id, writes)?;
+            self.write_priority.append_write_parts(shard, self.identity, progress.id, writes)?;
         }
 
         let transaction = self.transactions.remove(&id.session).expect("the transaction was found above");
@@ -110,7 +110,7 @@ impl ServingCopy {
         let response = if outcome.get_number() == Some(id.number) && outcome.is_transaction() {
             return Ok(HandlerResult::RespondWhenApplied(DataResponse::Committed, Validity::Permanent));
         } else if outcome.get_number() > Some(id.number)
-            || outcome.may_have_expired(LogPosition { epoch: handle.epoch, index: handle.read_version })
+            || outcome.may_have_expired(DatabasePosition { epoch: handle.epoch, index: handle.read_version })
         {
             DataResponse::OutcomeUnknown
         } else {
@@ -128,7 +128,7 @@ impl ServingCopy {
         reply: Option<&Bytes>,
         mut writes: WriteSet,
     ) {
-        let written_at = LogPosition { epoch: self.identity.epoch, index: shard.context.get_applied_index() };
+        let written_at = DatabasePosition { epoch: self.identity.epoch, index: shard.context.get_applied_index() };
         if writes.should_purge {
             outcome.erase_replies();
         }
@@ -139,11 +139,11 @@ impl ServingCopy {
     }
 
     /// Returns the position before which outcome records have expired.
-    pub(super) fn get_outcome_expiry(&self, shard: &Shard<'_>) -> LogPosition {
+    pub(super) fn get_outcome_expiry(&self, shard: &Shard<'_>) -> DatabasePosition {
         // Records from earlier homes count as written when this copy began to serve.
         match shard.state.expired_index {
-            index if index > self.identity.start_index => LogPosition { epoch: self.identity.epoch, index },
-            _ => LogPosition::default(),
+            index if index > self.identity.start_index => DatabasePosition { epoch: self.identity.epoch, index },
+            _ => DatabasePosition::default(),
         }
     }
 
@@ -160,24 +160,23 @@ impl ServingCopy {
     ) -> ProposalId {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
         let stamp = self.change_history.stamp_commit(shard, &mut writes, transaction);
-        let (events, staged_events) =
-            (std::mem::take(&mut writes.feed_events), self.write_priority.get_staged_events());
-        let feed_writes = FeedRecorder::record_commit(shard, self.get_name(), &events, staged_events, transaction);
-        let (keyspace, staged_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
-        self.should_resume |= staged_part_count.is_some();
-        let staged_part_count = staged_part_count.unwrap_or(0);
+        let (events, event_parts) = (std::mem::take(&mut writes.feed_events), self.write_priority.get_event_parts());
+        let feed_writes = FeedRecorder::record_commit(shard, self.get_name(), &events, event_parts, transaction);
+        let (keyspace, appended_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
+        self.should_resume |= appended_part_count.is_some();
+        let appended_part_count = appended_part_count.unwrap_or(0);
         let proposal = shard.propose_timed(stamp.unix_time_ms, |batch, state| {
             match writes.get_encoded() {
-                Some(encoded) if encoded.parts.len() == staged_part_count => {
-                    batch.commit_staged(keyspace, staged_part_count);
+                Some(encoded) if encoded.parts.len() == appended_part_count => {
+                    batch.commit_parts(keyspace, appended_part_count);
                     encoded
                         .later_writes
                         .iter()
                         .for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
                 }
                 _ => {
-                    if staged_part_count > 0 {
-                        batch.discard_staged(keyspace);
+                    if appended_part_count > 0 {
+                        batch.discard_parts(keyspace);
                     }
                     writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
                 }
@@ -186,7 +185,7 @@ impl ServingCopy {
             if writes.should_purge {
                 batch.purge_keyspace(keyspace);
             }
-            state.archive_commit(batch, self.identity, &writes, staged_part_count);
+            state.archive_commit(batch, self.identity, &writes, appended_part_count);
         });
         self.executor.record_commit(&writes, proposal);
         stamp.record_proposal(shard, proposal, &mut self.executor);

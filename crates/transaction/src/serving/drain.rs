@@ -3,7 +3,7 @@
 //! An object mapper cannot run a transaction again once a write is acknowledged. So both wait for the transactions that
 //! have written, for up to `DRAIN_TIMEOUT`, and start no new ones meanwhile.
 //!
-//! No client has asked for a rebalancing move, so it aborts nothing: it fails if a transaction or cursor stays open.
+//! No client has requested a rebalancing move, so it aborts nothing: it fails if a transaction or cursor stays open.
 
 use super::{ServingCopy, Transaction};
 use crate::shard::Shard;

@@ -1,6 +1,6 @@
 //! Reports conflicts at the statement, for a transaction with `Statement::needs_early_conflicts`.
 //!
-//! From the first write on, a statement's reply is sent only if the transaction has priority on its `Footprint`, and no
+//! From the first write on, a statement's reply is sent only if the transaction has priority on its `AccessSet`, and no
 //! commit since its snapshot has overwritten that. Otherwise the statement is rolled back, which its client cannot see.
 //! It waits for the priority, the snapshot advances to the applied state, and it runs again. The transaction fails only
 //! if a reply that its client has seen would differ there.
@@ -14,7 +14,7 @@
 use super::repair::{MAX_INLINE_REPAIR_BYTES, has_only_unrelated_progress};
 use super::{HandlerResult, ServingCopy, Transaction};
 use crate::execution::{Access, ExecutedStatement, Interruption, Program, ProgramKind, ReadWriteSet};
-use crate::priority::{Footprint, StatementKind};
+use crate::priority::{AccessSet, StatementKind};
 use crate::scheduler::MAX_INLINE_DURATION;
 use crate::shard::{Shard, Validity};
 use crate::state::read_set::ReadSet;
@@ -27,11 +27,12 @@ use hearthdb_query::{METADATA_KEY, StatementOutput, is_data_key};
 use hearthdb_storage::ReadMode;
 use std::rc::Rc;
 
-/// After this many attempts to advance the snapshot, a statement is answered, and its conflict is left to the commit.
+/// After this many attempts to advance the snapshot, a statement gets a response, and its conflict is left to the
+/// commit.
 const MAX_ADVANCE_COUNT: u8 = 8;
 
 /// What follows the execution of a statement.
-pub(super) enum Verdict {
+pub(super) enum StatementDecision {
     Reply,
     /// The statement has been rolled back, and must run again.
     Repeat,
@@ -62,8 +63,8 @@ impl ServingCopy {
         progress: &Progress,
     ) -> Result<(), Blocked> {
         self.priorities.start_task(progress.id, session);
-        if let Some(footprint) = self.priorities.get_awaited_footprint(progress.id)
-            && !self.priorities.try_acquire(progress.id, session, footprint, shard.now)
+        if let Some(access_set) = self.priorities.get_awaited_access_set(progress.id)
+            && !self.priorities.try_acquire(progress.id, session, access_set, shard.now)
         {
             return Err(Blocked::Wait);
         }
@@ -81,35 +82,35 @@ impl ServingCopy {
         session: SessionKey,
         (program, output): (&Program, &StatementOutput),
         progress: &mut Progress,
-    ) -> Result<Verdict, Blocked> {
+    ) -> Result<StatementDecision, Blocked> {
         let (open, kind) =
             (&self.transactions[&session], StatementKind::from_statement(&program.command, &output.reply));
         let is_first_write = !open.has_written;
-        // A check takes time in proportion to the reads, so a transaction with thousands of them keeps its footprint.
+        // A check takes time in proportion to the reads, so a transaction with thousands of them keeps its access set.
         let is_too_large = open.has_written && open.read_write_set.reads.is_merged();
         if is_too_large || (is_first_write && kind == StatementKind::Query) {
-            return Ok(Verdict::Reply);
+            return Ok(StatementDecision::Reply);
         }
         // An abort is worse than a long step, as in a commit.
         shard.time_limit = MAX_INLINE_DURATION;
-        let footprint = Rc::new(self.build_footprint(shard, session, kind, (program, output)));
+        let access_set = Rc::new(self.build_access_set(shard, session, kind, (program, output)));
         let open = &self.transactions[&session];
         let is_repeatable = matches!(program.kind, ProgramKind::Command)
             && open.read_write_set.undo_log.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES;
         // A commit in several steps has been validated without this transaction.
         let is_database_busy = (is_first_write && self.may_abort_for_transfer(shard, open))
-            || self.write_priority.delays_footprint(&footprint);
+            || self.write_priority.delays_access_set(&access_set);
         let has_priority =
-            !is_database_busy && self.priorities.try_acquire(progress.id, session, footprint.clone(), shard.now);
+            !is_database_busy && self.priorities.try_acquire(progress.id, session, access_set.clone(), shard.now);
         if !has_priority && is_repeatable {
-            if is_first_write && let Some(conflict) = self.predict_conflict(shard, session, &footprint) {
-                return Ok(Verdict::Abort(self.abort_at_statement(shard, session, conflict)));
+            if is_first_write && let Some(conflict) = self.predict_conflict(shard, session, &access_set) {
+                return Ok(StatementDecision::Abort(self.abort_at_statement(shard, session, conflict)));
             }
             self.roll_back_statement(session, program, output, progress);
             return Err(Blocked::Wait);
         }
 
-        let mut reads = footprint.get_reads().clone();
+        let mut reads = access_set.get_reads().clone();
         reads.add_key(METADATA_KEY);
         let open = &self.transactions[&session];
         let is_stale = progress.retry_count < MAX_ADVANCE_COUNT
@@ -120,12 +121,14 @@ impl ServingCopy {
             let applied_pin = self.versions.pin_applied_state();
             if find_conflict(shard, &mut self.versions, &reads, &applied_pin).is_some() {
                 progress.awaited_proposal = shard.state.last_proposal;
-                return Ok(Verdict::Repeat);
+                return Ok(StatementDecision::Repeat);
             }
-            return Ok(self.advance_snapshot(shard, session)?.map_or(Verdict::Repeat, Verdict::Abort));
+            return Ok(self
+                .advance_snapshot(shard, session)?
+                .map_or(StatementDecision::Repeat, StatementDecision::Abort));
         }
-        self.transactions.get_mut(&session).expect("the transaction is open").footprint = Some(footprint);
-        Ok(Verdict::Reply)
+        self.transactions.get_mut(&session).expect("the transaction is open").access_set = Some(access_set);
+        Ok(StatementDecision::Reply)
     }
 
     /// Moves the transaction to the applied state, or returns its error if a reply would differ there. It stays on its
@@ -157,13 +160,13 @@ impl ServingCopy {
         Ok(None)
     }
 
-    fn build_footprint(
+    fn build_access_set(
         &mut self,
         shard: &mut Shard<'_>,
         session: SessionKey,
         mut kind: StatementKind,
         (program, output): (&Program, &StatementOutput),
-    ) -> Footprint {
+    ) -> AccessSet {
         let newest_view = (kind == StatementKind::CommutativeUpdate).then(|| self.get_newest_view(shard));
         let open = &self.transactions[&session];
         let ReadWriteSet { reads, writes, .. } = &open.read_write_set;
@@ -177,24 +180,24 @@ impl ServingCopy {
             // A commit has deleted the document, or the update has checked a unique index.
             kind = StatementKind::Write;
         }
-        let mut footprint = open.footprint.as_deref().cloned().unwrap_or_else(|| {
-            let mut footprint = Footprint::default();
-            footprint.add_reads(StatementKind::Query, reads.iter().take(earlier_read_count));
-            footprint
+        let mut access_set = open.access_set.as_deref().cloned().unwrap_or_else(|| {
+            let mut access_set = AccessSet::default();
+            access_set.add_reads(StatementKind::Query, reads.iter().take(earlier_read_count));
+            access_set
         });
-        footprint.add_reads(kind, new_reads);
-        footprint.set_writes(writes);
+        access_set.add_reads(kind, new_reads);
+        access_set.set_writes(writes);
         if !open.is_repairable_after(program, output) {
-            footprint.protect_all_reads();
+            access_set.protect_all_reads();
         }
-        footprint
+        access_set
     }
 
     /// Returns the conflict that the commit of a holder would cause. Waiting for that holder would only delay the error,
     /// and take the priority from a slow one.
-    fn predict_conflict(&self, shard: &mut Shard<'_>, session: SessionKey, footprint: &Footprint) -> Option<Conflict> {
+    fn predict_conflict(&self, shard: &mut Shard<'_>, session: SessionKey, access_set: &AccessSet) -> Option<Conflict> {
         let open = &self.transactions[&session];
-        let holder = self.priorities.list_overwriting_holders(footprint).find(|holder| *holder != session)?;
+        let holder = self.priorities.list_overwriting_holders(access_set).find(|holder| *holder != session)?;
         let writes = &self.transactions.get(&holder)?.read_write_set.writes;
         let conflict = find_overwritten_read(&open.read_write_set.reads, open.get_recorded_read_count()?, writes)?;
         let log = open.statement_log.as_deref().filter(|_| writes.get_memory_bytes() <= MAX_INLINE_REPAIR_BYTES)?;

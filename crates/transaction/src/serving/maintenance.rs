@@ -1,4 +1,4 @@
-//! Runs the work that no client asked for, one commit at a time.
+//! Runs the work that no client requested, one commit at a time.
 //!
 //! A request may be lost, at a move or a leader transfer: the database's next statement, or the next sweep, repeats it.
 
@@ -7,7 +7,7 @@ use super::capacity::{DatabaseSize, is_log_reserved};
 use super::statement::build_program;
 use crate::execution::{Program, ProgramKind};
 use crate::shard::Shard;
-use crate::state::outcome::LogPosition;
+use crate::state::outcome::DatabasePosition;
 use crate::state::write_set::append_write;
 use crate::task::{Blocked, MaintenanceStep, Progress, Task, TaskKind};
 use bytes::Bytes;
@@ -29,7 +29,7 @@ impl ServingCopy {
         self.expiry.is_sweep_pending = true;
     }
 
-    pub(super) fn request_erasure(&mut self, reply_cutoff: LogPosition) {
+    pub(super) fn request_erasure(&mut self, reply_cutoff: DatabasePosition) {
         self.requested_reply_cutoff = self.requested_reply_cutoff.max(Some(reply_cutoff));
         self.executor.add_maintenance(Maintenance::Continue);
     }
@@ -91,10 +91,10 @@ impl ServingCopy {
             self.request_erasure(reply_cutoff);
         }
         self.schema.redact_failure(&mut writes);
-        let (MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_damage }, has_writes) =
+        let (MaintenanceReport { time_ms, expiry_forecast, size_bytes, index_corruption }, has_writes) =
             (*report, !writes.is_empty());
-        if let Some(reason) = index_damage {
-            super::schema::report_index_damage(shard, self.get_name(), reason);
+        if let Some(reason) = index_corruption {
+            super::schema::report_index_corruption(shard, self.get_name(), reason);
         }
         if has_writes && is_planted(PlantedBug::ExpiryOutsideSerialOrder) {
             let keyspace = self.identity.keyspace;

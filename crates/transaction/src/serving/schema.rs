@@ -9,7 +9,7 @@ mod reports;
 
 pub(crate) use lookup::SchemaCache;
 pub(crate) use reports::SchemaReporter;
-pub(super) use reports::report_index_damage;
+pub(super) use reports::report_index_corruption;
 
 use super::ServingCopy;
 use super::capacity::{adds_data_to_full_disk, is_disk_full};
@@ -35,7 +35,7 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A database in use tries a failed version again this often, because its data may have been corrected.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A failure is reported again this often while the database is in use. The catalog ignores the reports of a staged
-/// database, and forgets all reports if it loses commits.
+/// database, and discards all reports if it loses commits.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Starts the stored message of a failure after which the version's validators do not apply either.
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
@@ -273,10 +273,10 @@ impl ServingCopy {
         self.schema.newest_version = self.schema.newest_version.max(hint.version);
         let state = self.load_schema_state(shard)?;
         let (version, failed_version) = (state.version, state.get_failed_version());
-        let lacked_space = state.has_full_disk_failure();
+        let was_out_of_space = state.has_full_disk_failure();
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         // Writes resume with the space, so they must wait for the indexes as at the first attempt.
-        let has_failed = hint.version <= failed_version && (!lacked_space || is_disk_full(shard));
+        let has_failed = hint.version <= failed_version && (!was_out_of_space || is_disk_full(shard));
         // The first version is always awaited, so that a new database never serves without its schema.
         let wait_from = |start| if version == 0 { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
         match (&self.schema.stage, &hint.collections) {

@@ -37,7 +37,8 @@ impl CopySummary {
 }
 
 impl ServingCopy {
-    /// Unless it `is_recent`, the copy forgets that it has been used under its final name, as an evicted one does.
+    /// Unless it `is_recent`, the copy no longer records that it has been used under its final name, as an evicted one
+    /// does.
     pub fn restore_summary(&mut self, summary: CopySummary, is_recent: bool) {
         self.executor.known_definitions = summary.definitions;
         self.expiry = DocumentExpiry::from_summary(summary.forecast);

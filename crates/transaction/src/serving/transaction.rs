@@ -3,12 +3,12 @@
 //! A transaction exists only in this leader's memory, and its handle names this term. Once it is removed, nothing
 //! can commit it: a delayed duplicate of its first statement opens a transaction with another handle.
 
-use super::early_conflicts::{Replay, Verdict};
+use super::early_conflicts::{Replay, StatementDecision};
 use super::read::build_cursor_not_found_error;
 use super::statement::{build_program, take_finished_statement};
 use super::{HandlerResult, ServingCopy, build_no_such_transaction, reject_old_number};
 use crate::execution::{ExecutedStatement, Program, ProgramKind, ReadWriteSet, build_error_output};
-use crate::priority::Footprint;
+use crate::priority::AccessSet;
 use crate::resources::Charge;
 use crate::shard::{Shard, Validity};
 use crate::state::outcome::SessionOutcome;
@@ -61,7 +61,7 @@ pub(crate) struct Transaction {
     pub has_written: bool,
     needs_early_conflicts: bool,
     /// With `needs_early_conflicts`, set from the reply to its first write on.
-    pub footprint: Option<Rc<Footprint>>,
+    pub access_set: Option<Rc<AccessSet>>,
     /// Unused while `statement_log` has it.
     last_reply: Bytes,
     cursors: FxHashMap<i64, Cursor>,
@@ -162,7 +162,7 @@ impl Transaction {
             self.statement_log = None;
         }
         self.statement_count += 1;
-        self.has_written |= self.footprint.is_some() || !self.read_write_set.writes.is_empty();
+        self.has_written |= self.access_set.is_some() || !self.read_write_set.writes.is_empty();
         self.index_entry_bytes = self.read_write_set.index_entry_bytes;
         self.may_report_indexes |= output.may_report_indexes;
         let reply = Bytes::from(output.reply);
@@ -191,11 +191,11 @@ impl Transaction {
                     (copy_or_share(&reply), reply.len(), 0)
             }
         }
-        let footprint_bytes = self.read_write_set.reads.get_size_bytes()
+        let access_set_bytes = self.read_write_set.reads.get_size_bytes()
             + self.read_write_set.writes.get_memory_bytes()
-            + self.footprint.as_ref().map_or(0, |footprint| footprint.get_size_bytes());
+            + self.access_set.as_ref().map_or(0, |access_set| access_set.get_size_bytes());
         self.memory.set_amount(
-            size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + footprint_bytes,
+            size_of::<Self>() + self.statement_log_bytes + self.undo_log_bytes + self.cursor_bytes + access_set_bytes,
         );
         reply
     }
@@ -285,7 +285,7 @@ impl ServingCopy {
             index_entry_bytes: 0,
             has_written: false,
             needs_early_conflicts: false,
-            footprint: None,
+            access_set: None,
             last_reply: Bytes::new(),
             cursors: FxHashMap::default(),
             cursor_bytes: 0,
@@ -386,11 +386,13 @@ impl ServingCopy {
         let has_failed = output.failed;
         if open.needs_early_conflicts && !has_failed {
             match self.check_statement(shard, id.session, (&program, &output), progress)? {
-                Verdict::Reply => {
+                StatementDecision::Reply => {
                     open = self.transactions.get_mut(&id.session).expect("the transaction was found above")
                 }
-                Verdict::Repeat => return self.run_statement(shard, id, handle, statement_index, statement, progress),
-                Verdict::Abort(error) => return Ok(error),
+                StatementDecision::Repeat => {
+                    return self.run_statement(shard, id, handle, statement_index, statement, progress);
+                }
+                StatementDecision::Abort(error) => return Ok(error),
             }
         }
         let reply = open.record_statement(program, output);

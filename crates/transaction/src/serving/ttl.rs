@@ -240,7 +240,7 @@ impl ServingCopy {
     }
 
     /// Confirms the schema's version up to `arrival_time_ms`, if the latest lookup or else the front allows that. Returns
-    /// the response that asks the front, unless it has answered.
+    /// the response that queries the front, unless it has responded.
     fn confirm_request_version(
         &mut self,
         shard: &Shard<'_>,

@@ -90,7 +90,7 @@ impl ServingCopy {
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));
         }
-        // A restore stops where a move does. A large insert continues even if its own parts have used the room.
+        // A restore stops where a move does. A large insert continues even if its own parts have used the space.
         if statement.uses_staged_name
             && properties.stores_documents
             && progress.finished.is_none()
@@ -157,8 +157,8 @@ impl ServingCopy {
         Ok(HandlerResult::RespondWhenApplied(build_response(reply), Validity::Permanent))
     }
 
-    /// Returns a result that is valid on the newest state, which `view` must be. Large writes are staged, so the
-    /// caller must propose them or give up the write priority.
+    /// Returns a result that is valid on the newest state, which `view` must be. Large writes are appended in parts, so
+    /// the caller must propose them or release the write priority.
     ///
     /// While a job runs the program, other commits continue. If one of them conflicts, the program runs again, this
     /// time ahead of other commits, so that it finishes however busy the database is. A slow one first runs ahead of
@@ -194,7 +194,7 @@ impl ServingCopy {
                 }
                 (progress.finished, progress.retry_count) = (None, progress.retry_count.saturating_add(1));
             } else if !is_rejected {
-                self.write_priority.stage_writes(shard, self.identity, progress.id, writes)?;
+                self.write_priority.append_write_parts(shard, self.identity, progress.id, writes)?;
             }
         }
         if let Some(finished) = take_finished_statement(progress)? {

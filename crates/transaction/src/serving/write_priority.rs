@@ -7,11 +7,12 @@
 //! # Invariants
 //! - Only the holder proposes writes, so what it has validated stays valid until its commit.
 //! - The holder never waits for another task of the database. `Database` releases the priority when it would.
-//! - Staged parts are invisible. They end with the holder's commit, with a discard, with the term or with the keyspace.
+//! - Uncommitted parts are invisible. They end with the holder's commit, with a discard, with the term or with the
+//!   keyspace.
 
 use super::ServingCopy;
-use crate::feed::StagedEvents;
-use crate::priority::{Footprint, Priorities};
+use crate::feed::EventParts;
+use crate::priority::{AccessSet, Priorities};
 use crate::shard::Shard;
 use crate::state::read_set::ReadSet;
 use crate::state::record::ActivatedCopy;
@@ -29,8 +30,8 @@ const PACED_PART_INTERVAL: Duration = Duration::from_millis(5);
 
 struct Holder {
     task: TaskId,
-    staged_part_count: usize,
-    staged_events: StagedEvents,
+    appended_part_count: usize,
+    event_parts: EventParts,
     last_part_proposal: ProposalId,
     next_paced_part_at: Instant,
     /// The time that `PartPacer` has given to the next part.
@@ -49,12 +50,12 @@ impl WritePriority {
         self.holder.as_ref().map(|holder| holder.task)
     }
 
-    pub fn get_staged_part_count(&self) -> usize {
-        self.holder.as_ref().map_or(0, |holder| holder.staged_part_count)
+    pub fn get_appended_part_count(&self) -> usize {
+        self.holder.as_ref().map_or(0, |holder| holder.appended_part_count)
     }
 
-    pub fn get_staged_events(&self) -> StagedEvents {
-        self.holder.as_ref().map(|holder| holder.staged_events).unwrap_or_default()
+    pub fn get_event_parts(&self) -> EventParts {
+        self.holder.as_ref().map(|holder| holder.event_parts).unwrap_or_default()
     }
 
     /// The task must have passed `wait_until_writable` in this run.
@@ -71,9 +72,9 @@ impl WritePriority {
         self.reserved_reads.is_some()
     }
 
-    /// Returns whether the commit of a transaction with `footprint` would have to wait for another task's.
-    pub fn delays_footprint(&self, footprint: &Footprint) -> bool {
-        self.holder.is_some() || self.reserved_reads.iter().any(|(_, reads)| footprint.overwrites_reads(reads))
+    /// Returns whether the commit of a transaction with `access_set` would have to wait for another task's.
+    pub fn delays_access_set(&self, access_set: &AccessSet) -> bool {
+        self.holder.is_some() || self.reserved_reads.iter().any(|(_, reads)| access_set.overwrites_reads(reads))
     }
 
     /// Blocks a commit that would make a transaction with priority or a slow write's second run fail.
@@ -93,9 +94,10 @@ impl WritePriority {
         if is_delayed { Err(Blocked::Wait) } else { Ok(()) }
     }
 
-    /// Ends the priority with the holder's commit. Returns the number of its staged parts, or `None` without a holder.
+    /// Ends the priority with the holder's commit. Returns the number of its uncommitted parts, or `None` without a
+    /// holder.
     pub fn finish_commit(&mut self) -> Option<usize> {
-        self.holder.take().map(|holder| holder.staged_part_count)
+        self.holder.take().map(|holder| holder.appended_part_count)
     }
 
     /// Finds a conflict of `reads` within the task's time limit, or else yields and continues at `position`.
@@ -116,7 +118,7 @@ impl WritePriority {
     }
 
     /// Proposes the encoded parts of validated `writes`, a few at a time, and returns once all are proposed.
-    pub fn stage_writes(
+    pub fn append_write_parts(
         &mut self,
         shard: &mut Shard<'_>,
         copy: ActivatedCopy,
@@ -129,13 +131,13 @@ impl WritePriority {
         while shard.state.unapplied_parts.pop_front_if(|proposal| *proposal <= applied_proposal).is_some() {}
         while let Some(part) = encoded
             .parts
-            .get(holder.staged_part_count)
-            .or(writes.feed_events.parts.get(holder.staged_events.part_count))
+            .get(holder.appended_part_count)
+            .or(writes.feed_events.parts.get(holder.event_parts.part_count))
         {
             // Each database may have one part in flight, whose application wakes it.
             let is_window_full = shard.state.unapplied_parts.len() >= MAX_UNAPPLIED_PART_COUNT;
             if is_window_full && holder.last_part_proposal > applied_proposal {
-                return Err(Blocked::StagedParts);
+                return Err(Blocked::UncommittedParts);
             }
             // At `Overloaded` the commits of all databases would wait, so a large commit slows down before that.
             if shard.context.get_write_pressure() == WritePressure::Elevated && shard.now < holder.next_paced_part_at {
@@ -150,15 +152,17 @@ impl WritePriority {
             }
             holder.reserved_part_at = None;
             holder.next_paced_part_at = shard.now + PACED_PART_INTERVAL;
-            if holder.staged_part_count < encoded.parts.len() {
-                shard.archive_part(copy, holder.staged_part_count, part);
+            if holder.appended_part_count < encoded.parts.len() {
+                shard.archive_part(copy, holder.appended_part_count, part);
             }
-            let (keyspace, part_count) = match &mut holder.staged_events {
-                _ if holder.staged_part_count < encoded.parts.len() => (copy.keyspace, &mut holder.staged_part_count),
+            let (keyspace, part_count) = match &mut holder.event_parts {
+                _ if holder.appended_part_count < encoded.parts.len() => {
+                    (copy.keyspace, &mut holder.appended_part_count)
+                }
                 events => (*events.keyspace.get_or_insert_with(|| shard.allocate_keyspace()), &mut events.part_count),
             };
             let part_index = *part_count;
-            holder.last_part_proposal = shard.propose(|batch| batch.stage_part(keyspace, term, part_index, part));
+            holder.last_part_proposal = shard.propose(|batch| batch.append_part(keyspace, term, part_index, part));
             *part_count += 1;
             shard.state.unapplied_parts.push_back(holder.last_part_proposal);
         }
@@ -168,8 +172,8 @@ impl WritePriority {
     fn get_or_create_holder(&mut self, task: TaskId) -> &mut Holder {
         let holder = self.holder.get_or_insert(Holder {
             task,
-            staged_part_count: 0,
-            staged_events: StagedEvents::default(),
+            appended_part_count: 0,
+            event_parts: EventParts::default(),
             last_part_proposal: ProposalId(0),
             next_paced_part_at: Instant::default(),
             reserved_part_at: None,
@@ -199,9 +203,9 @@ impl ServingCopy {
     }
 
     /// For a copy that has stopped serving. Its own parts end with its keyspace, but those of the feed have another.
-    pub fn discard_staged_events(&self, shard: &mut Shard<'_>) {
-        if let Some(keyspace) = self.write_priority.get_staged_events().keyspace {
-            shard.propose(|batch| batch.discard_staged(keyspace));
+    pub fn discard_event_parts(&self, shard: &mut Shard<'_>) {
+        if let Some(keyspace) = self.write_priority.get_event_parts().keyspace {
+            shard.propose(|batch| batch.discard_parts(keyspace));
         }
     }
 
@@ -210,9 +214,9 @@ impl ServingCopy {
         self.should_resume |= self.write_priority.reserved_reads.take_if(|(other, _)| *other == task).is_some();
         let Some(holder) = self.write_priority.holder.take_if(|holder| holder.task == task) else { return };
         self.should_resume = true;
-        if holder.staged_part_count > 0 {
-            let keyspaces = [self.identity.keyspace].into_iter().chain(holder.staged_events.keyspace);
-            shard.propose(|batch| keyspaces.for_each(|keyspace| batch.discard_staged(keyspace)));
+        if holder.appended_part_count > 0 {
+            let keyspaces = [self.identity.keyspace].into_iter().chain(holder.event_parts.keyspace);
+            shard.propose(|batch| keyspaces.for_each(|keyspace| batch.discard_parts(keyspace)));
         }
     }
 }

@@ -6,7 +6,7 @@
 //! - Before the record is loaded, `copy` can only come from a summary. The record then needs no ownership check and
 //!   has no incoming copy, so requests for the copy's epoch do without it.
 
-use super::record::{DatabaseRecord, Residence};
+use super::record::{DatabaseRecord, OwnershipState};
 use crate::activity::{KilledRequests, RequestTimer};
 use crate::lifecycle::{OwnershipCheck, build_absence_response};
 use crate::memory::HeldCommands;
@@ -109,7 +109,7 @@ impl Database {
             && self.record.incoming.is_none()
             && self.killed_requests.is_empty()
             && !self.is_unchecked(shard)
-            && shard.resources.has_room_for_summary();
+            && shard.resources.has_capacity_for_summary();
         let scheduler = is_summarizable.then(|| self.scheduler.build_summary())??;
         let copy = self.copy.as_mut()?.take_summary(shard, sweep);
         Some(Summary { copy, scheduler, next_cleanup_at: self.next_cleanup_at })
@@ -403,19 +403,19 @@ impl Database {
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
         self.activate_if_prepared(shard, request.epoch)?;
-        let (response, validity) = match (&mut self.copy, self.record.residence) {
+        let (response, validity) = match (&mut self.copy, self.record.ownership_state) {
             (Some(copy), _) if request.epoch <= copy.get_epoch() => {
                 return copy.handle_operation(shard, caller, &request.operation, progress);
             }
-            (_, Residence::Moved(home)) if request.epoch < home.epoch => {
+            (_, OwnershipState::Moved(home)) if request.epoch < home.epoch => {
                 (DataResponse::Moved(home), Validity::Permanent)
             }
-            (_, Residence::Dropped) if matches!(request.operation, DataOperation::ReadChanges { .. }) => {
+            (_, OwnershipState::Dropped) if matches!(request.operation, DataOperation::ReadChanges { .. }) => {
                 (crate::serving::build_drop_response(shard)?, Validity::Permanent)
             }
-            (_, Residence::Dropped) => (DataResponse::NotHere, Validity::Permanent),
+            (_, OwnershipState::Dropped) => (DataResponse::NotHere, Validity::Permanent),
             // The target of the last move has returned the database, and the copy here was released before.
-            (_, Residence::Moved(home)) if request.epoch == home.epoch + 1 => {
+            (_, OwnershipState::Moved(home)) if request.epoch == home.epoch + 1 => {
                 (DataResponse::Lost, Validity::CurrentTerm)
             }
             _ => (build_absence_response(shard), Validity::CurrentTerm),

@@ -6,8 +6,8 @@
 //!
 //! # Format
 //! - `00 01 PREFIX`: a version byte and a postcard `Bucket`, where `PREFIX` is the first byte of the session key. Version 2
-//!   appends the list of the records' command hashes, and version 3 the list of their `RetryEvidence` instead. A full
-//!   bucket overflows into buckets whose prefixes are one byte longer.
+//!   appends the list of the records' command hashes, and version 3 the list of their `RetryFingerprint` instead. A
+//!   full bucket overflows into buckets whose prefixes are one byte longer.
 //! - `00 02 SESSION`: a reply that is too large for its bucket.
 //!
 //! A reply can hold copies of documents, so an erasure removes it. The record stays, and still prevents a second run.
@@ -46,13 +46,13 @@ const SCAN_BATCH_BUCKET_COUNT: usize = 64;
 
 /// Orders the states of one database across its moves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogPosition {
+pub(crate) struct DatabasePosition {
     pub epoch: u64,
     /// An applied index of the shard that served `epoch`.
     pub index: u64,
 }
 
-impl LogPosition {
+impl DatabasePosition {
     pub const MAX: Self = Self { epoch: u64::MAX, index: u64::MAX };
 }
 
@@ -72,7 +72,7 @@ enum StoredReply {
 
 /// Tells the retry of a write from another write of its session. The fields come from the write's `RetryIdentity`.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct RetryEvidence {
+struct RetryFingerprint {
     command_hash: Option<u64>,
     attempt: Option<WriteAttempt>,
     numbering: Numbering,
@@ -82,16 +82,16 @@ struct RetryEvidence {
 struct Record {
     session: [u8; 16],
     number: u64,
-    written_at: LogPosition,
+    written_at: DatabasePosition,
     reply: StoredReply,
     #[serde(skip)]
-    evidence: RetryEvidence,
+    fingerprint: RetryFingerprint,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Bucket {
     /// The position of the newest record that has expired.
-    horizon: LogPosition,
+    horizon: DatabasePosition,
     has_overflow: bool,
     records: Vec<Record>,
 }
@@ -102,32 +102,36 @@ fn has_only_counts(reply: &[u8]) -> bool {
 
 impl Bucket {
     fn encode_bucket(&self) -> Bytes {
-        let evidence: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
-            self.records.iter().map(|record| record.evidence).collect();
-        encode_with_version(FORMAT_VERSION, &(self, &evidence[..]))
+        let fingerprint: SmallVec<[_; MAX_BUCKET_RECORD_COUNT]> =
+            self.records.iter().map(|record| record.fingerprint).collect();
+        encode_with_version(FORMAT_VERSION, &(self, &fingerprint[..]))
     }
 
     /// Returns an empty bucket for a missing value.
     fn decode_bucket(value: Option<Bytes>) -> Result<Self, ReadError> {
         decode_with(value.as_deref(), |value| {
-            let (mut bucket, evidence): (Self, Vec<RetryEvidence>) = match value {
+            let (mut bucket, fingerprint): (Self, Vec<RetryFingerprint>) = match value {
                 [1, encoded @ ..] => (postcard::from_bytes(encoded).ok()?, Vec::new()),
                 [2, encoded @ ..] => {
                     let (bucket, hashes): (Self, Vec<Option<u64>>) = postcard::from_bytes(encoded).ok()?;
-                    let convert_hash = |command_hash| RetryEvidence { command_hash, ..RetryEvidence::default() };
+                    let convert_hash = |command_hash| RetryFingerprint { command_hash, ..RetryFingerprint::default() };
                     (bucket, hashes.into_iter().map(convert_hash).collect())
                 }
                 [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded).ok()?,
                 _ => return None,
             };
-            bucket.records.iter_mut().zip(evidence).for_each(|(record, evidence)| record.evidence = evidence);
+            bucket
+                .records
+                .iter_mut()
+                .zip(fingerprint)
+                .for_each(|(record, fingerprint)| record.fingerprint = fingerprint);
             Some(bucket)
         })
     }
 
     /// Erases the replies that were written before `cutoff` and hold more than counts. Returns whether there was one,
     /// and adds the keys of the separate ones to `reply_keys`.
-    fn erase_replies(&mut self, cutoff: LogPosition, reply_keys: &mut Vec<Bytes>) -> bool {
+    fn erase_replies(&mut self, cutoff: DatabasePosition, reply_keys: &mut Vec<Bytes>) -> bool {
         let mut is_changed = false;
         for record in self.records.iter_mut().filter(|record| record.written_at < cutoff) {
             match &record.reply {
@@ -142,7 +146,7 @@ impl Bucket {
 }
 
 /// Erases the database's stored replies that were written before `cutoff` and may hold values of documents.
-pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: LogPosition) -> Result<(), Interrupt> {
+pub(crate) fn erase_replies(access: &mut dyn KeyValueAccess, cutoff: DatabasePosition) -> Result<(), Interrupt> {
     let (mut start, mut rows, mut reply_keys) = (BUCKET_PREFIX.to_vec(), Vec::new(), Vec::new());
     loop {
         access.scan(&start, &REPLY_PREFIX, false, SCAN_BATCH_BUCKET_COUNT, &mut rows)?;
@@ -166,7 +170,7 @@ pub(crate) struct SessionOutcome {
     /// That of the write that the outcome was loaded for.
     identity: Option<RetryIdentity>,
     /// The result of `match_filter` for that write.
-    filter_position: Option<LogPosition>,
+    filter_position: Option<DatabasePosition>,
 }
 
 fn build_key(prefix: [u8; 2], suffix: &[u8]) -> SmallVec<[u8; 18]> {
@@ -222,14 +226,14 @@ impl SessionOutcome {
 
     /// Returns whether the record is that of another command than the write that it was loaded for.
     pub fn has_other_command(&self) -> bool {
-        let recorded_hash = self.find_record().and_then(|record| record.evidence.command_hash);
+        let recorded_hash = self.find_record().and_then(|record| record.fingerprint.command_hash);
         recorded_hash.is_some() && recorded_hash != self.identity.map(|identity| identity.command_hash)
     }
 
     /// Returns the record's attempt, if that is another one than the write's own and has an equal command.
     pub fn find_equal_attempt(&self) -> Option<WriteAttempt> {
         let own_attempt = self.identity?.attempt?;
-        self.find_record()?.evidence.attempt.filter(|attempt| *attempt != own_attempt && !self.has_other_command())
+        self.find_record()?.fingerprint.attempt.filter(|attempt| *attempt != own_attempt && !self.has_other_command())
     }
 
     /// Like `find_equal_attempt`, unless the write is known to be no retry of that attempt. A driver that has no reply
@@ -244,7 +248,7 @@ impl SessionOutcome {
     pub fn derive_numbering(&self, number: u64) -> Numbering {
         let (known_number, numbering) = self
             .find_record()
-            .map_or((number, Numbering::Unknown), |record| (record.number, record.evidence.numbering));
+            .map_or((number, Numbering::Unknown), |record| (record.number, record.fingerprint.numbering));
         let reported_numbering = self.identity.map(|identity| identity.numbering).unwrap_or_default();
         numbering.derive_numbering(known_number, number).max(reported_numbering)
     }
@@ -272,7 +276,7 @@ impl SessionOutcome {
     /// Repeats `erase_replies` on these copies of the buckets, so that `write_record` does not restore a reply.
     pub fn erase_replies(&mut self) {
         for bucket in &mut self.buckets {
-            bucket.erase_replies(LogPosition::MAX, &mut Vec::new());
+            bucket.erase_replies(DatabasePosition::MAX, &mut Vec::new());
         }
     }
 
@@ -281,7 +285,7 @@ impl SessionOutcome {
     }
 
     /// Returns whether the record of a transaction that started at `read_position` could have expired.
-    pub fn may_have_expired(&self, read_position: LogPosition) -> bool {
+    pub fn may_have_expired(&self, read_position: DatabasePosition) -> bool {
         self.buckets.iter().any(|bucket| bucket.horizon >= read_position)
     }
 
@@ -290,8 +294,8 @@ impl SessionOutcome {
         self,
         number: u64,
         reply: Option<&Bytes>,
-        written_at: LogPosition,
-        expiry: LogPosition,
+        written_at: DatabasePosition,
+        expiry: DatabasePosition,
         writes: &mut WriteSet,
     ) {
         if is_planted(PlantedBug::NoOutcomeRecord) {
@@ -313,12 +317,12 @@ impl SessionOutcome {
         mut self,
         number: u64,
         reply: StoredReply,
-        written_at: LogPosition,
-        expiry: LogPosition,
+        written_at: DatabasePosition,
+        expiry: DatabasePosition,
         writes: &mut WriteSet,
     ) {
         let session = self.session;
-        let evidence = RetryEvidence {
+        let fingerprint = RetryFingerprint {
             command_hash: self.identity.map(|identity| identity.command_hash),
             attempt: self.identity.and_then(|identity| identity.attempt),
             numbering: self.derive_numbering(number),
@@ -333,7 +337,7 @@ impl SessionOutcome {
                 writes.insert(build_reply_key(record.session), None);
             }
         }
-        bucket.records.push(Record { session, number, written_at, reply, evidence });
+        bucket.records.push(Record { session, number, written_at, reply, fingerprint });
         self.write_bucket(bucket_index, writes);
     }
 
@@ -341,16 +345,16 @@ impl SessionOutcome {
         self.buckets.last()?.records.iter().find(|record| record.session == self.session)
     }
 
-    /// Returns the index of the bucket that has the session's record, or else of the first one with room for it.
-    fn select_bucket(&mut self, expiry: LogPosition, writes: &mut WriteSet) -> usize {
+    /// Returns the index of the bucket that has the session's record, or else of the first one with space for it.
+    fn select_bucket(&mut self, expiry: DatabasePosition, writes: &mut WriteSet) -> usize {
         let last_index = self.buckets.len() - 1;
         if self.find_record().is_some() {
             return last_index;
         }
-        let has_room = |bucket: &Bucket| {
+        let has_capacity = |bucket: &Bucket| {
             bucket.records.iter().filter(|record| record.written_at >= expiry).count() < MAX_BUCKET_RECORD_COUNT
         };
-        self.buckets.iter().position(has_room).unwrap_or_else(|| {
+        self.buckets.iter().position(has_capacity).unwrap_or_else(|| {
             self.buckets[last_index].has_overflow = true;
             self.write_bucket(last_index, writes);
             self.buckets.push(Bucket::default());
@@ -372,12 +376,13 @@ mod tests {
     fn keep_the_stored_encoding() {
         let replies =
             [StoredReply::None, StoredReply::Inline(vec![9].into()), StoredReply::Separate, StoredReply::Erased];
-        let written_at = LogPosition { epoch: 3, index: 4 };
+        let written_at = DatabasePosition { epoch: 3, index: 4 };
         let attempt = WriteAttempt { worker: 6, region: hearthdb_base::RegionId(2), connection: 8, time_us: 300 };
-        let evidence =
-            RetryEvidence { command_hash: Some(5), attempt: Some(attempt), numbering: Numbering::FollowsAll };
-        let records = replies.map(|reply| Record { session: [7; 16], number: 300, written_at, reply, evidence }).into();
-        let bucket = Bucket { horizon: LogPosition { epoch: 1, index: 2 }, has_overflow: true, records };
+        let fingerprint =
+            RetryFingerprint { command_hash: Some(5), attempt: Some(attempt), numbering: Numbering::FollowsAll };
+        let records =
+            replies.map(|reply| Record { session: [7; 16], number: 300, written_at, reply, fingerprint }).into();
+        let bucket = Bucket { horizon: DatabasePosition { epoch: 1, index: 2 }, has_overflow: true, records };
         let mut expected = vec![1, 1, 2, 1, 4];
         for reply in [&[0][..], &[1, 1, 9], &[2], &[3]] {
             expected.extend([&[7; 16][..], &[0xAC, 2, 3, 4], reply].concat());

@@ -83,7 +83,7 @@ impl ReadSet {
         *self = self.merge_ranges();
     }
 
-    /// Forgets the reads after the first `read_count`. The ranges must not be merged.
+    /// Discards the reads after the first `read_count`. The ranges must not be merged.
     pub fn truncate_reads(&mut self, read_count: usize) {
         assert!(!self.is_merged, "merged ranges have no order: read_count={read_count}");
         self.ranges.truncate(read_count);

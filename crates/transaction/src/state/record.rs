@@ -21,7 +21,7 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) const RECORD_KEYSPACE: KeyspaceId = KeyspaceId(0);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Residence {
+pub(crate) enum OwnershipState {
     #[default]
     Absent,
     Serving(ActivatedCopy),
@@ -50,7 +50,7 @@ pub(crate) struct IncomingCopy {
 pub(crate) struct DatabaseRecord {
     /// Empty while the shard holds no copy.
     pub name: String,
-    pub residence: Residence,
+    pub ownership_state: OwnershipState,
     /// The copy that served before the latest move away, until the catalog releases it.
     pub retired: Option<ActivatedCopy>,
     /// The copy of `last_attempt`.
@@ -63,7 +63,7 @@ pub(crate) struct DatabaseRecord {
     pub last_abandoned_attempt: Option<AttemptId>,
     /// The term of the last quorum override after which the record was compared with the catalog, or 0.
     pub checked_override_term: u64,
-    /// The shard lost the copy of a decided move in a quorum override, and `residence` names that move's source.
+    /// The shard lost the copy of a decided move in a quorum override, and `ownership_state` names that move's source.
     pub is_returned: bool,
     /// The move of the serving copy to another shard of the region, and that shard, until the move has ended.
     pub rebalancing_move: Option<(MoveId, ShardId)>,
@@ -71,7 +71,7 @@ pub(crate) struct DatabaseRecord {
 
 impl DatabaseRecord {
     pub fn build_dropped_record() -> Self {
-        Self { residence: Residence::Dropped, ..Self::default() }
+        Self { ownership_state: OwnershipState::Dropped, ..Self::default() }
     }
 
     pub fn build_key(database: DatabaseId) -> [u8; 8] {
@@ -79,8 +79,8 @@ impl DatabaseRecord {
     }
 
     pub fn get_serving_copy(&self) -> Option<ActivatedCopy> {
-        match self.residence {
-            Residence::Serving(copy) => Some(copy),
+        match self.ownership_state {
+            OwnershipState::Serving(copy) => Some(copy),
             _ => None,
         }
     }
@@ -102,16 +102,16 @@ impl DatabaseRecord {
 
     /// Returns the newest home that the record knows. `own_shard` is the shard that stores the record.
     pub fn get_home(&self, own_shard: ShardId) -> Option<Home> {
-        match self.residence {
-            Residence::Serving(copy) => Some(Home { shard: own_shard, epoch: copy.epoch }),
-            Residence::Moved(home) => Some(home),
-            Residence::Absent | Residence::Dropped => None,
+        match self.ownership_state {
+            OwnershipState::Serving(copy) => Some(Home { shard: own_shard, epoch: copy.epoch }),
+            OwnershipState::Moved(home) => Some(home),
+            OwnershipState::Absent | OwnershipState::Dropped => None,
         }
     }
 
-    /// Makes the copy in `keyspace` serve `epoch`. Any other serving copy is given up.
+    /// Makes the copy in `keyspace` serve `epoch`. Any other serving copy is dropped.
     pub fn activate_copy(&mut self, keyspace: KeyspaceId, epoch: u64, start_index: u64) {
-        self.residence = Residence::Serving(ActivatedCopy { epoch, keyspace, start_index });
+        self.ownership_state = OwnershipState::Serving(ActivatedCopy { epoch, keyspace, start_index });
         self.incoming.take_if(|copy| copy.keyspace == keyspace);
         self.retired.take_if(|copy| copy.keyspace == keyspace);
         (self.is_returned, self.rebalancing_move) = (false, None);
@@ -120,7 +120,7 @@ impl DatabaseRecord {
     /// Records that the database has moved to `home`, and keeps the serving copy until the catalog releases it.
     pub fn retire_copy(&mut self, home: Home) {
         self.retired = self.get_activated_copy();
-        (self.residence, self.rebalancing_move) = (Residence::Moved(home), None);
+        (self.ownership_state, self.rebalancing_move) = (OwnershipState::Moved(home), None);
     }
 
     /// Stops the moves up to and including `move_id`.

@@ -296,7 +296,7 @@ impl Versions {
         self.prune_position.is_some() || self.has_redundant_large_commits()
     }
 
-    /// Forgets writes that no live pin precedes, in one step of a pass over `history`.
+    /// Discards writes that no live pin precedes, in one step of a pass over `history`.
     pub fn prune_history(&mut self) {
         self.prune_large_commits();
         let oldest_sequence = self.get_oldest_sequence();

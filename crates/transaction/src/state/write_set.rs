@@ -187,13 +187,13 @@ impl WriteSet {
     pub fn is_large(&self, limits: &Limits) -> bool {
         let size_bytes = self.size_bytes + self.feed_events.get_size_bytes();
         size_bytes > limits.max_inline_write_set_bytes
-            || hearthdb_storage::needs_staging(self.entries.len(), size_bytes)
+            || hearthdb_storage::needs_multipart_commit(self.entries.len(), size_bytes)
     }
 
     /// Only for a job's thread.
     pub fn encode_parts(&mut self) {
         let rows = self.entries.iter().map(|(key, value)| (&key[..], value.as_deref()));
-        let parts = hearthdb_storage::encode_staged_parts(rows);
+        let parts = hearthdb_storage::encode_commit_parts(rows);
         self.feed_events.encode_parts();
         self.encoded = Some(Box::new(EncodedWrites { parts, later_writes: Vec::new(), reply_key: None }));
     }

@@ -85,7 +85,7 @@ fn abort_the_transaction_of_a_cancelled_statement() {
 }
 
 #[test]
-fn interrupt_and_answer_a_read_of_a_dropped_database() {
+fn interrupt_and_fail_a_read_of_a_dropped_database() {
     let shard = &mut create_shard();
     let caller = shard.send_operation(build_long_read());
     shard.send_lifecycle(LifecycleOperation::Drop);

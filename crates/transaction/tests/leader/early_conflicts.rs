@@ -123,7 +123,7 @@ fn run_blind_increments_and_inserts_concurrently() {
 }
 
 #[test]
-fn answer_a_conditional_update_from_the_state_after_the_holder() {
+fn evaluate_a_conditional_update_on_the_state_after_the_holder() {
     let shard = &mut create_habits(Limits::default(), 1);
     let claim = doc! {"update": "habits", "updates": [{"q": {"_id": 0, "count": 0}, "u": {"$inc": {"count": 1}}}]};
     let holder = open_transaction(shard, Session::with_early_conflicts(1), std::slice::from_ref(&claim));

@@ -109,7 +109,7 @@ fn keep_an_event_for_the_retention_and_then_report_its_loss() {
 }
 
 #[test]
-fn end_an_unread_subscription_without_a_silent_gap() {
+fn end_an_unread_subscription_without_an_undetected_gap() {
     for minute_count in [59, 70, 74, 76, 78, 80, 85] {
         let shard = &mut TestShard::with_database(Limits::default());
         let (mut broad_position, mut narrow_position) = (open_feed(shard, "*"), open_feed(shard, "user_42"));

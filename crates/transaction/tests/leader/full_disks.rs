@@ -24,7 +24,7 @@ fn count_indexes(shard: &mut TestShard) -> usize {
 }
 
 #[test]
-fn refuse_a_commit_that_would_precede_the_postponed_index() {
+fn reject_a_commit_that_would_precede_the_postponed_index() {
     let (shard, mut session) = (&mut create_long_titles(2), Session::new(2));
     shard.context.pressure = WritePressure::DiskFull;
     assert_eq!(count_indexes(shard), 1);
@@ -41,7 +41,7 @@ fn refuse_a_commit_that_would_precede_the_postponed_index() {
 
 #[test]
 fn build_the_index_of_a_schema_only_once_the_disk_has_space() {
-    // These builds run inline, and in a job whose writes are staged.
+    // These builds run inline, and in a job whose writes are appended in parts.
     for document_count in [2, 5000] {
         let shard = &mut create_long_titles(document_count);
         shard.context.pressure = WritePressure::DiskFull;
@@ -73,7 +73,7 @@ fn delete_the_rows_of_a_dropped_collection_only_while_the_log_has_space() {
 }
 
 #[test]
-fn refuse_a_write_without_changes_if_its_reply_has_no_space() {
+fn reject_a_write_without_changes_if_its_reply_has_no_space() {
     for (is_log_exhausted, field, expected_code) in
         [(false, "_id", None), (false, "title", Some(14031)), (true, "_id", Some(14031))]
     {

@@ -465,7 +465,7 @@ impl TestShard {
     pub fn replace_leader(&mut self) {
         std::mem::replace(&mut self.service, Box::new(DataService::new(self.resources.clone()))).stop();
         self.context.term += 1;
-        self.context.engine.discard_staged_parts(self.context.shard, self.context.term);
+        self.context.engine.discard_uncommitted_parts(self.context.shard, self.context.term);
         self.context.unapplied.clear();
         self.context.segment_entries.clear();
         self.context.jobs.clear();

@@ -59,7 +59,7 @@ fn hide_uncommitted_and_later_writes() {
 }
 
 #[test]
-fn require_a_probe_for_answers_without_a_log_entry() {
+fn require_a_probe_for_responses_without_a_log_entry() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
     let operations = [

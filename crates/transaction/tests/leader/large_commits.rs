@@ -60,13 +60,13 @@ fn commit_atomically_in_bounded_entries_beside_another_database() {
         shard.select_database(43);
         shard.select_database(42);
         let (caller, _) = start_large_commit(shard, in_transaction);
-        let (mut bystander, mut round_count) = (Session::new(2), 0);
+        let (mut unrelated, mut round_count) = (Session::new(2), 0);
         while shard.get_response(caller).is_none() {
             assert_eq!(count_habits(shard, doc! {"count": 1}), 0);
             let unapplied_bytes: usize = shard.context.unapplied.iter().map(|batch| batch.get_size_bytes()).sum();
             assert!(unapplied_bytes < 1200 << 10, "unapplied_bytes={unapplied_bytes}");
             shard.database.0 = 43;
-            let write = shard.send_operation(bystander.build_write(&build_insert([doc! {}]), Default::default()));
+            let write = shard.send_operation(unrelated.build_write(&build_insert([doc! {}]), Default::default()));
             shard.apply_proposals();
             assert_eq!(get_error_code(&shard.get_response(write).unwrap()), None);
             (shard.database.0, round_count) = (42, round_count + 1);
@@ -122,7 +122,7 @@ fn apply_a_large_commit_once_despite_a_second_delivery() {
 }
 
 #[test]
-fn stop_staging_for_a_dropped_database() {
+fn stop_a_multipart_commit_of_a_dropped_database() {
     let shard = &mut create_large_database();
     let (caller, _) = start_large_commit(shard, false);
     shard.send_lifecycle(LifecycleOperation::Drop);
@@ -131,7 +131,7 @@ fn stop_staging_for_a_dropped_database() {
 }
 
 #[test]
-fn discard_the_staged_feed_events_of_a_dropped_database() {
+fn discard_the_uncommitted_feed_events_of_a_dropped_database() {
     let shard = &mut create_large_database();
     open_feed(shard, "*");
     let initial_bytes = shard.context.applied_bytes;
@@ -145,7 +145,7 @@ fn discard_the_staged_feed_events_of_a_dropped_database() {
     assert!(shard.get_response(caller).is_none() && !shard.context.responses.contains_key(&drop_caller));
     // The database and the feed's segment have the term's first two keyspaces.
     let mut expected = WriteBatch::default();
-    expected.discard_staged(KeyspaceId(1 << 36 | 3));
+    expected.discard_parts(KeyspaceId(1 << 36 | 3));
     let expected = expected.into_bytes();
     assert!(std::mem::take(&mut shard.context.unapplied).into_iter().any(|batch| batch.into_bytes() == expected));
 }

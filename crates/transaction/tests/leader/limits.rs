@@ -73,7 +73,7 @@ fn keep_the_transactions_of_a_small_database_at_the_memory_limit() {
 }
 
 #[test]
-fn refuse_oversized_writes_and_accept_deletes() {
+fn reject_oversized_writes_and_accept_deletes() {
     let cases = [
         (Limits { max_transaction_write_bytes: 10_000, ..Limits::default() }, WritePressure::None, 257),
         (Limits { max_database_bytes: 10_000, ..Limits::default() }, WritePressure::None, 14031),
@@ -110,7 +110,7 @@ fn build_and_drop_more_rows_than_one_transaction_may_write() {
 }
 
 #[test]
-fn refuse_a_delayed_duplicate_after_space_returns() {
+fn reject_a_delayed_duplicate_after_space_returns() {
     let shard = &mut create_habits(Limits::default(), 1);
     let write = Session::new(1).build_write(&build_increment(0), Default::default());
     for pressure in [WritePressure::DiskFull, WritePressure::None] {

@@ -1,9 +1,9 @@
 //! Moves between two shards.
 
 mod abandoned_copies;
+mod blockers;
 mod commit_times;
 mod drains;
-mod obstacles;
 mod overrides;
 mod rebalancing;
 mod segments;

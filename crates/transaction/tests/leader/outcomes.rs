@@ -66,7 +66,7 @@ fn abort_a_transaction_with_two_first_statements() {
 }
 
 #[test]
-fn refuse_a_commit_that_missed_a_statement() {
+fn reject_a_commit_that_missed_a_statement() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
     session.begin_transaction(shard, &build_increment(0));
@@ -92,7 +92,7 @@ fn repeat_the_first_reply_for_thousands_of_sessions() {
 }
 
 #[test]
-fn refuse_an_old_transaction_number() {
+fn reject_an_old_transaction_number() {
     let shard = &mut create_habits(Limits::default(), 1);
     let mut session = Session::new(1);
     let delayed =
@@ -214,7 +214,7 @@ fn fetch_copy_token(shard: &mut crate::harness::TestShard) -> u64 {
 }
 
 #[test]
-fn refuse_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() {
+fn reject_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() {
     let shard = &mut crate::harness::TestShard::with_database(Limits::default());
     let copy_token = fetch_copy_token(shard);
     Session::new(1).run_write(shard, &build_insert([doc! {"_id": 0, "count": 5}]));
@@ -225,7 +225,7 @@ fn refuse_a_delayed_request_of_a_staged_name_after_the_live_database_was_idle() 
 }
 
 #[test]
-fn refuse_delayed_requests_of_a_staged_name_once_the_database_is_live() {
+fn reject_delayed_requests_of_a_staged_name_once_the_database_is_live() {
     let shard = &mut crate::harness::TestShard::with_database(Limits::default());
     let copy_token = fetch_copy_token(shard);
     let use_staged_name = |operation| add_staged_name(operation, copy_token);
@@ -250,7 +250,7 @@ fn drop_database(shard: &mut TestShard) -> Arc<DroppedSessions> {
 }
 
 #[test]
-fn refuse_every_write_of_a_dropped_database_in_its_successors() {
+fn reject_every_write_of_a_dropped_database_in_its_successors() {
     // The larger count needs a job for the drop, and several steps for the inheritance.
     for session_count in [1, 4000] {
         let shard = &mut create_habits(Limits::default(), 1);
@@ -288,7 +288,7 @@ fn refuse_every_write_of_a_dropped_database_in_its_successors() {
 }
 
 #[test]
-fn refuse_the_writes_of_unlisted_sessions_until_their_outcomes_expire() {
+fn reject_the_writes_of_unlisted_sessions_until_their_outcomes_expire() {
     const UNLISTED_COUNT: u64 = 40;
     let shard = &mut create_habits(Limits::default(), 1);
     let build_write = |seed, number: u64| {
@@ -325,18 +325,18 @@ fn refuse_the_writes_of_unlisted_sessions_until_their_outcomes_expire() {
             shard.send_lifecycle(operation);
             shard.run_until_idle();
         }
-        let is_refused = |shard: &mut TestShard, seed, number| {
+        let is_rejected = |shard: &mut TestShard, seed, number| {
             matches!(shard.run_operation(build_write(seed, number)), DataResponse::OutcomeUnknown)
         };
         for seed in 0..UNLISTED_COUNT - 1 {
-            assert_eq!([4, 5, 6].map(|number| is_refused(shard, seed, number)), [true, true, false], "seed={seed}");
-            assert!(!is_refused(shard, u64::MAX - seed, 1), "seed={seed}");
+            assert_eq!([4, 5, 6].map(|number| is_rejected(shard, seed, number)), [true, true, false], "seed={seed}");
+            assert!(!is_rejected(shard, u64::MAX - seed, 1), "seed={seed}");
         }
         for minute in 0..=2 * SESSION_TIMEOUT_MINUTES {
-            assert!(minute > SESSION_TIMEOUT_MINUTES || is_refused(shard, UNLISTED_COUNT - 1, 5), "minute={minute}");
+            assert!(minute > SESSION_TIMEOUT_MINUTES || is_rejected(shard, UNLISTED_COUNT - 1, 5), "minute={minute}");
             shard.run_operation(build_write(1, 7 + minute));
             shard.advance_time(Duration::from_mins(1));
         }
-        assert!(!is_refused(shard, UNLISTED_COUNT - 1, 5));
+        assert!(!is_rejected(shard, UNLISTED_COUNT - 1, 5));
     }
 }

@@ -61,7 +61,7 @@ pub fn decode_documents(response: &DataResponse) -> Vec<Document> {
 /// Returns the code of any kind of failure.
 pub fn get_error_code(response: &DataResponse) -> Option<i32> {
     match response {
-        DataResponse::Aborted { code, .. } | DataResponse::Refused { code, .. } => Some(*code),
+        DataResponse::Aborted { code, .. } | DataResponse::Rejected { code, .. } => Some(*code),
         DataResponse::Committed => None,
         _ => {
             let reply = decode_reply(response);

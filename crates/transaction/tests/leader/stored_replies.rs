@@ -1,4 +1,4 @@
-//! The stored replies of a database are bounded by refusing new ones, never by erasing those that a retry may need.
+//! The stored replies of a database are bounded by rejecting new ones, never by erasing those that a retry may need.
 
 use crate::harness::TestShard;
 use crate::session::*;
@@ -27,7 +27,7 @@ fn store_reply(shard: &mut TestShard, session: &mut Session, id: i32) -> Option<
 }
 
 #[test]
-fn refuse_large_replies_at_the_limit_until_earlier_ones_are_erased() {
+fn reject_large_replies_at_the_limit_until_earlier_ones_are_erased() {
     for is_compacted in [false, true] {
         let shard = &mut create_shard();
         let removal = doc! {"findAndModify": "habits", "query": {"_id": 1}, "remove": true};

@@ -176,7 +176,7 @@ fn erase_stored_replies_without_running_their_writes_again() {
 }
 
 #[test]
-fn answer_a_waiting_request_after_the_wall_clock_steps_back() {
+fn respond_to_a_waiting_request_after_the_wall_clock_steps_back() {
     let shard = &mut create_shard(Limits::default());
     let insert = build_insert([build_expiring_habit(shard, 1, 10), build_expiring_habit(shard, 2, 20)]);
     Session::new(1).run_write(shard, &insert);

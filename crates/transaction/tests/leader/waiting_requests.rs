@@ -13,7 +13,7 @@ fn build_large_find() -> bson::Document {
 }
 
 #[test]
-fn refuse_large_commands_beyond_the_totals_of_database_and_store() {
+fn reject_large_commands_beyond_the_totals_of_database_and_store() {
     let shard = &mut create_habits(Limits::default(), 1);
     let (large_read, mut session) = (build_read(&build_large_find()), Session::new(1));
     session.begin_transaction(shard, &build_find(doc! {}));

@@ -9,7 +9,7 @@
 //!
 //! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
 
-use crate::leader::commands::{Failure, build_refusal, defer_command, refuse_command};
+use crate::leader::commands::{Failure, build_rejection, defer_command, reject_command};
 use crate::leader::moves::Database;
 use crate::leader::state::Blocked;
 use crate::leader::tasks::Step;
@@ -18,7 +18,7 @@ use crate::leader::{Catalog, Work};
 use crate::rows::Table;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::{Entry, EntryKey, Query, Refusal, Route};
+use hearthdb_protocol::catalog::{Entry, EntryKey, Query, Rejection, Route};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{
     LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
@@ -61,7 +61,7 @@ pub struct LostMoveScan {
     failed_shards: BTreeSet<ShardId>,
     /// Shards without a leader, all of whose stores the operator has decommissioned.
     abandoned_shards: BTreeSet<ShardId>,
-    /// Silent shards that their region no longer lists, because it has given them up before they formed.
+    /// Unresponsive shards that their region no longer lists, because it has given them up before they formed.
     unlisted_shards: BTreeSet<ShardId>,
     /// The calls that only update those two sets, at most one for each region.
     status_calls: BTreeMap<RegionId, CallId>,
@@ -159,8 +159,9 @@ impl Catalog {
             return None;
         }
         let Some(pending_shards) = &scan.pending_shards else { return Some("the data shards".to_owned()) };
-        // A shard without a survivor never answers. In the same region that is likely, because the caller has lost its
-        // quorum. Only a rebalancing move leads there, and its source asks the target itself: see `has_unread_shard`.
+        // A shard without a survivor never responds. In the same region that is likely, because the caller has lost its
+        // quorum. Only a rebalancing move leads there, and its source queries the target itself: see
+        // `has_unread_shard`.
         let is_skipped = |shard: &ShardId| {
             scan.failed_shards.contains(shard) && (shard.region == home_region || scan.abandoned_shards.contains(shard))
         };
@@ -182,7 +183,7 @@ impl Catalog {
         let (region, task) = (route.home.shard.region, self.tasks.find_task(route.database));
         if !self.state.metadata.unscanned_regions.contains(&region)
             || matches!(self.lost_move_scan.home_checks.get(&route.database), Some(HomeCheck::Confirmed { .. }))
-            // The source's answer to a running move names any later home.
+            // The source's response to a running move names any later home.
             || task.is_some_and(|task| task.get_move().is_some())
         {
             return Ok(());
@@ -207,29 +208,29 @@ impl Catalog {
             return Ok(());
         }
         let message = format!("database {name:?} has no data after a loss of commits: drop it, and create it again");
-        refuse_command(ErrorCode::OperationFailed, message)
+        reject_command(ErrorCode::OperationFailed, message)
     }
 
-    /// Returns a refusal if `query` asks for the home of one database, and that cannot be confirmed.
+    /// Returns a rejection if `query` requests the home of one database, and that cannot be confirmed.
     pub(crate) fn confirm_described_home(
         &mut self,
         context: &mut dyn LeaderContext,
         query: &Query,
-    ) -> Result<Option<Refusal>, Blocked> {
+    ) -> Result<Option<Rejection>, Blocked> {
         let is_scanning = !self.state.metadata.unscanned_regions.is_empty();
         let (Query::DescribeDatabase { name }, true) = (query, is_scanning) else { return Ok(None) };
         let Some(database) = self.read_database(context, name)? else { return Ok(None) };
         match self.confirm_home(context, &database) {
             Ok(()) => Ok(None),
             Err(Failure::Blocked(blocked)) => Err(blocked),
-            Err(Failure::Refused(refusal)) => Ok(Some(refusal)),
+            Err(Failure::Rejected(rejection)) => Ok(Some(rejection)),
             Err(Failure::Unreachable(region)) => {
                 let message = format!(
                     "the catalog has lost commits, and cannot confirm the home of database {name:?}: region {:?} is \
                      unreachable",
                     self.get_region_name(region)
                 );
-                Ok(Some(build_refusal(ErrorCode::FailedToSatisfyReadPreference, message)))
+                Ok(Some(build_rejection(ErrorCode::FailedToSatisfyReadPreference, message)))
             }
         }
     }

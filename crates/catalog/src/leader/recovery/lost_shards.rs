@@ -1,6 +1,6 @@
 //! Ends the drops that wait for a data shard which its region no longer lists.
 //!
-//! Such a shard may return, and a front keeps a route until its shard refuses it. So the catalog first *fences* the
+//! Such a shard may return, and a front keeps a route until its shard rejects it. So the catalog first *fences* the
 //! shard: it publishes the shard in the control feed, like a revocation, and fronts then send it no request.
 //!
 //! # Invariants
@@ -27,7 +27,7 @@ use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const LIST_INTERVAL: Duration = Duration::from_secs(1);
-/// A step that has been unanswered for this long makes the catalog ask whether the region lists its shard.
+/// A step that has been outstanding for this long makes the catalog check whether the region lists its shard.
 const SLOW_STEP_AGE: Duration = Duration::from_millis(500);
 /// Added to `MAX_PROOF_AGE` for clocks of different rates.
 const FENCE_MARGIN: Duration = Duration::from_millis(500);

@@ -52,8 +52,8 @@ const LOGGED_FIELDS: [&str; 28] = [
 /// A record ends with the item of a bulk command that reaches this size. With the escapes of JSON, that is below the
 /// line limit of journald, 48 KiB.
 const RECORD_TARGET_BYTES: usize = 16 << 10;
-/// Bounds the arguments of a command that is refused as a whole, which have not been validated.
-const MAX_REFUSED_ARGUMENTS_BYTES: usize = 1 << 20;
+/// Bounds the arguments of a command that is rejected as a whole, which have not been validated.
+const MAX_REJECTED_ARGUMENTS_BYTES: usize = 1 << 20;
 const MAX_STRING_CHARACTERS: usize = 256;
 /// The flags, the kind of the first section, the length of its document, and the type of the first field.
 const COMMAND_NAME_OFFSET: usize = HEADER_BYTES + 10;
@@ -141,9 +141,13 @@ pub fn find_control_command_name(prefix: &[u8]) -> Option<String> {
 
 impl FrontWorker {
     /// Returns the record to log if the dispatch of `command` fails, provided that it is a logged-in user's control command.
-    pub(crate) fn prepare_refusal_record(&self, request: &ClientRequest, command: &Command<'_>) -> Option<AuditRecord> {
+    pub(crate) fn prepare_rejection_record(
+        &self,
+        request: &ClientRequest,
+        command: &Command<'_>,
+    ) -> Option<AuditRecord> {
         find_control_handler(command.name)?;
-        Some(AuditRecord::with_limit(self.find_user_to_log(request)?, command, MAX_REFUSED_ARGUMENTS_BYTES))
+        Some(AuditRecord::with_limit(self.find_user_to_log(request)?, command, MAX_REJECTED_ARGUMENTS_BYTES))
     }
 
     /// Logs a control command that cannot be parsed, without its database and arguments.
@@ -155,7 +159,7 @@ impl FrontWorker {
         }
     }
 
-    /// A refusal is not logged while the log is full, because nothing would bound those records.
+    /// A rejection is not logged while the log is full, because nothing would bound those records.
     fn find_user_to_log(&self, request: &ClientRequest) -> Option<&User> {
         check_log_capacity().ok()?;
         if let Login::Active(user) = &self.connections.get(&request.connection)?.login { Some(user) } else { None }

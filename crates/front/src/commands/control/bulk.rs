@@ -1,4 +1,4 @@
-//! Runs the items of a bulk command independently, and answers `{n, errors: [{index, name, code, errmsg}]}`.
+//! Runs the items of a bulk command independently, and responds with `{n, errors: [{index, name, code, errmsg}]}`.
 //!
 //! A driver is asked to repeat the command only before any item has run. An item that is late after that fails alone.
 
@@ -16,7 +16,7 @@ type StartItem = Box<dyn FnOnce(&mut FrontWorker, &mut dyn Context, Responder)>;
 
 pub struct BulkItem {
     name: String,
-    /// `None` for an item that the front refuses.
+    /// `None` for an item that the front rejects.
     key: Option<EntryKey>,
     start: StartItem,
 }
@@ -48,11 +48,11 @@ pub fn run_bulk_command(
         return Ok(());
     };
     let names = items.iter().filter_map(|item| item.key.clone()).collect();
-    let ticket = worker.directory.start_query(worker.now, Query::CheckOrder { order, names });
-    worker.continuations.await_ticket(ticket, move |worker, context, result| {
+    let correlation_id = worker.directory.start_query(worker.now, Query::CheckOrder { order, names });
+    worker.continuations.await_directory_event(correlation_id, move |worker, context, result| {
         match (result, worker.now, worker.find_checked_request(&client)) {
             (Ok(Reply::Resubmit(order)), now, Some(checked)) => {
-                let error = checked.refuse_command(now, Some(order));
+                let error = checked.reject_command(now, Some(order));
                 respond(worker, context, Err(error));
             }
             (Err(error), ..) => respond(worker, context, Err(error)),

@@ -79,8 +79,8 @@ pub fn describe_database(worker: &mut FrontWorker, _: &mut dyn Context, request:
         require_role(&request.user, Role::Read, name, command.name)?;
     }
     let (can_read, respond) = (request.user.get_role(name).is_some(), request.respond);
-    let ticket = worker.directory.start_query(worker.now, Query::DescribeDatabase { name: name.into() });
-    worker.continuations.await_ticket(ticket, move |worker, context, mut result| {
+    let correlation_id = worker.directory.start_query(worker.now, Query::DescribeDatabase { name: name.into() });
+    worker.continuations.await_directory_event(correlation_id, move |worker, context, mut result| {
         // What follows the version can quote a document.
         if let Ok(Reply::Database(description)) = &mut result
             && let Some(error) = description.status.as_mut().and_then(|status| status.schema_error.as_mut())

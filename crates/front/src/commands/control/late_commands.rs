@@ -3,7 +3,7 @@
 //! A command that would change a name runs only if that name has had no command since the reply that preceded the request.
 //! A request is sent after the previous reply on its connection, and after the reply whose `$clusterTime` it carries. Any
 //! command that starts after its client has stopped waiting is therefore later than that reply, however late the request
-//! arrives. A client that is still waiting sends a refused command again, which some drivers do by themselves.
+//! arrives. A client that is still waiting sends a rejected command again, which some drivers do by themselves.
 
 use crate::commands::parser::Command;
 use crate::connection::reply::{ClientRequest, parse_catalog_position};
@@ -40,12 +40,13 @@ pub struct CheckedRequest {
     pub order: CommandOrder,
     /// The request was sent after this time.
     pub earliest_send_time: Instant,
-    /// The driver answers `ReauthenticationRequired` with a repetition on the same connection. It does so only once.
+    /// The driver responds to `ReauthenticationRequired` with a repetition on the same connection. It does so only
+    /// once.
     pub will_be_repeated: bool,
-    refusal: Option<Refusal>,
+    rejection: Option<Rejection>,
 }
 
-struct Refusal {
+struct Rejection {
     time: Instant,
     /// The order that the catalog has issued for the repetition.
     order: Option<CommandOrder>,
@@ -62,21 +63,21 @@ impl RequestOrigin {
 
     fn start_request(&mut self, request: &ClientRequest, command_hash: u64, client_position: u64) {
         // What an application sends again is a new command, and must not take a position that was reserved before.
-        let refusal = self.last_request.take().and_then(|previous| {
+        let rejection = self.last_request.take().and_then(|previous| {
             let is_repeated = previous.will_be_repeated
                 && previous.command_hash == command_hash
                 && request.serial - previous.serial <= MAX_LOGIN_REQUEST_COUNT + 1;
-            previous.refusal.filter(|_| is_repeated)
+            previous.rejection.filter(|_| is_repeated)
         });
-        let will_be_repeated = request.driver.resends_after_reauthentication && refusal.is_none();
+        let will_be_repeated = request.driver.resends_after_reauthentication && rejection.is_none();
         let position = self.position.max(client_position);
-        let order = match refusal {
-            Some(Refusal { time, order: Some(order) })
+        let order = match rejection {
+            Some(Rejection { time, order: Some(order) })
                 if order.is_reserved && request.arrival_time - time < RESERVATION_TIMEOUT =>
             {
                 order
             }
-            Some(Refusal { order: Some(order), .. }) => CommandOrder::from_position(position.max(order.position)),
+            Some(Rejection { order: Some(order), .. }) => CommandOrder::from_position(position.max(order.position)),
             _ => CommandOrder::from_position(position),
         };
         self.last_request = Some(Box::new(CheckedRequest {
@@ -85,7 +86,7 @@ impl RequestOrigin {
             order: CommandOrder { skips_reservation: !will_be_repeated, ..order },
             earliest_send_time: self.reply_time,
             will_be_repeated,
-            refusal: None,
+            rejection: None,
         }));
     }
 }
@@ -96,9 +97,9 @@ impl CheckedRequest {
         (self.will_be_repeated, self.order.skips_reservation) = (false, true);
     }
 
-    /// Returns the error that asks for the command again. `order` is for its repetition.
-    pub fn refuse_command(&mut self, now: Instant, order: Option<CommandOrder>) -> CommandError {
-        self.refusal = Some(Refusal { time: now, order });
+    /// Returns the error that makes the driver repeat the command. `order` is for its repetition.
+    pub fn reject_command(&mut self, now: Instant, order: Option<CommandOrder>) -> CommandError {
+        self.rejection = Some(Rejection { time: now, order });
         // Some drivers would report `ReauthenticationRequired` as a failed login.
         let code = match self.will_be_repeated {
             true => ErrorCode::ReauthenticationRequired,
@@ -109,7 +110,7 @@ impl CheckedRequest {
     }
 
     pub fn add_labels(&self, error: CommandError) -> Failure {
-        match self.refusal {
+        match self.rejection {
             // With these labels, a driver that implements backpressure retries any command.
             Some(_) if !self.will_be_repeated => Failure { error, ..Failure::for_overload(RequestKind::Write, "") },
             _ => error.into(),
@@ -118,7 +119,7 @@ impl CheckedRequest {
 }
 
 impl FrontWorker {
-    /// A command with `w: 0` is ordered from its arrival: its client never waits, and would not learn of a refusal.
+    /// A command with `w: 0` is ordered from its arrival: its client never waits, and would not learn of a rejection.
     pub(super) fn start_origin_check(&mut self, request: &ClientRequest, command: &Command<'_>) {
         let cluster_time = command.generic.cluster_time;
         let client_position = cluster_time.and_then(|time| parse_catalog_position(time, &self.directory));

@@ -1,6 +1,6 @@
 //! Paginated listings of databases, moves, schemas, schema failures and users.
 //!
-//! The catalog is asked only for the name ranges that the user's roles cover, so neither an item nor the `next` value
+//! The catalog is queried only for the name ranges that the user's roles cover, so neither an item nor the `next` value
 //! reveals another name. Without `limit` a listing is complete or fails; it is never silently truncated.
 
 use super::users::build_user_description;
@@ -102,7 +102,7 @@ pub fn list_schema_failures(
     Ok(())
 }
 
-/// Any user may ask about itself. `userAdmin` also sees the users that it may manage.
+/// Any user may query its own record. `userAdmin` also sees the users that it may manage.
 pub fn list_users(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let known_fields = ["prefix", "after", "limit", "showCredentials", "showPrivileges"];
     let arguments = Arguments::from_command(&request.command.body, &known_fields)?;
@@ -210,8 +210,8 @@ impl Listing {
         let limit = if range.is_exact { 1 } else { remaining_count };
         let after = self.after.clone().filter(|after| *after >= range.prefix);
         let query = (self.build_query)(PageRequest { prefix: range.prefix.clone(), after, limit });
-        let ticket = worker.directory.start_query(worker.now, query);
-        worker.continuations.await_ticket(ticket, move |worker, context, result| {
+        let correlation_id = worker.directory.start_query(worker.now, query);
+        worker.continuations.await_directory_event(correlation_id, move |worker, context, result| {
             match result.and_then(|reply| self.build_items(reply)) {
                 Ok(page) => {
                     self.append_page(&range, page);
@@ -315,7 +315,7 @@ impl Listing {
             }),
             Reply::SchemaFailures(page) => convert_page(page, |(name, failure)| {
                 let mut description = rawdoc! {"database": name.as_str()};
-                if failure.failed_version != hearthdb_protocol::catalog::SchemaFailure::DAMAGED_INDEX_VERSION {
+                if failure.failed_version != hearthdb_protocol::catalog::SchemaFailure::CORRUPT_INDEX_VERSION {
                     description.append(cstr!("schema"), &*failure.schema);
                     description.append(cstr!("adoptedVersion"), failure.adopted_version as i64);
                     description.append(cstr!("failedVersion"), failure.failed_version as i64);

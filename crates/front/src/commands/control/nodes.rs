@@ -20,14 +20,14 @@ use hearthdb_protocol::worker::Context;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-struct NodeSurvey {
+struct NodeReports {
     reports: BTreeMap<String, NodeReport>,
     members: BTreeSet<String>,
-    /// Those of the leaders that did not answer.
+    /// Those of the leaders that did not respond.
     errors: Vec<String>,
 }
 
-impl NodeSurvey {
+impl NodeReports {
     fn add_result(&mut self, result: CallResult) {
         match result {
             Ok(Response::Nodes(NodeListing { reports, members })) => {
@@ -53,7 +53,7 @@ impl NodeSurvey {
     }
 
     /// Returns why a finalization could exclude a node.
-    fn explain_finalization_refusal(&self) -> Option<String> {
+    fn explain_finalization_rejection(&self) -> Option<String> {
         let target = self.get_target_version();
         let old_reports = self.reports.values().filter(|report| report.versions.supported.max < target);
         let old_nodes = Vec::from_iter(old_reports.map(|report| report.name.as_str()));
@@ -77,7 +77,7 @@ impl NodeSurvey {
             "errors": self.errors.iter().map(String::as_str).collect::<RawArrayBuf>(),
         };
         if let Some(reason) =
-            self.explain_finalization_refusal().filter(|_| self.get_target_version() > get_active_version())
+            self.explain_finalization_rejection().filter(|_| self.get_target_version() > get_active_version())
         {
             reply.append(cstr!("waitingFor"), reason);
         }
@@ -111,18 +111,18 @@ fn describe_node(report: &NodeReport, unix_time: i64) -> RawDocumentBuf {
     node
 }
 
-fn survey_nodes(
+fn query_node_reports(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
-    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, NodeSurvey) + 'static,
+    finish: impl FnOnce(&mut FrontWorker, &mut dyn Context, NodeReports) + 'static,
 ) {
     let regions = worker.router.get_topology().regions.iter();
     let shards = regions.flat_map(|region| [ShardId::for_directory(region.id), ShardId::for_placement(region.id)]);
     let shards = Vec::from_iter(shards.chain([ShardId::CATALOG]));
     let receivers = split_continuation(shards.len(), move |worker, context, results: Vec<CallResult>| {
-        let mut survey = NodeSurvey::default();
-        results.into_iter().for_each(|result| survey.add_result(result));
-        finish(worker, context, survey);
+        let mut node_reports = NodeReports::default();
+        results.into_iter().for_each(|result| node_reports.add_result(result));
+        finish(worker, context, node_reports);
     });
     for (shard, receive) in shards.into_iter().zip(receivers) {
         call_shard(worker, context, shard, Request::DescribeNodes, receive);
@@ -133,8 +133,8 @@ pub fn describe_nodes(worker: &mut FrontWorker, context: &mut dyn Context, reque
     require_monitor(&request.user, request.command.name)?;
     Arguments::from_command(&request.command.body, &[])?;
     let respond = request.respond;
-    survey_nodes(worker, context, |worker, context, survey| {
-        let reply = survey.build_reply(context.get_unix_time_ms());
+    query_node_reports(worker, context, |worker, context, node_reports| {
+        let reply = node_reports.build_reply(context.get_unix_time_ms());
         respond(worker, context, Ok(reply));
     });
     Ok(())
@@ -144,20 +144,21 @@ pub fn finalize_upgrade(worker: &mut FrontWorker, context: &mut dyn Context, req
     request.require_root()?;
     Arguments::from_command(&request.command.body, &[])?;
     let ControlRequest { client, respond, .. } = request;
-    survey_nodes(worker, context, move |worker, context, survey| {
+    query_node_reports(worker, context, move |worker, context, node_reports| {
         if worker.is_command_abandoned(context, &client) {
             return respond(worker, context, Err(build_abandoned_error()));
         }
-        let version = survey.get_target_version();
-        let result =
-            survey.explain_finalization_refusal().map_or_else(|| context.finalize_cluster_version(version), Err);
+        let version = node_reports.get_target_version();
+        let result = node_reports
+            .explain_finalization_rejection()
+            .map_or_else(|| context.finalize_cluster_version(version), Err);
         if let Err(reason) = result {
             let message = format!("the upgrade was not finalized: {reason}");
             return respond(worker, context, Err(CommandError::new(ErrorCode::IllegalOperation, message)));
         }
-        // The new version precedes these requests on their connections, so a leader that answers has stored it.
-        survey_nodes(worker, context, move |worker, context, survey| {
-            let reply = match survey.errors.first() {
+        // The new version precedes these requests on their connections, so a leader that responds has stored it.
+        query_node_reports(worker, context, move |worker, context, node_reports| {
+            let reply = match node_reports.errors.first() {
                 None => Ok(rawdoc! { "clusterVersion": i32::from(version.0) }),
                 Some(cause) => {
                     let message =

@@ -67,7 +67,7 @@ fn fetch_catalog_status(worker: &mut FrontWorker, context: &mut dyn Context, res
     call_shard(worker, context, ShardId::CATALOG, Request::Placement(PlacementRequest::Describe), Box::new(receive));
 }
 
-/// Describes the catalog and every region. A part that does not answer has an `error` field instead.
+/// Describes the catalog and every region. A part that does not respond has an `error` field instead.
 pub fn describe_cluster(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     require_monitor(&request.user, request.command.name)?;
     Arguments::from_command(&request.command.body, &[])?;
@@ -262,7 +262,7 @@ fn build_placement_reply(response: Response) -> ReplyFields {
             build_region_status(&status).map_err(convert_bson_error)
         }
         Response::Placement(PlacementResponse::Done) => Ok(rawdoc! {}),
-        Response::Placement(PlacementResponse::Refused { reason }) => {
+        Response::Placement(PlacementResponse::Rejected { reason }) => {
             Err(CommandError::new(ErrorCode::BadValue, reason))
         }
         _ => Err(build_unexpected_reply_error()),
@@ -286,7 +286,7 @@ fn describe_placement(worker: &mut FrontWorker, context: &mut dyn Context, regio
 }
 
 /// Sends `change` with a reservation that was made while its client was waiting. The reservation also converts the
-/// request's earliest send time to the clock of the placement leader, which refuses it after any later change.
+/// request's earliest send time to the clock of the placement leader, which rejects it after any later change.
 fn change_placement(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
@@ -311,10 +311,10 @@ fn change_placement(
         call_placement(worker, context, region, request, move |worker, context, result| {
             let now = worker.now;
             let reply = result.and_then(|response| match (response, worker.find_checked_request(&client)) {
-                (Response::Placement(PlacementResponse::Late), Some(checked)) => Err(checked.refuse_command(now, None)),
+                (Response::Placement(PlacementResponse::Late), Some(checked)) => Err(checked.reject_command(now, None)),
                 // A change can be repeated without harm, so it does not matter that an earlier delivery may have made it.
                 (Response::Placement(PlacementResponse::Outdated), Some(checked)) if checked.will_be_repeated => {
-                    Err(checked.refuse_command(now, None))
+                    Err(checked.reject_command(now, None))
                 }
                 (Response::Placement(PlacementResponse::Late | PlacementResponse::Outdated), _) => {
                     let message = "the outcome is unknown: the region has had another change or an election meanwhile";

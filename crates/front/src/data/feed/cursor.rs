@@ -29,7 +29,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(160);
 /// Limits a cursor that has caught up to 2,000 reads a second.
 const POLL_INTERVAL_PER_SHARD: Duration = Duration::from_micros(500);
-/// A round waits for its slowest read. So a shard that has not answered is left out for as long as the round has waited.
+/// A round waits for its slowest read. So a shard that has not responded is left out for as long as the round has
+/// waited.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_EXACT_POSITION_COUNT: usize = 16;
@@ -48,9 +49,9 @@ struct Watermark {
 }
 
 struct ShardCursor {
-    /// `Continued` once the shard has answered.
+    /// `Continued` once the shard has responded.
     start: FeedStart,
-    /// `None` until the shard has answered.
+    /// `None` until the shard has responded.
     override_term: Option<u64>,
     next_read_at: Instant,
     read_timeout: Duration,
@@ -159,7 +160,7 @@ impl FeedCursor {
     }
 
     /// Returns a shard that has not confirmed its start.
-    pub fn find_silent_shard(&self) -> Option<ShardId> {
+    pub fn find_unresponsive_shard(&self) -> Option<ShardId> {
         self.shards.iter().find(|(_, shard)| shard.override_term.is_none()).map(|(id, _)| *id)
     }
 
@@ -195,7 +196,7 @@ impl FeedCursor {
         });
     }
 
-    /// Forgets a shard that was abandoned before it formed.
+    /// Discards a shard that was abandoned before it formed.
     pub fn remove_shard(&mut self, id: ShardId) {
         if self.shards.get(&id).is_some_and(|shard| shard.override_term.is_none()) {
             self.shards.remove(&id);
@@ -281,7 +282,7 @@ impl FeedCursor {
     }
 
     fn finish_opening(&mut self) -> Result<(), CommandError> {
-        if self.find_silent_shard().is_some() {
+        if self.find_unresponsive_shard().is_some() {
             return Ok(());
         }
         let counted_shards = self.shards.iter().filter(|(id, _)| self.checkpoint.counts_shard(id.region, id.index));
@@ -352,7 +353,7 @@ impl FeedCursor {
     /// A new shard joins the checkpoint once it has been read up to the checkpoint's time.
     fn advance_checkpoint(&mut self) {
         let Some(time) = self.shards.values().map(|shard| shard.get_position().time).min() else { return };
-        if time < self.checkpoint.time || self.find_silent_shard().is_some() {
+        if time < self.checkpoint.time || self.find_unresponsive_shard().is_some() {
             return;
         }
         let mut shard_counts = Vec::<(RegionId, u32)>::new();

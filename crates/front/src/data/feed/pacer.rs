@@ -38,7 +38,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delay_and_then_refuse_only_the_user_above_the_rate() {
+    fn delay_and_then_reject_only_the_user_above_the_rate() {
         let (pacer, now) = (FeedPacer::default(), Instant::default());
         let reserve = |user| pacer.reserve_reads(now, UserId(user), 100, 100).map(|time| (time - now).as_secs());
         assert_eq!([1; 6].map(reserve), [Some(0), Some(0), Some(1), Some(2), Some(3), None]);

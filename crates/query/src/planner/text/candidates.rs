@@ -23,7 +23,7 @@ const EXCLUDED_SCORE: f64 = f64::NEG_INFINITY;
 
 /// With more terms, the best candidates are rarely known before nearly all entries are read.
 const MAX_MERGED_TERM_COUNT: usize = 4;
-const TURN_ENTRY_COUNT: usize = 160;
+const ROUND_ENTRY_COUNT: usize = 160;
 
 /// The unread entries of one term.
 struct TermEntries {
@@ -204,8 +204,8 @@ impl<'a, 'k> Candidates<'a, 'k> {
         Ok(())
     }
 
-    /// Reads `terms` in turns, until no unread entry can change the best `count` candidates or their scores. Only a candidate
-    /// whose score is then complete gets one.
+    /// Reads `terms` in rounds, until no unread entry can change the best `count` candidates or their scores. Only a
+    /// candidate whose score is then complete gets one.
     fn merge_terms(
         &mut self,
         terms: &mut [TermEntries],
@@ -215,7 +215,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
         let (mut term_scores, mut next_check_count) = (Vec::<[f64; MAX_MERGED_TERM_COUNT]>::new(), 0);
         loop {
             for (term_index, term) in terms.iter_mut().enumerate().filter(|(_, term)| term.max_score > 0.0) {
-                self.read_entries(term, TURN_ENTRY_COUNT, table, |_, index, score| {
+                self.read_entries(term, ROUND_ENTRY_COUNT, table, |_, index, score| {
                     term_scores.resize(term_scores.len().max(index + 1), Default::default());
                     term_scores[index][term_index] = score;
                     true

@@ -26,7 +26,7 @@ fn build_topology(version: u64, region_names: &[&str]) -> Topology {
     Topology { version, catalog_nodes: build_group("c"), regions: regions.collect(), ..Topology::default() }
 }
 
-/// Nodes that answer with a fixed status, in a cluster whose configuration lists the regions `a` and `b`.
+/// Nodes that respond with a fixed status, in a cluster whose configuration lists the regions `a` and `b`.
 #[derive(Default)]
 struct MockCluster {
     now: Instant,
@@ -37,7 +37,7 @@ struct MockCluster {
     has_root_permission: bool,
     /// A store that the catalog nodes know from one second after the start.
     late_store: Option<NodeDescriptor>,
-    /// The name of a node that answers from one second after the start.
+    /// The name of a node that responds from one second after the start.
     late_node: Option<&'static str>,
 }
 
@@ -113,7 +113,7 @@ impl MockCluster {
     }
 
     #[track_caller]
-    fn check_refusal(mut self, request: InitRequest, expected_message: &str) {
+    fn check_rejection(mut self, request: InitRequest, expected_message: &str) {
         let error = self.run_request(request);
         assert!(error.to_string().contains(expected_message), "{error}");
         assert!(self.creating_nodes.is_empty() && !self.has_root_permission, "{:?}", self.creating_nodes);
@@ -172,55 +172,55 @@ fn create_the_regions_of_a_new_cluster_after_its_catalog() {
 }
 
 #[test]
-fn refuse_a_new_cluster_beside_a_silent_node_or_data() {
-    MockCluster::new("").stop_nodes("b2").check_refusal(NEW_CLUSTER, "do not answer: b2 at b2");
+fn reject_a_new_cluster_beside_an_unresponsive_node_or_data() {
+    MockCluster::new("").stop_nodes("b2").check_rejection(NEW_CLUSTER, "do not answer: b2 at b2");
     for used_groups in ["a", "c", "abc"] {
-        MockCluster::new(used_groups).check_refusal(NEW_CLUSTER, "already initialized");
+        MockCluster::new(used_groups).check_rejection(NEW_CLUSTER, "already initialized");
     }
     let cluster = MockCluster::new("").update_status("b1", |status| status.has_data = true);
-    cluster.check_refusal(NEW_CLUSTER, "b1 holds data of a cluster");
+    cluster.check_rejection(NEW_CLUSTER, "b1 holds data of a cluster");
 }
 
 #[test]
-fn refuse_a_new_cluster_beside_a_region_that_the_configuration_omits() {
+fn reject_a_new_cluster_beside_a_region_that_the_configuration_omits() {
     let cluster = MockCluster { late_store: Some(build_node("d0")), ..MockCluster::new("") };
-    cluster.check_refusal(NEW_CLUSTER, "do not answer: d0 at d0");
+    cluster.check_rejection(NEW_CLUSTER, "do not answer: d0 at d0");
     let mut cluster = MockCluster::new("")
         .update_status("a0", |status| status.newer_topology = Some(build_topology(2, &["a", "b", "d"])));
     let empty_status = cluster.statuses["b0"].clone();
     cluster.statuses.extend(["d0", "d1", "d2"].map(|name| (name.to_owned(), empty_status.clone())));
-    cluster.check_refusal(NEW_CLUSTER, "does not list region \"d\"");
+    cluster.check_rejection(NEW_CLUSTER, "does not list region \"d\"");
 }
 
 #[test]
-fn refuse_a_new_cluster_beside_a_catalog_without_a_leader_or_a_cached_topology() {
+fn reject_a_new_cluster_beside_a_catalog_without_a_leader_or_a_cached_topology() {
     let cluster = MockCluster::new("").update_status("c0", |status| status.has_data = true);
-    cluster.check_refusal(NEW_CLUSTER, "c0 holds data of a catalog, which has no leader");
+    cluster.check_rejection(NEW_CLUSTER, "c0 holds data of a catalog, which has no leader");
 }
 
 #[test]
-fn recreate_no_region_before_a_catalog_on_old_disks_has_heard_from_its_stores() {
+fn recreate_no_region_before_a_catalog_on_old_disks_has_reports_from_its_stores() {
     let cluster = MockCluster { late_store: Some(build_node("a3")), ..MockCluster::new("bc") };
-    cluster.check_refusal(build_recreation("a", &[], &[]), "do not answer: a3 at a3");
+    cluster.check_rejection(build_recreation("a", &[], &[]), "do not answer: a3 at a3");
 }
 
 #[test]
-fn name_the_survivor_although_a_store_with_only_a_map_answers_first() {
+fn name_the_survivor_although_a_store_with_only_a_map_responds_first() {
     let cluster = MockCluster { late_node: Some("a2"), ..MockCluster::new("bc") }
         .update_status("a0", |status| status.has_data = true)
         .update_status("a2", |status| (status.has_data, status.has_replica_data) = (true, true));
-    cluster.check_refusal(build_recreation("a", &[], &[]), "a2 holds its data");
+    cluster.check_rejection(build_recreation("a", &[], &[]), "a2 holds its data");
 }
 
 #[test]
-fn refuse_nodes_whose_configurations_differ() {
+fn reject_nodes_whose_configurations_differ() {
     let cluster = MockCluster::new("").update_status("c1", |status| status.configured_regions.truncate(1));
-    cluster.check_refusal(NEW_CLUSTER, "but the configuration of c1");
+    cluster.check_rejection(NEW_CLUSTER, "but the configuration of c1");
     let cluster = MockCluster::new("").update_status("a1", |status| status.initial_members.truncate(2));
-    cluster.check_refusal(NEW_CLUSTER, "different initial members");
+    cluster.check_rejection(NEW_CLUSTER, "different initial members");
     let cluster = MockCluster::new("bc")
         .update_status("c0", |status| status.newer_topology = Some(build_topology(2, &["b", "a"])));
-    cluster.check_refusal(build_recreation("a", &[], &[]), "in their order");
+    cluster.check_rejection(build_recreation("a", &[], &[]), "in their order");
 }
 
 #[test]
@@ -228,14 +228,14 @@ fn recreate_a_group_only_with_every_other_region_that_is_not_lost() {
     for (groups, used_groups, expected_nodes) in [("a", "bc", "a0 a1 a2"), ("c", "ab", "c0 c1 c2")] {
         MockCluster::new(used_groups).check_creation(build_recreation(groups, &[], &[]), expected_nodes);
         let create_cluster = || MockCluster::new(used_groups).stop_nodes("b");
-        create_cluster().check_refusal(build_recreation(groups, &[], &[]), "region \"b\" does not answer");
+        create_cluster().check_rejection(build_recreation(groups, &[], &[]), "region \"b\" does not answer");
         create_cluster().check_creation(build_recreation(groups, &[], &["b"]), expected_nodes);
     }
-    MockCluster::new("b").check_refusal(build_recreation("c", &[], &[]), "region \"a\" does not answer");
+    MockCluster::new("b").check_rejection(build_recreation("c", &[], &[]), "region \"a\" does not answer");
     MockCluster::new("b").check_creation(build_recreation("ca", &[], &[]), "a0 a1 a2 c0 c1 c2");
     let cluster = MockCluster::new("ab")
         .update_status("a0", |status| status.newer_topology = Some(build_topology(2, &["a", "b", "d"])));
-    cluster.check_refusal(build_recreation("c", &[], &[]), "region \"d\" does not answer");
+    cluster.check_rejection(build_recreation("c", &[], &[]), "region \"d\" does not answer");
 }
 
 #[test]
@@ -246,15 +246,17 @@ fn recreate_a_region_only_with_every_known_store_that_is_not_lost() {
         topology.regions[0].stores[1] = store.clone();
         let create_cluster =
             || MockCluster::new("bc").update_status("c2", |status| status.newer_topology = Some(topology.clone()));
-        create_cluster().check_refusal(build_recreation("a", &[], &[]), &format!("do not answer: {name} at"));
+        create_cluster().check_rejection(build_recreation("a", &[], &[]), &format!("do not answer: {name} at"));
         create_cluster().check_creation(build_recreation("a", &[name], &[]), "a0 a1 a2");
     }
-    MockCluster::new("bc").stop_nodes("a1").check_refusal(build_recreation("a", &["a1"], &[]), "do not answer: a1");
-    MockCluster::new("b").stop_nodes("c").check_refusal(build_recreation("a", &[], &[]), "most catalog nodes must run");
+    MockCluster::new("bc").stop_nodes("a1").check_rejection(build_recreation("a", &["a1"], &[]), "do not answer: a1");
+    MockCluster::new("b")
+        .stop_nodes("c")
+        .check_rejection(build_recreation("a", &[], &[]), "most catalog nodes must run");
 }
 
 #[test]
-fn refuse_unknown_names_and_groups_that_exist() {
+fn reject_unknown_names_and_groups_that_exist() {
     for (request, expected_message) in [
         (build_recreation("x", &[], &[]), "does not list region \"x\""),
         (build_recreation("a", &["b0"], &[]), "--lost-nodes has \"b0\""),
@@ -265,14 +267,14 @@ fn refuse_unknown_names_and_groups_that_exist() {
         (build_recreation("c", &[], &["a"]), "the catalog exists"),
         (InitRequest::NewRegion("b".to_owned()), "region \"b\" exists"),
     ] {
-        MockCluster::new("bc").check_refusal(request, expected_message);
+        MockCluster::new("bc").check_rejection(request, expected_message);
     }
     let create_cluster = || MockCluster::new("bc").update_status("a0", |status| status.has_data = true);
-    create_cluster().check_refusal(build_recreation("a", &[], &[]), "a0 has received its map");
+    create_cluster().check_rejection(build_recreation("a", &[], &[]), "a0 has received its map");
     let cluster =
         create_cluster().update_status("a2", |status| (status.has_data, status.has_replica_data) = (true, true));
-    cluster.check_refusal(build_recreation("a", &[], &[]), "a2 holds its data");
+    cluster.check_rejection(build_recreation("a", &[], &[]), "a2 holds its data");
     for groups in ["cab", "c", "a"] {
-        MockCluster::new("").check_refusal(build_recreation(groups, &[], &[]), "nothing to recover from");
+        MockCluster::new("").check_rejection(build_recreation(groups, &[], &[]), "nothing to recover from");
     }
 }

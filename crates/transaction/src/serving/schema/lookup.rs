@@ -1,4 +1,4 @@
-//! Asks the region's directory for the current version of a database's schema.
+//! Queries the region's directory for the current version of a database's schema.
 //!
 //! The route names the schema. A revocation proof then gives a position in the control feed that covers every version
 //! acknowledged before a known time, and the schema is read at or after that position. The catalog is not needed.
@@ -83,7 +83,7 @@ impl SchemaLookup {
             (Step::Route, DirectoryResponse::Entries { history, entries, .. }) => {
                 let mut routes = entries.into_iter().flatten().filter_map(Entry::into_route);
                 let schema_name = routes.find(|route| route.database == shard.database)?.schema?;
-                // A sequence number beyond the feed asks for no changes.
+                // A sequence number beyond the feed requests no changes.
                 let request = DirectoryRequest::GetProof { history_number: history.number, control_sequence: u64::MAX };
                 let send_time_ms = shard.context.get_expiry_time_ms();
                 self.start_call(shard, request, Step::Proof { schema_name, send_time_ms });

@@ -1,5 +1,5 @@
 //! Tells the catalog which databases cannot adopt a schema version, and which have adopted one after a failure. A
-//! database with a damaged index is listed in the same way.
+//! database with a corrupt index is listed in the same way.
 //!
 //! A report is queued in the shard's log before the state that it describes, and deleted once the catalog has stored it.
 //! So it survives leader changes and outages of the catalog, also if its database is never used again.
@@ -40,8 +40,8 @@ pub(super) fn queue_report(shard: &mut Shard<'_>, name: &str, adopted_version: u
 }
 
 /// Every maintenance step of the database repeats the report, because the catalog can lose it.
-pub(in crate::serving) fn report_index_damage(shard: &mut Shard<'_>, name: &str, reason: String) {
-    queue_report(shard, name, 0, Some((SchemaFailure::DAMAGED_INDEX_VERSION, reason)));
+pub(in crate::serving) fn report_index_corruption(shard: &mut Shard<'_>, name: &str, reason: String) {
+    queue_report(shard, name, 0, Some((SchemaFailure::CORRUPT_INDEX_VERSION, reason)));
 }
 
 fn read_reports(snapshot: &dyn Snapshot, mode: ReadMode) -> Rows {

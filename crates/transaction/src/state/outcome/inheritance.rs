@@ -1,8 +1,8 @@
 //! Converts the outcome records of a dropped database to those of the next database of its name.
 
 use super::{
-    BUCKET_PREFIX, Bucket, LogPosition, REPLY_PREFIX, Record, RetryEvidence, SCAN_BATCH_BUCKET_COUNT, SessionOutcome,
-    StoredReply, build_key,
+    BUCKET_PREFIX, Bucket, DatabasePosition, REPLY_PREFIX, Record, RetryFingerprint, SCAN_BATCH_BUCKET_COUNT,
+    SessionOutcome, StoredReply, build_key,
 };
 use crate::state::write_set::WriteSet;
 use bytes::Bytes;
@@ -21,7 +21,7 @@ const FILTER_SESSION: [u8; 16] = *b"inherited filter";
 /// catalog retains for as long as they are needed.
 pub(crate) fn list_sessions(
     snapshot: &dyn Snapshot,
-    expiry: LogPosition,
+    expiry: DatabasePosition,
     mode: ReadMode,
 ) -> Result<DroppedSessions, ReadError> {
     let (mut start, mut rows, mut bucket_count) = (BUCKET_PREFIX.to_vec(), Vec::new(), 0);
@@ -62,7 +62,7 @@ pub(crate) fn count_inherited_records(sessions: &DroppedSessions) -> usize {
 pub(crate) fn build_inherited_records(
     sessions: &DroppedSessions,
     indexes: Range<usize>,
-    written_at: LogPosition,
+    written_at: DatabasePosition,
     read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
 ) -> Result<WriteSet, ReadError> {
     let mut writes = WriteSet::default();
@@ -70,7 +70,13 @@ pub(crate) fn build_inherited_records(
         let read_newest_row = |key: &[u8]| writes.get(key).map_or_else(|| read_row(key), |value| Ok(value.clone()));
         let outcome = SessionOutcome::load_buckets(id.session, read_newest_row)?;
         if outcome.get_number() < Some(id.number) {
-            outcome.replace_record(id.number, StoredReply::Inherited, written_at, LogPosition::default(), &mut writes);
+            outcome.replace_record(
+                id.number,
+                StoredReply::Inherited,
+                written_at,
+                DatabasePosition::default(),
+                &mut writes,
+            );
         }
     }
     let [start_index, end_index] =
@@ -82,15 +88,15 @@ pub(crate) fn build_inherited_records(
         let mut block = Box::new(block.clone());
         bucket.find_filter().inspect(|(previous_block, _)| block.merge_block(previous_block));
         bucket.records.retain(|record| record.session != FILTER_SESSION);
-        let (reply, evidence) = (StoredReply::Filter(block), RetryEvidence::default());
-        bucket.records.push(Record { session: FILTER_SESSION, number: 0, written_at, reply, evidence });
+        let (reply, fingerprint) = (StoredReply::Filter(block), RetryFingerprint::default());
+        bucket.records.push(Record { session: FILTER_SESSION, number: 0, written_at, reply, fingerprint });
         writes.insert(key, Some(bucket.encode_bucket()));
     }
     Ok(writes)
 }
 
 impl Bucket {
-    fn find_filter(&self) -> Option<(&FilterBlock, LogPosition)> {
+    fn find_filter(&self) -> Option<(&FilterBlock, DatabasePosition)> {
         self.records.iter().find_map(|record| match &record.reply {
             StoredReply::Filter(block) => Some((&**block, record.written_at)),
             _ => None,
@@ -100,7 +106,7 @@ impl Bucket {
 
 impl SessionOutcome {
     /// Returns the position of the inherited filter, if that may contain the session's write `number`.
-    pub(super) fn match_filter(&self, number: u64) -> Option<LogPosition> {
+    pub(super) fn match_filter(&self, number: u64) -> Option<DatabasePosition> {
         let (block, written_at) = self.buckets[0].find_filter()?;
         // The numbers after one that has run in this database were first sent later.
         let has_own_record = self.find_record().is_some_and(|record| !matches!(record.reply, StoredReply::Inherited));
@@ -109,7 +115,7 @@ impl SessionOutcome {
     }
 
     /// Returns whether the write that the outcome was loaded for may have run in an earlier database of this name.
-    pub fn may_precede_drop(&self, expiry: LogPosition) -> bool {
+    pub fn may_precede_drop(&self, expiry: DatabasePosition) -> bool {
         self.filter_position >= Some(expiry)
     }
 }

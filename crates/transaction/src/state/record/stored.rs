@@ -6,7 +6,7 @@
 //! | 2 | `StoredRecord`, `StoredRecovery` |
 //! | 3 | `StoredRecord`, `StoredRecovery`, `Option<StoredRebalancingMove>` |
 
-use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, Residence, encode_with_version};
+use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, OwnershipState, encode_with_version};
 use bytes::Bytes;
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_protocol::data::Home;
@@ -20,7 +20,7 @@ const FORMAT_VERSION: u8 = 3;
 #[derive(Serialize, Deserialize)]
 struct StoredRecord<'a> {
     name: &'a str,
-    residence: StoredResidence,
+    ownership_state: StoredOwnershipState,
     retired: Option<StoredCopy>,
     incoming: Option<StoredIncomingCopy>,
     last_attempt: Option<StoredAttempt>,
@@ -43,7 +43,7 @@ struct StoredRebalancingMove {
 }
 
 #[derive(Serialize, Deserialize)]
-enum StoredResidence {
+enum StoredOwnershipState {
     Absent,
     Serving(StoredCopy),
     Moved { region: u16, shard_index: u32, worker: u8, epoch: u64 },
@@ -98,13 +98,13 @@ impl DatabaseRecord {
     pub fn encode_record(&self) -> Bytes {
         let record = StoredRecord {
             name: &self.name,
-            residence: match self.residence {
-                Residence::Absent => StoredResidence::Absent,
-                Residence::Serving(copy) => StoredResidence::Serving(copy.into()),
-                Residence::Moved(Home { shard: ShardId { region, index, worker }, epoch }) => {
-                    StoredResidence::Moved { region: region.0, shard_index: index, worker, epoch }
+            ownership_state: match self.ownership_state {
+                OwnershipState::Absent => StoredOwnershipState::Absent,
+                OwnershipState::Serving(copy) => StoredOwnershipState::Serving(copy.into()),
+                OwnershipState::Moved(Home { shard: ShardId { region, index, worker }, epoch }) => {
+                    StoredOwnershipState::Moved { region: region.0, shard_index: index, worker, epoch }
                 }
-                Residence::Dropped => StoredResidence::Dropped,
+                OwnershipState::Dropped => StoredOwnershipState::Dropped,
             },
             retired: self.retired.map(Into::into),
             incoming: (self.incoming)
@@ -138,14 +138,14 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
     };
     Some(DatabaseRecord {
         name: record.name.to_owned(),
-        residence: match record.residence {
-            StoredResidence::Absent => Residence::Absent,
-            StoredResidence::Serving(copy) => Residence::Serving(copy.into()),
-            StoredResidence::Moved { region, shard_index, worker, epoch } => Residence::Moved(Home {
+        ownership_state: match record.ownership_state {
+            StoredOwnershipState::Absent => OwnershipState::Absent,
+            StoredOwnershipState::Serving(copy) => OwnershipState::Serving(copy.into()),
+            StoredOwnershipState::Moved { region, shard_index, worker, epoch } => OwnershipState::Moved(Home {
                 shard: ShardId { region: RegionId(region), index: shard_index, worker },
                 epoch,
             }),
-            StoredResidence::Dropped => Residence::Dropped,
+            StoredOwnershipState::Dropped => OwnershipState::Dropped,
         },
         retired: record.retired.map(Into::into),
         incoming: (record.incoming)
@@ -165,22 +165,22 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
 mod tests {
     use super::*;
 
-    /// Each residence with its encoding.
-    fn list_residences() -> [(Residence, &'static [u8]); 4] {
+    /// Each ownership state with its encoding.
+    fn list_ownership_states() -> [(OwnershipState, &'static [u8]); 4] {
         let copy = ActivatedCopy { epoch: 3, keyspace: KeyspaceId(300), start_index: 4 };
         let home = Home { shard: ShardId { region: RegionId(2), index: 130, worker: 200 }, epoch: 4 };
         [
-            (Residence::Absent, &[0]),
-            (Residence::Serving(copy), &[1, 3, 0xac, 2, 4]),
-            (Residence::Moved(home), &[2, 2, 0x82, 1, 200, 4]),
-            (Residence::Dropped, &[3]),
+            (OwnershipState::Absent, &[0]),
+            (OwnershipState::Serving(copy), &[1, 3, 0xac, 2, 4]),
+            (OwnershipState::Moved(home), &[2, 2, 0x82, 1, 200, 4]),
+            (OwnershipState::Dropped, &[3]),
         ]
     }
 
-    fn build_record(residence: Residence) -> DatabaseRecord {
+    fn build_record(ownership_state: OwnershipState) -> DatabaseRecord {
         DatabaseRecord {
             name: "db".to_owned(),
-            residence,
+            ownership_state,
             retired: Some(ActivatedCopy { epoch: 5, keyspace: KeyspaceId(6), start_index: 7 }),
             incoming: Some(IncomingCopy { keyspace: KeyspaceId(8), prepared_epoch: Some(9) }),
             last_attempt: Some(AttemptId { move_id: MoveId(10), source_term: 11, serial: 12 }),
@@ -191,16 +191,16 @@ mod tests {
 
     #[test]
     fn match_the_golden_bytes_of_each_version() {
-        for (residence, residence_bytes) in list_residences() {
-            let body = [b"\x02db", residence_bytes, &[1, 5, 6, 7, 1, 8, 1, 9, 1, 10, 11, 12, 13]].concat();
-            assert_eq!(decode_stored_record(&[&[1], &body[..]].concat()), Some(build_record(residence)));
+        for (ownership_state, ownership_state_bytes) in list_ownership_states() {
+            let body = [b"\x02db", ownership_state_bytes, &[1, 5, 6, 7, 1, 8, 1, 9, 1, 10, 11, 12, 13]].concat();
+            assert_eq!(decode_stored_record(&[&[1], &body[..]].concat()), Some(build_record(ownership_state)));
 
             let last_abandoned_attempt = Some(AttemptId { move_id: MoveId(14), source_term: 15, serial: 16 });
             let record = DatabaseRecord {
                 last_abandoned_attempt,
                 checked_override_term: 17,
                 is_returned: true,
-                ..build_record(residence)
+                ..build_record(ownership_state)
             };
             let body = [&body[..], &[1, 14, 15, 16, 17, 1]].concat();
             assert_eq!(decode_stored_record(&[&[2], &body[..]].concat()), Some(record.clone()));
@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     fn fuzz_database_records() {
-        let seeds = list_residences().map(|(residence, _)| build_record(residence).encode_record());
+        let seeds = list_ownership_states().map(|(ownership_state, _)| build_record(ownership_state).encode_record());
         hearthdb_fuzz::run_target(seeds, |input| {
             let Some(record) = decode_stored_record(input) else { return false };
             assert_eq!(decode_stored_record(&record.encode_record()), Some(record));

@@ -29,7 +29,7 @@ fn deliver_requests(source: &mut TestShard, target: &mut TestShard) {
 }
 
 #[test]
-fn delete_the_partial_copy_of_a_silent_attempt() {
+fn delete_the_partial_copy_of_an_unresponsive_attempt() {
     for replaces_leader in [false, true] {
         let (source, target) = &mut start_marked_move();
         // The target finishes its periodic pass first.
@@ -87,7 +87,7 @@ fn store_the_first_part_after_a_heartbeat_has_overtaken_it() {
 }
 
 #[test]
-fn keep_the_prepared_copy_of_a_silent_source() {
+fn keep_the_prepared_copy_of_an_unresponsive_source() {
     let (source, target) = &mut start_marked_move();
     let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
     deliver_response(source, prepared);

@@ -39,7 +39,7 @@ pub(super) fn send_read(shard: &mut TestShard) -> Caller {
     caller
 }
 
-pub(super) fn answer_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
+pub(super) fn respond_to_catalog_call(shard: &mut TestShard, location: Option<DatabaseLocation>) {
     shard.run_until_idle();
     let (call, request) = shard.context.calls.pop_front().expect("the shard calls the catalog");
     assert!(matches!(request, Request::Catalog(_)), "{request:?}");
@@ -50,7 +50,7 @@ pub(super) fn answer_catalog_call(shard: &mut TestShard, location: Option<Databa
 pub(super) fn check_with_catalog(shard: &mut TestShard, location: Option<DatabaseLocation>) -> DataResponse {
     let read = send_read(shard);
     assert!(shard.get_response(read).is_none());
-    answer_catalog_call(shard, location);
+    respond_to_catalog_call(shard, location);
     shard.get_response(read).unwrap()
 }
 
@@ -58,7 +58,7 @@ pub(super) fn check_with_catalog(shard: &mut TestShard, location: Option<Databas
 fn check_running_move(source: &mut TestShard, target: &mut TestShard) -> (DataResponse, Request) {
     let read = send_read(source);
     let running_move = Some((MoveId(1), target.context.shard));
-    answer_catalog_call(source, Some(DatabaseLocation { running_move, ..build_location(source, 1, 0) }));
+    respond_to_catalog_call(source, Some(DatabaseLocation { running_move, ..build_location(source, 1, 0) }));
     assert!(source.get_response(read).is_none());
     let (call, request) = source.context.calls.pop_front().expect("the source calls the target");
     let caller = target.send_request(request.clone());
@@ -91,7 +91,7 @@ fn serve_only_after_one_check_per_override() {
         shard.run_until_idle();
         let response = shard.get_response(read).unwrap();
         assert!(
-            matches!(&response, DataResponse::Refused { message, .. } if message.contains("the catalog")),
+            matches!(&response, DataResponse::Rejected { message, .. } if message.contains("the catalog")),
             "{response:?}"
         );
 
@@ -145,7 +145,7 @@ fn keep_the_old_copy_if_the_source_of_its_return_has_lost_the_database_too() {
     shard.route_epoch = 3;
     send_read(shard);
     let activating_source = Some(Home { shard: source.context.shard, epoch: 2 });
-    answer_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
+    respond_to_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
     while let Some((call, request)) = shard.context.calls.pop_front() {
         let caller = source.send_request(request);
         source.run_until_idle();
@@ -162,7 +162,7 @@ fn keep_the_old_copy_if_the_catalog_has_lost_the_source_of_its_return() {
     shard.route_epoch = 3;
     send_read(shard);
     let activating_source = Some(Home { shard: shard.context.shard, epoch: 1 });
-    answer_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
+    respond_to_catalog_call(shard, Some(DatabaseLocation { activating_source, ..build_location(shard, 3, 2) }));
     assert!(shard.context.calls.is_empty(), "the shard waits for itself");
     assert_eq!(read_count(shard, 0), 1);
 }
@@ -265,9 +265,9 @@ fn return_a_database_to_its_source_if_the_target_has_lost_the_copy() {
     assert_eq!(read_count(source, 0), 1);
 }
 
-/// Runs the sweep of a new leader until it is idle, and returns the databases that it has asked about. The catalog
-/// reports each as dropped, but does not answer for `unanswered_database`.
-fn run_sweep(shard: &mut TestShard, unanswered_database: Option<DatabaseId>) -> Vec<DatabaseId> {
+/// Runs the sweep of a new leader until it is idle, and returns the databases that it has queried. The catalog
+/// reports each as dropped, but does not respond for `unconfirmed_database`.
+fn run_sweep(shard: &mut TestShard, unconfirmed_database: Option<DatabaseId>) -> Vec<DatabaseId> {
     let mut sweep = OverriddenDataService::new(WorkerResources::new(Limits::default()));
     let mut databases = Vec::new();
     sweep.handle_timer(&mut shard.context);
@@ -278,12 +278,12 @@ fn run_sweep(shard: &mut TestShard, unanswered_database: Option<DatabaseId>) -> 
         for (call, request) in std::mem::take(&mut shard.context.calls) {
             let Request::Lifecycle(LifecycleRequest { database, .. }) = request else { continue };
             databases.push(database);
-            if Some(database) == unanswered_database {
+            if Some(database) == unconfirmed_database {
                 results.push((call, Err(CallError::OutcomeUnknown)));
                 continue;
             }
             let caller = shard.send_request(request);
-            answer_catalog_call(shard, None);
+            respond_to_catalog_call(shard, None);
             results.push((call, Ok(shard.context.responses[&caller].0.clone())));
         }
         shard.context.jobs = other_jobs;
@@ -367,15 +367,16 @@ fn delete_an_unfinished_copy_on_a_full_disk() {
 }
 
 #[test]
-fn delete_the_copy_of_a_failed_attempt_without_room_for_the_next() {
+fn delete_the_copy_of_a_failed_attempt_without_space_for_the_next() {
     use TransferResponse::{Busy, Rejected, Stored};
     let (source, target) = &mut create_shards();
     start_move(source, target, 1);
     let mut requests = source.context.calls.iter().map(|(_, request)| request);
     let first_part = requests.find(|request| matches!(request, Request::Transfer(_))).unwrap();
     let steps = [(0, true), (0, false), (0, true), (1, false), (0, true), (1, true)];
-    let responses = steps.map(|(serial_offset, has_room_for_moves)| {
-        target.context.bulk_budget = if has_room_for_moves { BulkBudget::Available } else { BulkBudget::NoDiskSpace };
+    let responses = steps.map(|(serial_offset, has_capacity_for_moves)| {
+        target.context.bulk_budget =
+            if has_capacity_for_moves { BulkBudget::Available } else { BulkBudget::NoDiskSpace };
         let Request::Transfer(mut request) = first_part.clone() else { unreachable!() };
         request.attempt.serial += serial_offset;
         let caller = target.send_request(Request::Transfer(request));

@@ -82,7 +82,7 @@ fn decide_only_once_all_replicas_of_the_target_have_the_copy() {
 }
 
 #[test]
-fn ask_the_target_of_a_move_that_the_catalog_may_have_lost() {
+fn query_the_target_of_a_move_that_the_catalog_may_have_lost() {
     for is_target_serving in [false, true] {
         let (source, target) = &mut create_shards();
         start_move(source, target, 1);
@@ -95,15 +95,15 @@ fn ask_the_target_of_a_move_that_the_catalog_may_have_lost() {
         let location = DatabaseLocation { has_unread_shard: true, ..build_location(source, 1, 9) };
 
         let read = send_read(source);
-        answer_catalog_call(source, Some(location));
+        respond_to_catalog_call(source, Some(location));
         let (call, _) = source.context.calls.pop_front().expect("the source calls the target");
         source.service.handle_response(&mut source.context, call, Err(CallError::NotSent));
         source.run_until_idle();
-        assert!(matches!(source.get_response(read), Some(DataResponse::Refused { .. })));
+        assert!(matches!(source.get_response(read), Some(DataResponse::Rejected { .. })));
 
         source.advance_time(Duration::from_secs(1));
         send_read(source);
-        answer_catalog_call(source, Some(location));
+        respond_to_catalog_call(source, Some(location));
         forward_call(source, target);
         assert_eq!(matches!(read_any(source), DataResponse::Executed { .. }), !is_target_serving);
         assert_eq!(matches!(read_any(target), DataResponse::Executed { .. }), is_target_serving);
@@ -134,7 +134,7 @@ fn serve_the_old_copy_only_if_the_target_has_missed_the_move_too() {
         }
         override_quorum(source);
         send_read(source);
-        answer_catalog_call(source, Some(build_location(target, 2, 1)));
+        respond_to_catalog_call(source, Some(build_location(target, 2, 1)));
         forward_call(source, target);
         if has_target_lost_copy {
             let home = Home { shard: source.context.shard, epoch: 3 };

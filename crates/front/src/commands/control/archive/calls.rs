@@ -12,11 +12,11 @@ use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
 
-/// For a call without which the command can answer.
+/// For a call without which the command can return.
 pub const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Converts `Refused` to an error.
+/// Converts `Rejected` to an error.
 pub fn call_archiver(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
@@ -26,8 +26,8 @@ pub fn call_archiver(
     receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<ArchiveResponse>) + 'static,
 ) {
     let convert_response = |response| match response {
-        Response::Archive(ArchiveResponse::Refused(refusal)) => {
-            Err(CommandError::new(ErrorCode::from_number(refusal.code), refusal.message))
+        Response::Archive(ArchiveResponse::Rejected(rejection)) => {
+            Err(CommandError::new(ErrorCode::from_number(rejection.code), rejection.message))
         }
         Response::Archive(response) => Ok(response),
         _ => Err(build_unexpected_reply_error()),
@@ -70,7 +70,7 @@ pub fn select_region(worker: &FrontWorker, archives: &[RegionArchive]) -> Region
     regions.first().copied().filter(|_| !regions.contains(&own_region)).unwrap_or(own_region)
 }
 
-/// Sends `request`, which must be answered with `Status`, to every data shard of `regions`. A region whose shards are
+/// Sends `request`, which must receive `Status`, to every data shard of `regions`. A region whose shards are
 /// unknown has one error, under the id of its placement shard.
 pub fn collect_statuses(
     worker: &mut FrontWorker,
@@ -128,8 +128,8 @@ pub fn list_archives(
     respond: Responder,
     resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<RegionArchive>, Responder) + 'static,
 ) {
-    let ticket = worker.directory.start_query(worker.now, Query::ListArchives);
-    worker.continuations.await_ticket(ticket, |worker, context, result| match result {
+    let correlation_id = worker.directory.start_query(worker.now, Query::ListArchives);
+    worker.continuations.await_directory_event(correlation_id, |worker, context, result| match result {
         Ok(Reply::Archives(archives)) => resume(worker, context, archives, respond),
         result => respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
     });

@@ -101,15 +101,15 @@ impl Restore {
     }
 
     fn find_live_database(mut self: Box<Self>, worker: &mut FrontWorker) {
-        let ticket =
+        let correlation_id =
             worker.directory.start_query(worker.now, Query::DescribeDatabase { name: self.query.name.clone() });
-        worker.continuations.await_ticket(ticket, move |worker, context, result| match result {
+        worker.continuations.await_directory_event(correlation_id, move |worker, context, result| match result {
             Ok(Reply::Database(live)) if self.new_name == self.query.name && !self.should_replace => {
-                let advice = match self.point {
+                let hint = match self.point {
                     RestorePoint::Drop => "restoreDatabase can restore an earlier database of that name beside it",
                     _ => "pass as or replace",
                 };
-                let message = format!("database '{}' exists in region '{}'; {advice}", live.name, live.region);
+                let message = format!("database '{}' exists in region '{}'; {hint}", live.name, live.region);
                 self.fail_command(worker, context, CommandError::new(ErrorCode::NamespaceExists, message));
             }
             Ok(Reply::Database(live)) => {
@@ -275,6 +275,6 @@ impl Restore {
 
 /// Ignores the outcome.
 fn send_catalog_command(worker: &mut FrontWorker, command: Command) {
-    let ticket = worker.directory.start_command(worker.now, command);
-    worker.continuations.await_ticket::<Reply>(ticket, |_, _, _| {});
+    let correlation_id = worker.directory.start_command(worker.now, command);
+    worker.continuations.await_directory_event::<Reply>(correlation_id, |_, _, _| {});
 }

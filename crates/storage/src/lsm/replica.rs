@@ -16,9 +16,9 @@ use crate::image::lazy_image::LazyImage;
 use crate::image::readers::EvictedKeyspaces;
 use crate::image::segment::Segment;
 use crate::layered_snapshot::LayeredSnapshot;
+use crate::multipart::UncommittedParts;
 use crate::received_segment::SegmentDescriptor;
 use crate::shard_directory::{Manifest, ShardDirectory};
-use crate::staging::StagedParts;
 use crate::table::Table;
 use crate::{Checkpoint, FormatError, KeyspaceId, StorageSettings};
 use bytes::Bytes;
@@ -32,7 +32,7 @@ use std::sync::atomic::Ordering;
 /// Changes are written after at most this many ticks, so that drops and deletes free their space. A short erasure
 /// deadline lowers it.
 const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
-/// Each staged commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
+/// Each multipart commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
 /// Decoding a shorter descriptor for each snapshot that needs it costs less than keeping it in memory.
 const MIN_RESIDENT_TABLE_COUNT: usize = 16;
@@ -50,7 +50,7 @@ pub(super) enum Role {
     Importing,
     /// An import whose last changes are to be written, with its first manifest.
     Installing,
-    Damaged,
+    Corrupt,
 }
 
 pub(super) struct FrozenChanges {
@@ -62,7 +62,7 @@ pub(super) struct FrozenChanges {
 pub(super) struct FinishedWrite {
     pub output: WriteOutput,
     /// Those of an import, when it is installed.
-    pub staged_parts: Option<StagedParts>,
+    pub uncommitted_parts: Option<UncommittedParts>,
 }
 
 pub(super) struct Replica {
@@ -80,7 +80,7 @@ pub(super) struct Replica {
     /// The number of elements of `frozen` that the last write job received.
     writing_set_count: usize,
     active: ChangeSet,
-    pub staged_parts: StagedParts,
+    pub uncommitted_parts: UncommittedParts,
     pub received: ReceivedSegments,
     applied: Checkpoint,
     /// The ticks since something changed that is not frozen, or `None` if nothing did.
@@ -116,7 +116,7 @@ impl Replica {
             frozen: VecDeque::new(),
             writing_set_count: 0,
             active: ChangeSet::default(),
-            staged_parts: StagedParts::default(),
+            uncommitted_parts: UncommittedParts::default(),
             received: ReceivedSegments::default(),
             applied: checkpoint,
             unwritten_tick_count: None,
@@ -130,23 +130,23 @@ impl Replica {
     }
 
     /// Returns the previous contents. They are discarded so that they cannot block the import that repairs the shard.
-    /// Reads of the empty shard that replaces them fail, because `directory` has recorded the damage.
-    pub fn mark_damaged(&mut self) -> Self {
+    /// Reads of the empty shard that replaces them fail, because `directory` has recorded the corruption.
+    pub fn mark_corrupt(&mut self) -> Self {
         let replica =
             Self::open(self.directory.clone(), Arc::new(ImageShard::new(self.directory.clone())), self.written.clone());
         // The log still counts toward quorums, so the segments that it names stay.
         let (received, has_directory) = (mem::take(&mut self.received), self.has_directory);
-        mem::replace(self, Self { role: Role::Damaged, received, has_directory, ..replica })
+        mem::replace(self, Self { role: Role::Corrupt, received, has_directory, ..replica })
     }
 
     /// Returns the bytes of memory that the batch adds.
     pub fn apply_batch(&mut self, log_index: u64, batch: &[u8]) -> Result<usize, FormatError> {
-        if self.role == Role::Damaged {
+        if self.role == Role::Corrupt {
             return Ok(0);
         }
         let (applied_index, initial_bytes) = (self.applied.applied_index, self.active.memory_bytes);
         assert!(log_index >= applied_index, "log_index={log_index} precedes applied_index={applied_index}");
-        self.active.apply_batch(batch, &mut self.staged_parts, &self.directory.resources.block_cache)?;
+        self.active.apply_batch(batch, &mut self.uncommitted_parts, &self.directory.resources.block_cache)?;
         self.is_checkpoint_requested |= self.active.max_layer_count > MAX_LAYER_COUNT;
         self.applied.applied_index = log_index;
         self.unwritten_tick_count.get_or_insert(0);
@@ -334,16 +334,16 @@ impl Replica {
             let changes = merged.as_ref().unwrap_or(&frozen.changes);
             let output = write_checkpoint(&stored, changes, clock, should_advance_pass)?;
             let write_manifest = || {
-                let staged_parts = is_installing.then(|| StagedParts::load(&output.stored)).transpose()?;
+                let uncommitted_parts = is_installing.then(|| UncommittedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();
                 directory.write_manifest(&Manifest { checkpoint: frozen.checkpoint.clone(), root })?;
-                Ok(staged_parts)
+                Ok(uncommitted_parts)
             };
             let result = if frozen.needs_manifest { write_manifest() } else { Ok(None) };
             if let Err(StorageError::Exhausted(_)) = result {
                 directory.remove_unused_files(&output.created_paths);
             }
-            Ok(FinishedWrite { output, staged_parts: result? })
+            Ok(FinishedWrite { output, uncommitted_parts: result? })
         }
     }
 

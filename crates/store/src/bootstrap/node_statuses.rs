@@ -1,4 +1,4 @@
-//! The answers that `hearthdb init` has from the nodes, and what they show about each group.
+//! The responses that `hearthdb init` has from the nodes, and what they show about each group.
 
 use hearthdb_base::NodeId;
 use hearthdb_protocol::bootstrap::{BootstrapStatus, CatalogState};
@@ -35,16 +35,16 @@ pub(super) fn describe_node(node: &NodeDescriptor) -> String {
     format!("{} at {}", node.name, node.peer_address)
 }
 
-pub(super) struct Survey {
+pub(super) struct NodeStatuses {
     pub configured_topology: Topology,
     /// The topology of the highest version that a node has reported. Its version is 0 if no catalog has published any.
     pub cluster_topology: Topology,
-    /// Every node that the configuration or an answer has named. The configuration's descriptor takes precedence.
+    /// Every node that the configuration or a response has named. The configuration's descriptor takes precedence.
     nodes: BTreeMap<NodeId, NodeDescriptor>,
     statuses: BTreeMap<NodeId, BootstrapStatus>,
 }
 
-impl Survey {
+impl NodeStatuses {
     pub fn new(configured_topology: Topology) -> Self {
         let nodes = configured_topology.iterate_nodes().map(|node| (node.get_id(), node.clone())).collect();
         Self { configured_topology, cluster_topology: Topology::default(), nodes, statuses: BTreeMap::new() }
@@ -68,12 +68,12 @@ impl Survey {
         self.statuses.retain(|_, status| status.round >= round);
     }
 
-    /// Iterates over the known nodes, each with its recent answer.
+    /// Iterates over the known nodes, each with its recent response.
     pub fn iterate_nodes(&self) -> impl Iterator<Item = (&NodeDescriptor, Option<&BootstrapStatus>)> {
         self.nodes.iter().map(|(id, node)| (node, self.statuses.get(id)))
     }
 
-    pub fn iterate_answers(&self, group: &Group) -> impl Iterator<Item = (&NodeDescriptor, &BootstrapStatus)> {
+    pub fn iterate_responses(&self, group: &Group) -> impl Iterator<Item = (&NodeDescriptor, &BootstrapStatus)> {
         let nodes = self.iterate_nodes().filter(|(node, _)| group.contains_node(node));
         nodes.filter_map(|(node, status)| Some((node, status?)))
     }
@@ -98,22 +98,22 @@ impl Survey {
 
     /// Prefers a node with replica data to one that has only received a map.
     pub fn find_node_with_data(&self, group: &Group) -> Option<(&NodeDescriptor, &BootstrapStatus)> {
-        self.iterate_answers(group)
+        self.iterate_responses(group)
             .filter(|(_, status)| status.has_data)
             .min_by_key(|(_, status)| !status.has_replica_data)
     }
 
     pub fn has_leader(&self, group: &Group) -> bool {
-        self.iterate_answers(group).any(|(_, status)| status.has_leader)
+        self.iterate_responses(group).any(|(_, status)| status.has_leader)
     }
 
     pub fn find_catalog_state(&self) -> Option<&CatalogState> {
         self.statuses.values().find_map(|status| status.catalog_state.as_ref())
     }
 
-    /// Lists the nodes that may hold data of `group` and have not answered. A configured node must answer even if
+    /// Lists the nodes that may hold data of `group` and have not responded. A configured node must respond even if
     /// `lost_nodes` names it, because it becomes a member.
-    pub fn list_silent_nodes(&self, group: &Group, lost_nodes: &[String]) -> Vec<String> {
+    pub fn list_unresponsive_nodes(&self, group: &Group, lost_nodes: &[String]) -> Vec<String> {
         let is_required = |node: &NodeDescriptor| {
             !lost_nodes.contains(&node.name) || self.iterate_configured_nodes(group).any(|other| other == node)
         };
@@ -124,7 +124,7 @@ impl Survey {
     }
 
     /// Lists the stores of `group`, other than `lost_nodes`, that the cluster has registered at another address than the
-    /// configured one. A name reaches only one address, so they cannot answer.
+    /// configured one. A name reaches only one address, so they cannot respond.
     pub fn list_relocated_stores(&self, group: &Group, lost_nodes: &[String]) -> Vec<String> {
         let stores = self.cluster_topology.regions.iter().flat_map(|region| &region.stores);
         stores

@@ -10,7 +10,7 @@
 
 use super::replica::Role;
 use super::scheduler::FinishedJob;
-use super::{Host, find_replica};
+use super::{LsmEngine, find_replica};
 use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
 use crate::image::segment::{FIRST_RECEIVED_NUMBER, Segment};
@@ -142,7 +142,7 @@ impl ReceivedSegments {
         last_excess.map_or(0, |(log_index, _)| log_index)
     }
 
-    /// Deletes the orphans, and forgets the ingested segments up to `checkpoint_index` that no replica will request.
+    /// Deletes the orphans, and discards the ingested segments up to `checkpoint_index` that no replica will request.
     /// Returns those of them that are obsolete.
     fn release_segments(
         &mut self,
@@ -232,7 +232,7 @@ fn write_file(directory: &Arc<ShardDirectory>, number: u64, pieces: &[Bytes]) ->
             file.sync_data()?;
         }
         file_system.rename_file(&partial_path, &path)?;
-        sync_directory().map_err(|error| StorageError::Damaged(error.to_string()))?;
+        sync_directory().map_err(|error| StorageError::Corrupt(error.to_string()))?;
         directory.resources.written_bytes.increment(length as u64);
         counter!("hearthdb_storage_received_segments_total").increment(1);
         Ok(())
@@ -258,11 +258,11 @@ fn read_file(directory: &ShardDirectory, id: SegmentId) -> Result<Vec<Bytes>> {
     let pieces = (0..length).step_by(READ_BYTES as usize).map(read_piece).collect::<std::io::Result<Vec<_>>>()?;
     match id.matches_pieces(&pieces) {
         true => Ok(pieces),
-        false => Err(StorageError::Damaged(format!("the contents differ from {id:?}"))),
+        false => Err(StorageError::Corrupt(format!("the contents differ from {id:?}"))),
     }
 }
 
-impl Host {
+impl LsmEngine {
     pub(super) fn apply_segment_entry(
         &mut self,
         shard: ShardId,
@@ -275,21 +275,21 @@ impl Host {
             Some(state @ SegmentState::Stored { .. }) => {
                 *state = SegmentState::Ingested { log_index, ingested_at: self.clock.now, obsolete_path: None };
             }
-            _ if replica.directory.get_damage().is_some() => {}
+            _ if replica.directory.get_corruption().is_some() => {}
             _ => {
                 counter!("hearthdb_storage_missing_segments_total").increment(1);
                 let path = Segment::get_path(&replica.directory, descriptor.number);
                 let reason = format!("{path}, which log entry {log_index} names, is missing");
-                replica.directory.report_error(StorageError::Damaged(reason));
+                replica.directory.report_error(StorageError::Corrupt(reason));
             }
         }
-        if replica.directory.get_damage().is_none() {
+        if replica.directory.get_corruption().is_none() {
             counter!("hearthdb_storage_ingested_segments_total").increment(1);
             let added_bytes = replica.ingest_segment(log_index, keyspace, descriptor);
             self.count_applied_bytes(added_bytes);
         } else {
             // No checkpoint may cover a later entry without this one.
-            self.report_damage();
+            self.report_corruption();
         }
         Ok(())
     }
@@ -310,7 +310,7 @@ impl Host {
     }
 }
 
-impl SegmentStore for Host {
+impl SegmentStore for LsmEngine {
     fn get_move_sizes(&self) -> MoveSizes {
         MoveSizes::from_table_bytes(self.resources.sizes.table_bytes)
     }
@@ -359,8 +359,8 @@ impl SegmentStore for Host {
         let directory = self.replicas[&shard].directory.clone();
         Box::new(move || {
             read_file(&directory, id).map_err(|error| match error {
-                // An erasure may have changed or deleted the file. Reads and the scrub find real damage.
-                StorageError::Damaged(reason) => ReadError::Damaged(reason),
+                // An erasure may have changed or deleted the file. Reads and the scrub find real corruption.
+                StorageError::Corrupt(reason) => ReadError::Corrupt(reason),
                 error => directory.report_error(error),
             })
         })
@@ -368,8 +368,8 @@ impl SegmentStore for Host {
 
     fn review_segments(&mut self, shard: ShardId, mut log: LogProgress) {
         let replica = find_replica(&mut self.replicas, shard);
-        // A damaged replica discards what is applied, so a restart needs the segments again.
-        if !replica.received.states.is_empty() && replica.directory.get_damage().is_none() {
+        // A corrupt replica discards what is applied, so a restart needs the segments again.
+        if !replica.received.states.is_empty() && replica.directory.get_corruption().is_none() {
             let min_bytes = MIN_RETAINED_TABLE_COUNT * self.resources.sizes.table_bytes as u64;
             let excess_index = replica.received.find_last_excess_index(replica.get_size_bytes().max(min_bytes));
             log.replicated_index = log.replicated_index.max(excess_index);

@@ -35,7 +35,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the time that merging takes from other requests.
 const MAX_CHANGES_PER_CALL: usize = 1024;
 
-pub struct Salvage {
+pub struct DivergenceMerge {
     /// The directory's history.
     pub history: Arc<History>,
     /// The catalog has the directory's names feed up to this.
@@ -55,7 +55,7 @@ pub struct Salvage {
     commit_number: u64,
 }
 
-impl Salvage {
+impl DivergenceMerge {
     pub fn new(history: Arc<History>, fork_sequences: FeedSequences, end_sequences: FeedSequences) -> Self {
         Self {
             history,
@@ -79,7 +79,7 @@ impl Salvage {
         Feed::ALL.into_iter().find(|feed| self.read_sequences[*feed] < self.end_sequences[*feed])
     }
 
-    /// Ignores a `call` that is not this salvage's.
+    /// Ignores a `call` that is not this merge's.
     pub fn handle_response(&mut self, call: CallId, response: Option<&Response>) {
         self.presence_queries.handle_response(call, response);
         let Some((_, feed)) = self.call.take_if(|(own_call, _)| *own_call == call) else { return };
@@ -103,16 +103,16 @@ impl Salvage {
 }
 
 impl Catalog {
-    pub(crate) fn advance_salvages(&mut self, context: &mut dyn LeaderContext) {
+    pub(crate) fn advance_divergence_merges(&mut self, context: &mut dyn LeaderContext) {
         let mut merging_regions = Vec::new();
-        for (region, salvage) in self.regions.iterate_salvages() {
-            salvage.presence_queries.send_queries(context);
-            if !salvage.changes.is_empty() {
-                merging_regions.extend((!std::mem::replace(&mut salvage.is_merging, true)).then_some(region));
-            } else if let Some(feed) = salvage.find_unread_feed().filter(|_| salvage.call.is_none()) {
-                let (history_number, after_sequence) = (salvage.history.get_number(), salvage.read_sequences[feed]);
+        for (region, merge) in self.regions.iterate_divergence_merges() {
+            merge.presence_queries.send_queries(context);
+            if !merge.changes.is_empty() {
+                merging_regions.extend((!std::mem::replace(&mut merge.is_merging, true)).then_some(region));
+            } else if let Some(feed) = merge.find_unread_feed().filter(|_| merge.call.is_none()) {
+                let (history_number, after_sequence) = (merge.history.get_number(), merge.read_sequences[feed]);
                 let request = Request::Directory(DirectoryRequest::ReadFeed { history_number, feed, after_sequence });
-                salvage.call = Some((context.start_call(ShardId::for_directory(region), request, READ_TIMEOUT), feed));
+                merge.call = Some((context.start_call(ShardId::for_directory(region), request, READ_TIMEOUT), feed));
             }
         }
         merging_regions.into_iter().for_each(|region| self.run_work(context, Work::MergeLostChanges(region)));
@@ -124,34 +124,34 @@ impl Catalog {
         region: RegionId,
     ) -> Result<(), Blocked> {
         for _ in 0..MAX_CHANGES_PER_CALL {
-            let Some(salvage) = self.regions.get_salvage(region) else { return Ok(()) };
-            let Some(change) = salvage.changes.front().cloned() else { break };
+            let Some(merge) = self.regions.get_divergence_merge(region) else { return Ok(()) };
+            let Some(change) = merge.changes.front().cloned() else { break };
             match self.merge_lost_change(context, region, &change) {
                 Err(Failure::Blocked(blocked @ Blocked::Temporarily(_))) => {
                     return self.start_presence_queries(context, region).and(Err(blocked));
                 }
                 Err(Failure::Blocked(blocked)) => return Err(blocked),
-                Err(Failure::Refused(refusal)) => {
-                    tracing::error!(key = ?change.key, reason = refusal.message, "cannot repeat a lost change");
+                Err(Failure::Rejected(rejection)) => {
+                    tracing::error!(key = ?change.key, reason = rejection.message, "cannot repeat a lost change");
                 }
                 Ok(()) | Err(Failure::Unreachable(_)) => {}
             }
             let commit_number = self.state.get_last_commit_number();
-            let salvage = self.get_merging_salvage(region);
-            salvage.changes.pop_front();
-            salvage.commit_number = commit_number;
+            let merge = self.get_active_merge(region);
+            merge.changes.pop_front();
+            merge.commit_number = commit_number;
         }
-        self.regions.get_salvage(region).into_iter().for_each(|salvage| salvage.is_merging = false);
+        self.regions.get_divergence_merge(region).into_iter().for_each(|merge| merge.is_merging = false);
         Ok(())
     }
 
-    fn get_merging_salvage(&mut self, region: RegionId) -> &mut Salvage {
-        self.regions.get_salvage(region).expect("merging a change keeps the salvage")
+    fn get_active_merge(&mut self, region: RegionId) -> &mut DivergenceMerge {
+        self.regions.get_divergence_merge(region).expect("merging a change keeps the salvage")
     }
 
     /// Starts the queries that the next changes need, so that they do not take one round trip each.
     fn start_presence_queries(&mut self, context: &mut dyn LeaderContext, region: RegionId) -> Result<(), Blocked> {
-        let changes = self.get_merging_salvage(region).changes.iter().take(MAX_CHANGES_PER_CALL);
+        let changes = self.get_active_merge(region).changes.iter().take(MAX_CHANGES_PER_CALL);
         for change in Vec::from_iter(changes.cloned()) {
             if let EntryKey::Route(name) = &change.key {
                 let (route, lost) = (self.read_stored_route(context, name)?, change.entry.and_then(Entry::into_route));
@@ -162,7 +162,7 @@ impl Catalog {
     }
 
     /// Returns whether the databases of the catalog's `route` and of the `lost` one exist, or `None` until their homes
-    /// have answered. A database on which the lost change cannot have had an effect counts as present.
+    /// have responded. A database on which the lost change cannot have had an effect counts as present.
     fn query_presences(
         &mut self,
         context: &dyn LeaderContext,
@@ -179,7 +179,7 @@ impl Catalog {
         if route.is_some() && name.starts_with(STAGED_NAME_PREFIX) {
             return Some((Presence::Absent, Presence::Present));
         }
-        let Salvage { history, presence_queries, .. } = self.get_merging_salvage(region);
+        let DivergenceMerge { history, presence_queries, .. } = self.get_active_merge(region);
         let [presence, lost_presence] =
             [route.filter(|route| history.has_created_database(route.database)), lost].map(|route| {
                 route
@@ -194,8 +194,8 @@ impl Catalog {
         region: RegionId,
         change: &Change,
     ) -> Result<(), Failure> {
-        let salvage = self.get_merging_salvage(region);
-        let (lost_number, fork_names_sequence) = (salvage.history.get_number(), salvage.fork_names_sequence);
+        let merge = self.get_active_merge(region);
+        let (lost_number, fork_names_sequence) = (merge.history.get_number(), merge.fork_names_sequence);
         match (&change.key, &change.entry, self.state.read_entry(context, &change.key)?) {
             // The names feed has kept the change, and possibly later ones. The fronts may still have the user cached.
             (EntryKey::User(name), _, entry) if change.names_sequence <= fork_names_sequence => {
@@ -234,16 +234,15 @@ impl Catalog {
                     tracing::warn!(database = ?name, "kept a name that a lost change may have dropped: its home does not answer");
                 } else if presence == Presence::Absent {
                     // If a read below blocks, the repeated merge finds the name free.
-                    self.forget_database(context, name)?;
+                    self.remove_database_route(context, name)?;
                 }
                 let Some(lost) = lost else { return Ok(()) };
                 if lost_presence != Presence::Absent {
-                    let is_creation_skipped =
-                        self.get_merging_salvage(region).skipped_creations.contains(&lost.database);
+                    let is_creation_skipped = self.get_active_merge(region).skipped_creations.contains(&lost.database);
                     self.merge_lost_route(context, name, &lost, is_creation_skipped)?;
-                    self.get_merging_salvage(region).skipped_creations.remove(&lost.database);
+                    self.get_active_merge(region).skipped_creations.remove(&lost.database);
                 } else if lost.home.epoch == 1 {
-                    self.get_merging_salvage(region).skipped_creations.insert(lost.database);
+                    self.get_active_merge(region).skipped_creations.insert(lost.database);
                 }
             }
             _ => {}

@@ -1,4 +1,4 @@
-//! Holds the parts of incoming moves until the shard's `BulkBudget` and its log have room for them.
+//! Holds the parts of incoming moves until the shard's `BulkBudget` and its log have capacity for them.
 //!
 //! A commit is replicated behind every earlier log entry. So only a little bulk data is in the log unapplied at any
 //! time, and the rest waits here. The sources send more only when parts are confirmed, so moves beyond the shard's
@@ -19,7 +19,7 @@ const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
-pub(crate) struct TransferIntake {
+pub(crate) struct IncomingQueue {
     /// Each with the time of its arrival.
     queue: VecDeque<(Caller, TransferRequest, Instant)>,
     queued_bytes: usize,
@@ -31,7 +31,7 @@ fn compute_part_bytes(request: &TransferRequest) -> usize {
     super::list_fields(&request.part).flatten().map(|field| field.len()).sum()
 }
 
-impl TransferIntake {
+impl IncomingQueue {
     /// Responds with `Busy` if the queue is full.
     pub fn add_part(&mut self, context: &mut dyn LeaderContext, caller: Caller, request: TransferRequest) {
         // A part that waits here for seconds is resent.
@@ -45,8 +45,8 @@ impl TransferIntake {
         self.queue.push_back((caller, request, context.get_time()));
     }
 
-    /// Returns the next part if there is room for it. Call `record_proposal` after storing it. Otherwise sets the timer
-    /// at which to call again.
+    /// Returns the next part if there is capacity for it. Call `record_proposal` after storing it. Otherwise sets the
+    /// timer at which to call again.
     pub fn take_part(
         &mut self,
         context: &mut dyn LeaderContext,

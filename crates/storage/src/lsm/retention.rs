@@ -1,8 +1,8 @@
 //! Limits the disk space of obsolete segments that snapshots still read.
 //!
 //! A segment holds tables of many keyspaces, so the snapshot of a small one can retain the old versions of others. Above
-//! the limit the oldest such segments are *revoked*. They stay readable, but `Snapshot::is_revoked` then asks the owners
-//! of exactly those snapshots that retain them to drop them.
+//! the limit the oldest such segments are *revoked*. They stay readable, but `Snapshot::is_revoked` then queries the
+//! owners of exactly those snapshots that retain them to drop them.
 
 use crate::image::segment::Segment;
 use crate::resources::Resources;

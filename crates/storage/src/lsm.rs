@@ -41,7 +41,7 @@ const DIVISION_STEP_COUNT: usize = 1024;
 const EVICTION_STEP_INTERVAL_US: u64 = 500;
 const MAX_EVICTION_STEP_COUNT: u64 = 64;
 
-pub(crate) struct Host {
+pub(crate) struct LsmEngine {
     resources: Arc<Resources>,
     replicas: BTreeMap<ShardId, Replica>,
     imports: BTreeMap<ShardId, Replica>,
@@ -83,7 +83,7 @@ fn find_replica(replicas: &mut BTreeMap<ShardId, Replica>, shard: ShardId) -> &m
     replicas.get_mut(&shard).unwrap_or_else(|| panic!("shard {shard} does not exist"))
 }
 
-impl Host {
+impl LsmEngine {
     fn iterate_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().chain(self.imports.values())
     }
@@ -150,7 +150,7 @@ impl Host {
         self.working_sets.evict_excess_sets(step_count);
     }
 
-    /// Forgets the table lists of the shard that has the most, as its next checkpoint would.
+    /// Discards the table lists of the shard that has the most, as its next checkpoint would.
     fn evict_resident_keyspaces(&mut self) {
         let largest = self.replicas.values_mut().max_by_key(|replica| replica.resident_keyspaces.len());
         self.cleanup.drop_later(largest.map(Replica::evict_resident_keyspaces));
@@ -164,17 +164,18 @@ impl Host {
         self.should_schedule |= self.needs_memory();
     }
 
-    fn report_damage(&mut self) {
+    fn report_corruption(&mut self) {
         for replica in self.replicas.values_mut().chain(self.imports.values_mut()) {
-            if let Some(reason) = replica.directory.get_damage().filter(|_| replica.role != Role::Damaged).cloned() {
+            if let Some(reason) = replica.directory.get_corruption().filter(|_| replica.role != Role::Corrupt).cloned()
+            {
                 let shard = replica.directory.shard;
                 tracing::error!(%shard, reason, "a replica is damaged");
-                self.cleanup.drop_later(replica.mark_damaged());
+                self.cleanup.drop_later(replica.mark_corrupt());
                 self.cleanup.drop_later(self.working_sets.remove_shard(shard));
-                self.events.push_back(EngineEvent::Damaged { shard, reason });
+                self.events.push_back(EngineEvent::Corrupt { shard, reason });
             }
         }
-        let failed_imports: Vec<_> = self.imports.extract_if(.., |_, import| import.role == Role::Damaged).collect();
+        let failed_imports: Vec<_> = self.imports.extract_if(.., |_, import| import.role == Role::Corrupt).collect();
         for (_, import) in failed_imports {
             self.retire_replica(Some(import));
         }
@@ -182,7 +183,7 @@ impl Host {
     }
 }
 
-impl Engine for Host {
+impl Engine for LsmEngine {
     fn list_shards(&self) -> Vec<(ShardId, Checkpoint)> {
         self.replicas.iter().map(|(shard, replica)| (*shard, replica.written.clone())).collect()
     }
@@ -212,8 +213,8 @@ impl Engine for Host {
         let was_checkpoint_due = replica.is_checkpoint_due();
         let added_bytes = replica.apply_batch(log_index, batch)?;
         self.should_schedule |= replica.is_checkpoint_due() && !was_checkpoint_due;
-        // A damaged replica does not validate the batch.
-        if replica.role != Role::Damaged {
+        // A corrupt replica does not validate the batch.
+        if replica.role != Role::Corrupt {
             self.working_sets.apply_batch(shard, batch);
         }
         self.count_applied_bytes(added_bytes);
@@ -221,11 +222,11 @@ impl Engine for Host {
         Ok(())
     }
 
-    fn discard_staged_parts(&mut self, shard: ShardId, term: u64) {
+    fn discard_uncommitted_parts(&mut self, shard: ShardId, term: u64) {
         let replica = find_replica(&mut self.replicas, shard);
         let (mut batch, log_index) = (WriteBatch::default(), replica.get_applied_index());
-        for keyspace in replica.staged_parts.list_keyspaces_before(term) {
-            batch.discard_staged(keyspace);
+        for keyspace in replica.uncommitted_parts.list_keyspaces_before(term) {
+            batch.discard_parts(keyspace);
         }
         self.apply(shard, log_index, &batch.into_bytes()).expect("discarding parts does not fail");
     }
@@ -244,7 +245,7 @@ impl Engine for Host {
         let snapshot = replica.get_snapshot(keyspace);
         self.resident_keyspace_count += replica.resident_keyspaces.len() - initial_count;
         match replica.role {
-            Role::Damaged => Arc::new(snapshot),
+            Role::Corrupt => Arc::new(snapshot),
             _ => Arc::new(self.working_sets.build_snapshot(shard, keyspace, snapshot)),
         }
     }
@@ -375,9 +376,9 @@ impl Engine for Host {
     }
 
     fn poll_event(&mut self) -> Option<EngineEvent> {
-        let has_new_damage = &self.resources.has_new_damage;
-        if has_new_damage.load(Ordering::Relaxed) && has_new_damage.swap(false, Ordering::Acquire) {
-            self.report_damage();
+        let has_new_corruption = &self.resources.has_new_corruption;
+        if has_new_corruption.load(Ordering::Relaxed) && has_new_corruption.swap(false, Ordering::Acquire) {
+            self.report_corruption();
         }
         self.events.pop_front()
     }

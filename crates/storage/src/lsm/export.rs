@@ -66,7 +66,7 @@ impl ShardExport for ReplicaExport {
 
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
         let mut next_position: Option<Position> = match position {
-            Some(position) => Some(decode_record(&position).map_err(|error| ReadError::Damaged(error.0))?),
+            Some(position) => Some(decode_record(&position).map_err(|error| ReadError::Corrupt(error.0))?),
             None => self.find_keyspace(KeyspaceId(0))?,
         };
         let mut batch = WriteBatch::default();

@@ -1,4 +1,4 @@
-//! A statement that is refused before it reaches its session aborts its transaction.
+//! A statement that is rejected before it reaches its session aborts its transaction.
 
 use crate::fixture::*;
 use bson::{Document, doc};
@@ -29,7 +29,7 @@ fn run_a_second_start_of_an_open_transaction_during_shutdown() {
 }
 
 #[test]
-fn register_the_abort_of_a_refused_start_before_the_reply_and_the_exit() {
+fn register_the_abort_of_a_rejected_start_before_the_reply_and_the_exit() {
     for driver_name in ["nodejs", "nodejs|Mongoose"] {
         let (mut front, connection) = start_front_with_transaction();
         let mut stopping_front = front.start_other_front();
@@ -52,7 +52,7 @@ fn register_the_abort_of_a_refused_start_before_the_reply_and_the_exit() {
 }
 
 #[test]
-fn commit_the_rerun_of_a_transaction_that_a_stopping_front_has_refused() {
+fn commit_the_rerun_of_a_transaction_that_a_stopping_front_has_rejected() {
     for driver_name in ["nodejs", "nodejs|Mongoose", "PyMongo", "mongo-rust-driver"] {
         let (mut front, connection) = start_front();
         let mut stopping_front = front.start_other_front();
@@ -67,7 +67,7 @@ fn commit_the_rerun_of_a_transaction_that_a_stopping_front_has_refused() {
 }
 
 #[test]
-fn stop_while_first_statements_keep_arriving_and_the_registry_is_silent() {
+fn stop_while_first_statements_keep_arriving_and_the_registry_is_unresponsive() {
     let mut front = Fixture::new(FrontOptions::default());
     let connections = [(); 80].map(|()| front.connect_user("alice"));
     front.unreachable_nodes.extend(["local", "remote"]);
@@ -119,7 +119,7 @@ fn abort_the_transaction_of_an_oversized_message() {
 }
 
 #[test]
-fn refuse_a_statement_at_the_memory_limit_only_if_its_transaction_is_aborted() {
+fn reject_a_statement_at_the_memory_limit_only_if_its_transaction_is_aborted() {
     for has_session_fields in [true, false] {
         let mut front = Fixture::new(FrontOptions { max_request_memory_bytes: 0, ..FrontOptions::default() });
         let [connection, second_connection] = [(); 2].map(|()| front.connect_user("alice"));
@@ -143,7 +143,7 @@ fn refuse_a_statement_at_the_memory_limit_only_if_its_transaction_is_aborted() {
 }
 
 #[test]
-fn refuse_the_rerun_of_a_mapper_after_two_refused_statements() {
+fn reject_the_rerun_of_a_mapper_after_two_rejected_statements() {
     let (mut front, _) = start_front();
     let mut stopping_front = front.start_other_front();
     let [connection, other_connection] =

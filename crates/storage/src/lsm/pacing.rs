@@ -18,14 +18,14 @@ pub(super) struct CheckpointPacer {
     /// Above this many bytes of active changes, the shard that has the most is written.
     threshold_bytes: usize,
     /// The next turn is due at 1.
-    turn_progress: f64,
+    interval_progress: f64,
 }
 
 impl CheckpointPacer {
-    /// Writing starts at 40% of `max_unwritten_bytes` at the latest, which leaves room for what is applied meanwhile.
+    /// Writing starts at 40% of `max_unwritten_bytes` at the latest, which leaves space for what is applied meanwhile.
     pub fn new(max_unwritten_bytes: usize) -> Self {
         let threshold_bytes = (max_unwritten_bytes / 5 * 2).min(MAX_ACTIVE_BYTES);
-        Self { base_threshold_bytes: threshold_bytes, threshold_bytes, turn_progress: 0.0 }
+        Self { base_threshold_bytes: threshold_bytes, threshold_bytes, interval_progress: 0.0 }
     }
 
     pub fn get_threshold_bytes(&self) -> usize {
@@ -35,16 +35,16 @@ impl CheckpointPacer {
     /// Returns whether to write the oldest of the `large_shard_count` shards, so that each has one turn in
     /// `max_tick_count` ticks.
     pub fn handle_tick(&mut self, large_shard_count: usize, max_tick_count: u32) -> bool {
-        self.turn_progress += large_shard_count as f64 / f64::from(max_tick_count);
-        large_shard_count > 0 && self.turn_progress >= 1.0
+        self.interval_progress += large_shard_count as f64 / f64::from(max_tick_count);
+        large_shard_count > 0 && self.interval_progress >= 1.0
     }
 
     /// Call it when a large checkpoint starts, for any reason. The microseconds of `now` differ between replicas, and
     /// are reproducible in the simulator.
-    pub fn start_turn(&mut self, now: Instant) {
+    pub fn start_interval(&mut self, now: Instant) {
         let hash = xxhash_rust::xxh3::xxh3_64(&now.as_micros().to_le_bytes());
         let jitter = hash as f64 / u64::MAX as f64 * MAX_JITTER;
-        self.turn_progress = jitter;
+        self.interval_progress = jitter;
         self.threshold_bytes = (self.base_threshold_bytes as f64 * (1.0 - jitter / 2.0)) as usize;
     }
 }

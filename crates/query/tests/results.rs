@@ -1,4 +1,4 @@
-//! Checks answers that the differential test cannot compare with MongoDB's: random values, large inputs, roles, and
+//! Checks results that the differential test cannot compare with MongoDB's: random values, large inputs, roles, and
 //! definitions that only an earlier version accepted.
 
 mod support;
@@ -115,7 +115,7 @@ fn recreate_indexes_from_their_listing() {
 }
 
 #[test]
-fn keep_definitions_that_new_commands_refuse() {
+fn keep_definitions_that_new_commands_reject() {
     let schema = encode_json(
         r"{items: {validator: {a: {$regex: '^[\\w-.]+\\u00e9$'}}, indexes: [{key: {a: 1}, collation: {locale: 'en_GB'}}]},
         others: {validator: {a: {$regex: '\\p{Letter}(?<=a+)'}}}}",
@@ -134,7 +134,7 @@ fn keep_definitions_that_new_commands_refuse() {
 }
 
 #[test]
-fn answer_or_refuse_expensive_patterns() {
+fn evaluate_or_reject_expensive_patterns() {
     let mut database =
         create_items(["a".repeat(1000) + "!", "ab".into()].into_iter().map(|text| doc! { "text": text }));
     assert_eq!(count_matches(&mut database, "^(a+)+$"), Ok(0));

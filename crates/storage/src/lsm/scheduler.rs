@@ -1,6 +1,6 @@
 //! Decides which job runs next, and adopts the results of jobs.
 
-use super::Host;
+use super::LsmEngine;
 use super::cleanup::CleanupOutput;
 use super::health::{HealthOutput, MeasurementOutput};
 use super::received::FileOutput;
@@ -34,7 +34,7 @@ pub(super) enum WriteReason {
     Memory,
 }
 
-impl Host {
+impl LsmEngine {
     pub(super) fn needs_memory(&self) -> bool {
         self.active_bytes > self.pacer.get_threshold_bytes()
     }
@@ -87,7 +87,7 @@ impl Host {
         let ShardDirectory { shard, generation, .. } = &*replica.directory;
         let is_installing = |import: &Replica| import.role == Role::Installing;
         let is_superseded = replica.role == Role::Serving && self.imports.get(shard).is_some_and(is_installing);
-        !(replica.role == Role::Damaged
+        !(replica.role == Role::Corrupt
             || replica.is_waiting_for_tick
             || is_superseded
             || self.writing_generations.contains(generation)
@@ -152,7 +152,7 @@ impl Host {
         let had_large_changes = replica.has_large_changes();
         let write = replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass);
         if had_large_changes && !replica.has_large_changes() {
-            self.pacer.start_turn(clock.now);
+            self.pacer.start_interval(clock.now);
         }
         self.writing_generations.insert(directory.generation);
         self.update_totals();
@@ -183,11 +183,11 @@ impl Host {
         self.writing_generations.remove(&directory.generation);
         directory.checkpoint_progress_bytes.store(0, Ordering::Relaxed);
         self.erasing_generation.take_if(|generation| *generation == directory.generation);
-        let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Damaged) else {
+        let Some(replica) = self.find_generation(directory).filter(|replica| replica.role != Role::Corrupt) else {
             return;
         };
         let shard = directory.shard;
-        let FinishedWrite { mut output, staged_parts } = match result {
+        let FinishedWrite { mut output, uncommitted_parts } = match result {
             Ok(finished) => finished,
             Err(error) => {
                 if !replica.has_failed_write && matches!(error, StorageError::Exhausted(_)) {
@@ -208,7 +208,7 @@ impl Host {
         if has_manifest && role == Role::Installing {
             let mut import = self.imports.remove(&shard).expect("an installing replica is an import");
             import.role = Role::Serving;
-            import.staged_parts = staged_parts.expect("the installing write loads the staged parts");
+            import.uncommitted_parts = uncommitted_parts.expect("the installing write loads the staged parts");
             let replaced = self.replicas.insert(shard, import);
             self.cleanup.drop_later(self.working_sets.remove_shard(shard));
             self.retire_replica(replaced);

@@ -1,6 +1,6 @@
 //! Opens an engine: finds the current generation of each shard, and schedules the others for removal.
 
-use super::Host;
+use super::LsmEngine;
 use super::cleanup::Cleanup;
 use super::health::Health;
 use super::pacing::CheckpointPacer;
@@ -9,16 +9,16 @@ use super::replica::{Replica, Role};
 use crate::EngineOptions;
 use crate::error::{Result, StorageError};
 use crate::image::ImageShard;
+use crate::multipart::UncommittedParts;
 use crate::resources::Resources;
 use crate::shard_directory::{Manifest, ManifestState, ShardDirectory};
-use crate::staging::StagedParts;
 use crate::working_set::WorkingSets;
 use hearthdb_base::Instant;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-impl Host {
+impl LsmEngine {
     pub fn open(options: EngineOptions) -> io::Result<Self> {
         options
             .settings
@@ -31,7 +31,7 @@ impl Host {
         let mut directories: Vec<_> =
             names.iter().filter_map(|name| ShardDirectory::from_name(&resources, name)).collect();
         directories.sort_by_key(|directory| std::cmp::Reverse(directory.generation));
-        let mut host = Self {
+        let mut engine = Self {
             resources: resources.clone(),
             replicas: BTreeMap::new(),
             imports: BTreeMap::new(),
@@ -60,14 +60,14 @@ impl Host {
             can_advance_pass: true,
         };
         for directory in directories {
-            let is_superseded = host.replicas.contains_key(&directory.shard);
-            match if is_superseded { None } else { host.open_generation(&directory)? } {
-                Some(replica) => drop(host.replicas.insert(directory.shard, replica)),
-                None => host.cleanup.retire_generation(directory),
+            let is_superseded = engine.replicas.contains_key(&directory.shard);
+            match if is_superseded { None } else { engine.open_generation(&directory)? } {
+                Some(replica) => drop(engine.replicas.insert(directory.shard, replica)),
+                None => engine.cleanup.retire_generation(directory),
             }
         }
-        host.report_damage();
-        Ok(host)
+        engine.report_corruption();
+        Ok(engine)
     }
 
     /// Returns `None` if the generation has no manifest. Fails only if rebuilding the replica would be the wrong remedy.
@@ -97,7 +97,7 @@ impl Host {
         let mut obsolete_paths = Vec::new();
         let stored = Arc::new(ImageShard::open(directory.clone(), &manifest.root, &mut obsolete_paths)?);
         let mut replica = Replica::open(directory, stored, manifest.checkpoint);
-        replica.staged_parts = StagedParts::load(&replica.stored)?;
+        replica.uncommitted_parts = UncommittedParts::load(&replica.stored)?;
         replica.received = ReceivedSegments::load(&replica.directory, &replica.stored)?;
         self.cleanup.delete_later(obsolete_paths);
         Ok(replica)

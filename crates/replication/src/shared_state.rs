@@ -18,13 +18,13 @@ const SLOW_DISK_TIMEOUT_COUNT: u32 = 8;
 /// A leader hands over after this many consecutive log writes of over a quarter of an election timeout.
 const MAX_SLOW_WRITE_COUNT: u32 = 3;
 
-pub struct Host {
+pub struct SharedGroupState {
     pub node: NodeId,
     /// The first incarnation of each replica. A replica that stores nothing yet must report the same one in every reply.
     pub incarnation: Incarnation,
     pub config: ReplicationConfig,
-    /// The worker's clock minus `stalled_duration`. A worker that was not running could not hear its peers, so that
-    /// time must not count toward their timeouts.
+    /// The worker's clock minus `stalled_duration`. A worker that was not running could not receive its peers'
+    /// messages, so that time must not count toward their timeouts.
     pub now: Instant,
     pub stalled_duration: Duration,
     /// No later than the next heartbeat and every group's campaign time.
@@ -49,7 +49,7 @@ pub struct Host {
     pub is_superseded: bool,
     /// The storage engine has reached the disk's reserve.
     pub is_space_low: bool,
-    /// Moves wait while the log's appended bytes are at least this. It is 0 while the disk has no room for them.
+    /// Moves wait while the log's appended bytes are at least this. It is 0 while the disk has no space for them.
     pub move_limit_bytes: u64,
     pub last_stall_time: Option<Instant>,
     /// Each group's share of `max_cached_bytes`.
@@ -60,7 +60,7 @@ pub struct Host {
     counted_frame: FrameNumber,
 }
 
-impl Host {
+impl SharedGroupState {
     pub fn new(context: &mut dyn Context, config: ReplicationConfig, log: SharedLog) -> Self {
         let now = context.get_time();
         Self {

@@ -23,31 +23,31 @@ impl TestStore {
     }
 }
 
-fn build_map(founding_id: Option<u64>, version: u64) -> RegionMap {
+fn build_map(bootstrap_id: Option<u64>, version: u64) -> RegionMap {
     let record = ShardRecord { target: [get_store_address("founder").node][..].into(), ..ShardRecord::default() };
     let shards = [(ShardId::for_placement(REGION), Versioned { version, record })].into();
-    RegionMap { founding_id, version, shards, ..RegionMap::default() }
+    RegionMap { bootstrap_id, version, shards, ..RegionMap::default() }
 }
 
 #[test]
-fn send_a_cached_map_with_its_founding_id_after_a_restart() {
+fn send_a_cached_map_with_its_bootstrap_id_after_a_restart() {
     let disk = Arc::new(MemoryFileSystem::new(1));
     TestStore::open_store(&disk).deliver_map(build_map(Some(7), 9));
     assert_eq!(TestStore::open_store(&disk).query_map(), build_map(Some(7), 9));
 }
 
 #[test]
-fn accept_a_newer_map_only_with_the_own_founding_id() {
-    for (founding_id, expected_version) in [(Some(7), 9), (Some(8), 1), (None, 1)] {
+fn accept_a_newer_map_only_with_the_own_bootstrap_id() {
+    for (bootstrap_id, expected_version) in [(Some(7), 9), (Some(8), 1), (None, 1)] {
         let mut store = TestStore::open_store(&Arc::new(MemoryFileSystem::new(1)));
         store.deliver_map(build_map(Some(7), 1));
-        store.deliver_map(build_map(founding_id, 9));
-        assert_eq!(store.query_map(), build_map(Some(7), expected_version), "founding_id={founding_id:?}");
+        store.deliver_map(build_map(bootstrap_id, 9));
+        assert_eq!(store.query_map(), build_map(Some(7), expected_version), "bootstrap_id={bootstrap_id:?}");
     }
 }
 
 #[test]
-fn take_a_missing_founding_id_for_an_upgrade_only_without_the_marker() {
+fn take_a_missing_bootstrap_id_for_an_upgrade_only_without_the_marker() {
     for (file_names, expected_map) in
         [(&["founding-id"][..], build_map(Some(7), 9)), (&["founding-id", "founding-id.marker"], build_map(Some(0), 1))]
     {

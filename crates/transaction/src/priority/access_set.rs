@@ -46,7 +46,7 @@ impl StatementKind {
 
 /// Every member is a result of `ReadSet::merge_ranges`.
 #[derive(Clone, Default)]
-pub(crate) struct Footprint {
+pub(crate) struct AccessSet {
     /// A write to one of these can change a reply that the client has seen.
     reads: ReadSet,
     /// The part of `reads` that queries have read.
@@ -56,11 +56,11 @@ pub(crate) struct Footprint {
     writes: ReadSet,
 }
 
-impl Footprint {
+impl AccessSet {
     pub fn from_writes(writes: &WriteSet) -> Self {
-        let mut footprint = Self::default();
-        footprint.set_writes(writes);
-        footprint
+        let mut access_set = Self::default();
+        access_set.set_writes(writes);
+        access_set
     }
 
     /// Omits the definitions of the collections, which every statement reads, and whose changes repair hides.

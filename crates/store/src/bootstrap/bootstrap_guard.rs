@@ -4,11 +4,11 @@
 //! have the same shard ids, and their logs and maps would overwrite each other's acknowledged commits.
 //!
 //! # Invariants
-//! - A worker belongs to the founding of the first complete map that it receives, until its directory is emptied.
-//! - It takes no Raft message, map or heartbeat from a worker of another founding.
+//! - A worker belongs to the bootstrap of the first complete map that it receives, until its directory is emptied.
+//! - It takes no Raft message, map or heartbeat from a worker of another bootstrap.
 
 use crate::data_directory::{BackgroundFile, WorkerDirectory};
-use crate::host::{Host, JobOwner};
+use crate::host::{JobOwner, ReplicaHost};
 use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::message::{Message, Request, Response};
 use hearthdb_protocol::placement::{PlacementRequest, PlacementResponse};
@@ -19,77 +19,85 @@ use std::time::Duration;
 const FILE_NAME: &str = "founding-id";
 /// Shows that `FILE_NAME` has existed, so that its loss is not taken for an upgrade.
 const MARKER_FILE_NAME: &str = "founding-id.marker";
-/// The worker is not ready for this long after a message of another founding.
+/// The worker is not ready for this long after a message of another bootstrap.
 const CONFLICT_LIFETIME: Duration = Duration::from_secs(10);
 
-pub(crate) struct FoundingGuard {
+pub(crate) struct BootstrapGuard {
     pub file: BackgroundFile,
     last_conflict: Option<(NodeId, Instant)>,
 }
 
-impl FoundingGuard {
+impl BootstrapGuard {
     /// Blocks.
-    pub fn load(host: &mut Host, directory: WorkerDirectory) -> io::Result<Self> {
+    pub fn load(host: &mut ReplicaHost, directory: WorkerDirectory) -> io::Result<Self> {
         let mut file = BackgroundFile::new(directory.clone(), FILE_NAME);
         let lacks_marker = directory.read_value::<()>(MARKER_FILE_NAME).is_err_and(|error| error.kind() == NotFound);
         let is_upgrade = lacks_marker && !host.is_empty();
-        host.founding_id = file.read_or_create_value(host, is_upgrade.then_some(0))?.flatten();
+        host.bootstrap_id = file.read_or_create_value(host, is_upgrade.then_some(0))?.flatten();
         if lacks_marker && !file.needs_write {
             // After a failure, the next start tries again.
             BackgroundFile::new(directory, MARKER_FILE_NAME).write_value(&());
         }
-        host.replication.set_founding_id(host.founding_id);
+        host.replication.set_bootstrap_id(host.bootstrap_id);
         Ok(Self { file, last_conflict: None })
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut Host, now: Instant) {
+    pub fn handle_tick(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, now: Instant) {
         self.last_conflict.take_if(|(_, time)| now - *time >= CONFLICT_LIFETIME);
-        let Some(founding_id) = host.founding_id.or(host.get_map().founding_id) else { return };
-        self.file.needs_write |= host.founding_id.replace(founding_id).is_none();
-        host.replication.set_founding_id(host.founding_id);
-        self.file.start_due_write(context, host, JobOwner::FoundingGuard, &Some(founding_id));
+        let Some(bootstrap_id) = host.bootstrap_id.or(host.get_map().bootstrap_id) else { return };
+        self.file.needs_write |= host.bootstrap_id.replace(bootstrap_id).is_none();
+        host.replication.set_bootstrap_id(host.bootstrap_id);
+        self.file.start_due_write(context, host, JobOwner::BootstrapGuard, &Some(bootstrap_id));
     }
 
     /// Returns whether the worker may handle `message`.
-    pub fn admit_message(&mut self, context: &dyn Context, host: &Host, sender: NodeId, message: &Message) -> bool {
+    pub fn admit_message(
+        &mut self,
+        context: &dyn Context,
+        host: &ReplicaHost,
+        sender: NodeId,
+        message: &Message,
+    ) -> bool {
         let sender_id = match message {
-            Message::Replication(batch) => batch.founding_id,
+            Message::Replication(batch) => batch.bootstrap_id,
             Message::MapReply { region, delta } if *region == host.region => {
-                // The sender's file may be damaged, and its map that of another founding.
-                if delta.changes.founding_id.is_none() && host.founding_id.is_some() && !delta.changes.shards.is_empty()
+                // The sender's file may be corrupt, and its map that of another bootstrap.
+                if delta.changes.bootstrap_id.is_none()
+                    && host.bootstrap_id.is_some()
+                    && !delta.changes.shards.is_empty()
                 {
                     return false;
                 }
-                delta.changes.founding_id
+                delta.changes.bootstrap_id
             }
             Message::Response { response: Response::Placement(PlacementResponse::Map(delta)), .. } => {
-                delta.changes.founding_id
+                delta.changes.bootstrap_id
             }
-            // A store of another region must get placement's refusal.
+            // A store of another region must get placement's rejection.
             Message::Request { shard, request: Request::Placement(PlacementRequest::Heartbeat(report)), .. }
                 if report.node.region == host.settings.node.region =>
             {
                 // A placement shard that has just been created must not register a store of an existing copy.
-                if report.founding_id.is_some() && host.founding_id.is_none() && host.is_leader(*shard) {
+                if report.bootstrap_id.is_some() && host.bootstrap_id.is_none() && host.is_leader(*shard) {
                     return false;
                 }
-                report.founding_id
+                report.bootstrap_id
             }
             _ => None,
         };
-        let is_foreign = sender_id.zip(host.founding_id).is_some_and(|(sender_id, own_id)| sender_id != own_id);
+        let is_foreign = sender_id.zip(host.bootstrap_id).is_some_and(|(sender_id, own_id)| sender_id != own_id);
         if is_foreign && self.last_conflict.replace((sender, context.get_time())).is_none() {
             tracing::error!("{}", describe_conflict(host, sender));
         }
         !is_foreign
     }
 
-    pub fn explain_conflict(&self, host: &Host) -> Option<String> {
+    pub fn explain_conflict(&self, host: &ReplicaHost) -> Option<String> {
         self.last_conflict.map(|(node, _)| describe_conflict(host, node))
     }
 }
 
-fn describe_conflict(host: &Host, node: NodeId) -> String {
+fn describe_conflict(host: &ReplicaHost, node: NodeId) -> String {
     format!(
         "the region has been created twice, and {} belongs to the other copy; both keep their data. Stop the stores of \
          one copy, and empty their data directories once its databases are not needed",

@@ -1,4 +1,4 @@
-//! Damaged files, malformed input and failing disks.
+//! Corrupt files, malformed input and failing disks.
 
 use crate::driver::{Driver, OTHER_SHARD, SHARD, get_options};
 use bytes::Bytes;
@@ -36,26 +36,26 @@ fn flipped_bit_in_any_byte_is_reported_and_never_read() {
                 assert!(rows.is_err() || rows == intact.read_keyspace(keyspace), "{path} offset={offset}");
             }
             driver.advance_time(2);
-            assert_eq!(driver.count_damage_events(), 1, "{path} offset={offset}");
+            assert_eq!(driver.count_corruption_events(), 1, "{path} offset={offset}");
         }
     }
 }
 
 #[test]
-fn import_repairs_one_damaged_shard() {
+fn import_repairs_one_corrupt_shard() {
     let mut source = populate_shard(get_options(&MemoryFileSystem::new(0), BUDGET_BYTES));
     let disk = MemoryFileSystem::new(1);
     let mut driver = populate_shard(get_options(&disk, BUDGET_BYTES));
     disk.flip_random_bit("").unwrap();
     driver.engine.create_shard(OTHER_SHARD);
     driver.advance_time(65);
-    assert!(matches!(driver.read_keyspace(0), Err(ReadError::Damaged(_))));
+    assert!(matches!(driver.read_keyspace(0), Err(ReadError::Corrupt(_))));
     assert!(driver.events.iter().any(|event| matches!(event, EngineEvent::Checkpointed { shard: OTHER_SHARD, .. })));
     driver.apply_batch(|batch| batch.put(KeyspaceId(0), b"discarded", &[0; BUDGET_BYTES]));
     assert_eq!(driver.engine.get_pressure(), Pressure::None);
 
     driver.import_shard(&*source.engine.export_shard(SHARD));
-    assert_eq!(driver.count_damage_events(), 1);
+    assert_eq!(driver.count_corruption_events(), 1);
     disk.crash();
     assert_eq!(Driver::open(get_options(&disk, BUDGET_BYTES)).read_keyspace(1), Ok(source.read_keyspace(1).unwrap()));
 }
@@ -67,18 +67,18 @@ fn missing_segment_is_reported_at_open() {
     let (path, _) = disk.list_files().into_iter().find(|(path, _)| path.ends_with(".segment")).unwrap();
     disk.remove_file(&path).unwrap();
     let event = open_engine(get_options(&disk, BUDGET_BYTES)).unwrap().poll_event();
-    assert_eq!(event, Some(EngineEvent::Damaged { shard: SHARD, reason: format!("{path} is missing") }));
+    assert_eq!(event, Some(EngineEvent::Corrupt { shard: SHARD, reason: format!("{path} is missing") }));
 }
 
 #[test]
-fn failed_sync_is_damage_and_not_a_checkpoint() {
+fn failed_sync_is_corruption_and_not_a_checkpoint() {
     let disk = MemoryFileSystem::new(0);
     let mut driver = populate_shard(get_options(&disk, BUDGET_BYTES));
     driver.events.clear();
     driver.apply_batch(|batch| batch.put(KeyspaceId(0), b"key", b"value"));
     disk.fail_next_syncs(1);
     driver.advance_time(60);
-    assert_eq!((driver.count_damage_events(), driver.events.len()), (1, 1));
+    assert_eq!((driver.count_corruption_events(), driver.events.len()), (1, 1));
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn malformed_batch_changes_nothing() {
 }
 
 #[test]
-fn manifest_of_an_unknown_version_is_refused_and_kept() {
+fn manifest_of_an_unknown_version_is_rejected_and_kept() {
     let disk = MemoryFileSystem::new(0);
     populate_shard(get_options(&disk, BUDGET_BYTES));
     let (path, _) = disk.list_files().into_iter().find(|(path, _)| path.ends_with("manifest")).unwrap();
@@ -136,7 +136,7 @@ fn manifest_of_an_unknown_version_is_refused_and_kept() {
 }
 
 #[test]
-fn lack_of_file_descriptors_fails_reads_without_damage() {
+fn lack_of_file_descriptors_fails_reads_without_corruption() {
     let disk = MemoryFileSystem::new(0);
     let expected = populate_shard(get_options(&disk, BUDGET_BYTES)).read_keyspace(1);
     let mut driver = Driver::open(get_options(&disk, BUDGET_BYTES));
@@ -147,6 +147,6 @@ fn lack_of_file_descriptors_fails_reads_without_damage() {
 
     disk.set_has_free_descriptors(true);
     driver.advance_time(1);
-    assert_eq!((driver.read_keyspace(1), driver.count_damage_events()), (expected, 0));
+    assert_eq!((driver.read_keyspace(1), driver.count_corruption_events()), (expected, 0));
     assert_eq!(driver.engine.get_pressure(), Pressure::None);
 }

@@ -9,8 +9,8 @@
 //! ```
 //!
 //! # Invariants
-//! - Every part of `StagedParts` is also a row of `STAGING_KEYSPACE`, so checkpoints and exports carry it. The key is the
-//!   keyspace and the part's index. The value is the term and the part.
+//! - Every part of `UncommittedParts` is also a row of `PARTS_KEYSPACE`, so checkpoints and exports carry it. The key
+//!   is the keyspace and the part's index. The value is the term and the part.
 
 use crate::codec::{Decoder, describe_truncation};
 use crate::error::{Result, StorageError};
@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
 
-pub(crate) const STAGING_KEYSPACE: KeyspaceId = KeyspaceId(u64::MAX);
+pub(crate) const PARTS_KEYSPACE: KeyspaceId = KeyspaceId(u64::MAX);
 /// Applying either amount inline takes about a millisecond.
 const MAX_INLINE_ROW_COUNT: usize = 4096;
 const MAX_INLINE_BYTES: usize = 1 << 20;
@@ -36,14 +36,14 @@ const PART_BYTES: usize = 128 << 10;
 const FOOTER_BYTES: u64 = 16;
 const MAX_NON_BLOCKING_SUMMARY_BYTES: u64 = 256 << 10;
 
-/// Returns whether writes of this size must go through `encode_staged_parts` instead of into one `WriteBatch`.
-pub fn needs_staging(row_count: usize, size_bytes: usize) -> bool {
+/// Returns whether writes of this size must go through `encode_commit_parts` instead of into one `WriteBatch`.
+pub fn needs_multipart_commit(row_count: usize, size_bytes: usize) -> bool {
     row_count > MAX_INLINE_ROW_COUNT || size_bytes > MAX_INLINE_BYTES
 }
 
-/// Returns the arguments of `WriteBatch::stage_part`. Keys must be ascending and distinct, and a value of `None` deletes.
-/// Call it from a job.
-pub fn encode_staged_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Vec<Bytes> {
+/// Returns the arguments of `WriteBatch::append_part`. Keys must be ascending and distinct, and a value of `None`
+/// deletes. Call it from a job.
+pub fn encode_commit_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Vec<Bytes> {
     let mut builder = RunBuilder {
         buffers: &mut TableBuffers::default(),
         output: PartWriter::default(),
@@ -60,8 +60,8 @@ pub fn encode_staged_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<
     builder.finish().expect("PartWriter does not fail").finish()
 }
 
-/// Returns the rows that `encode_staged_parts` has encoded. Call it from a job.
-pub fn decode_staged_parts(parts: Vec<Bytes>) -> Result<Vec<(Bytes, Option<Bytes>)>, crate::ReadError> {
+/// Returns the rows that `encode_commit_parts` has encoded. Call it from a job.
+pub fn decode_commit_parts(parts: Vec<Bytes>) -> Result<Vec<(Bytes, Option<Bytes>)>, crate::ReadError> {
     let (mut joined, mut rows) = (JoinedParts::default(), Vec::new());
     for part in parts {
         let offset = joined.length;
@@ -69,13 +69,13 @@ pub fn decode_staged_parts(parts: Vec<Bytes>) -> Result<Vec<(Bytes, Option<Bytes
         joined.parts.push((offset, part));
     }
     let decode_rows = || -> Result<_> {
-        let run = StagedRun::open(joined, 0)?;
+        let run = MultipartRun::open(joined, 0)?;
         visit_merged_rows(vec![MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, &[])?], |key, value| {
             rows.push((Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)));
             Ok(ControlFlow::Continue(()))
         })
     };
-    decode_rows().map(|_| rows).map_err(|error| crate::ReadError::Damaged(error.to_string()))
+    decode_rows().map(|_| rows).map_err(|error| crate::ReadError::Corrupt(error.to_string()))
 }
 
 #[derive(Default)]
@@ -156,7 +156,7 @@ impl TableSource for JoinedParts {
 }
 
 /// The rows of a committed set of parts, until a checkpoint stores them.
-pub(crate) struct StagedRun {
+pub(crate) struct MultipartRun {
     source: Arc<JoinedParts>,
     cache_id: u64,
     summary_range: Range<u64>,
@@ -164,7 +164,7 @@ pub(crate) struct StagedRun {
     tables: OnceLock<Vec<Table>>,
 }
 
-impl StagedRun {
+impl MultipartRun {
     fn open(source: JoinedParts, cache_id: u64) -> Result<Self, FormatError> {
         let footer_offset = source.length.checked_sub(FOOTER_BYTES).ok_or_else(describe_truncation)?;
         let mut footer = source.copy_range(footer_offset..source.length)?;
@@ -207,29 +207,29 @@ impl StagedRun {
 
 /// The parts that wait for their commit, by keyspace, with the term of the leader that sent them.
 #[derive(Clone, Default)]
-pub(crate) struct StagedParts(BTreeMap<KeyspaceId, (u64, JoinedParts)>);
+pub(crate) struct UncommittedParts(BTreeMap<KeyspaceId, (u64, JoinedParts)>);
 
 fn encode_part_key(keyspace: KeyspaceId, part_index: usize) -> Vec<u8> {
     [keyspace.0.to_be_bytes(), (part_index as u64).to_be_bytes()].concat()
 }
 
-impl StagedParts {
+impl UncommittedParts {
     /// Blocks.
     pub fn load(stored: &Arc<ImageShard>) -> Result<Self> {
         let range = ScanRange { start: &[], end: &[0xff; 17], is_reverse: false, limit: usize::MAX };
         let mut rows = Vec::new();
-        let image = LazyImage::new(stored.clone(), STAGING_KEYSPACE);
+        let image = LazyImage::new(stored.clone(), PARTS_KEYSPACE);
         let _ = image.scan(&mut ScanMerge::new(image.resources.get_reader(ReadMode::Blocking), range), |cursor| {
             rows.extend(cursor.share_row());
             ControlFlow::Continue(())
         })?;
-        let mut staged = Self::default();
+        let mut parts_state = Self::default();
         for (mut key, mut value) in rows {
             let read_number = |bytes: &mut Bytes| bytes.try_get_u64().map_err(|_| describe_truncation());
             let (keyspace, part_index) = (KeyspaceId(read_number(&mut key)?), read_number(&mut key)?);
-            staged.push_part(keyspace, read_number(&mut value)?, part_index as usize, value)?;
+            parts_state.push_part(keyspace, read_number(&mut value)?, part_index as usize, value)?;
         }
-        Ok(staged)
+        Ok(parts_state)
     }
 
     pub fn contains_keyspace(&self, keyspace: KeyspaceId) -> bool {
@@ -237,7 +237,7 @@ impl StagedParts {
     }
 
     pub fn list_keyspaces_before(&self, term: u64) -> Vec<KeyspaceId> {
-        self.0.iter().filter(|(_, (staged_term, _))| *staged_term < term).map(|(keyspace, _)| *keyspace).collect()
+        self.0.iter().filter(|(_, (parts_term, _))| *parts_term < term).map(|(keyspace, _)| *keyspace).collect()
     }
 
     fn push_part(
@@ -247,11 +247,11 @@ impl StagedParts {
         part_index: usize,
         part: Bytes,
     ) -> Result<(), FormatError> {
-        let (staged_term, joined) = self.0.entry(keyspace).or_insert_with(|| (term, JoinedParts::default()));
-        if (term, part_index) != (*staged_term, joined.parts.len()) {
+        let (parts_term, joined) = self.0.entry(keyspace).or_insert_with(|| (term, JoinedParts::default()));
+        if (term, part_index) != (*parts_term, joined.parts.len()) {
             return Err(FormatError(format!(
                 "a staged part is out of order: keyspace={} term={term} part_index={part_index} \
-                 staged_term={staged_term} staged_part_count={}",
+                 staged_term={parts_term} staged_part_count={}",
                 keyspace.0,
                 joined.parts.len()
             )));
@@ -262,7 +262,7 @@ impl StagedParts {
         Ok(())
     }
 
-    /// Like the methods below, appends the matching writes to `STAGING_KEYSPACE` to `rows`.
+    /// Like the methods below, appends the matching writes to `PARTS_KEYSPACE` to `rows`.
     pub fn add_part(
         &mut self,
         keyspace: KeyspaceId,
@@ -287,7 +287,7 @@ impl StagedParts {
         part_count: usize,
         cache_id: u64,
         rows: &mut Vec<Row>,
-    ) -> Result<StagedRun, FormatError> {
+    ) -> Result<MultipartRun, FormatError> {
         let joined = self.take_parts(keyspace, rows);
         if joined.parts.len() != part_count {
             return Err(FormatError(format!(
@@ -296,7 +296,7 @@ impl StagedParts {
                 joined.parts.len()
             )));
         }
-        StagedRun::open(joined, cache_id)
+        MultipartRun::open(joined, cache_id)
     }
 
     pub fn discard_parts(&mut self, keyspace: KeyspaceId, rows: &mut Vec<Row>) {

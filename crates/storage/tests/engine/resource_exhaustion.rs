@@ -19,7 +19,7 @@ fn checkpoint_without_descriptors_is_no_full_disk() {
     assert_eq!((driver.engine.list_shards()[0].1.applied_index, driver.engine.get_pressure()), (0, Pressure::None));
     disk.set_has_free_descriptors(true);
     driver.advance_time(2);
-    assert_eq!((driver.engine.list_shards()[0].1.applied_index, driver.count_damage_events()), (1, 0));
+    assert_eq!((driver.engine.list_shards()[0].1.applied_index, driver.count_corruption_events()), (1, 0));
 }
 
 const CAPACITY_BYTES: u64 = 3 << 20;
