@@ -475,3 +475,13 @@ still open.
   requests. A switch fails with 112 if a database of its name was created, written and dropped after the staging.
 - **Not covered,** except by the registry: sessions beyond a name's latest 30,000, and a drop that the catalog or the
   shard has lost with a majority of its disks.
+
+## A duplicate of a claim revived it without its abort
+
+- **Found by** a simulator seed, one of about 5,500.
+- **Symptom.** A transaction committed after another front had failed one of its statements, and had registered that at all voters.
+- **Cause.** All voters restarted, and two then received a delayed duplicate of the claim. A verification trusted any claim that a store had
+  received itself, whatever the store's uptime.
+- **Fix.** Only a store's coverage counts, which also removes the distinction between copied and received claims. For synchronous PyMongo the
+  required coverage starts at the claim's confirmation, so that a claim which waited for restarting stores can still be verified.
+- **Test.** `never_count_a_restarted_store_that_has_received_a_duplicate_of_the_claim`.

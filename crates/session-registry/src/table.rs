@@ -6,6 +6,7 @@
 //! - For one `txnNumber`, `Claim` and `Verify` return `Granted` to at most one owner, and to none after a second owner's
 //!   `Claim` or any `Abort`.
 //! - `SessionResult::coverage_ms` never includes a time from which a record of the session may have been lost.
+//!   That the table has a claim proves nothing, because a delayed duplicate can recreate it without its abort.
 
 use crate::generations::Generations;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
@@ -38,8 +39,6 @@ struct Claim {
     record: ClaimRecord,
     /// The table's horizon when it added the session. Later evictions have not affected it.
     horizon: Horizon,
-    /// `record.number` comes from another store, so its presence does not show that no later `Abort` was lost.
-    is_copied: bool,
     /// The front's worker to which this store has last granted a lease.
     holder: Option<Address>,
 }
@@ -86,12 +85,11 @@ fn build_record(request: &SessionRequest) -> ClaimRecord {
 
 impl Claim {
     /// Keeps the record with the higher `txnNumber`. Two owners of one number abort it.
-    fn merge_record(&mut self, other: ClaimRecord, is_copied: bool) {
+    fn merge_record(&mut self, other: ClaimRecord) {
         let record = &mut self.record;
         if other.number > record.number {
             let split_count = if other.number - record.number == 1 { count_splits(record) } else { 0 };
             *record = ClaimRecord { previous_split_count: other.previous_split_count.max(split_count), ..other };
-            self.is_copied = is_copied;
         } else if other.number == record.number {
             record.is_aborted |= other.is_aborted || other.owner != record.owner;
             record.is_committed |= other.is_committed;
@@ -147,7 +145,7 @@ impl SessionTable {
     ) -> SessionResult {
         let last_region = self.update_notice(request, origin, now);
         let (session, record, table_horizon) = (request.id.session, build_record(request), self.get_horizon());
-        let create_claim = || Claim { record, horizon: table_horizon, is_copied: false, holder: None };
+        let create_claim = || Claim { record, horizon: table_horizon, holder: None };
         let claim = match request.action {
             SessionAction::Verify => self.claims.use_entry(session),
             SessionAction::FindCommit => self.claims.peek_entry(session),
@@ -163,9 +161,9 @@ impl SessionTable {
             let previous = claim.record;
             match request.action {
                 SessionAction::Verify | SessionAction::FindCommit => {}
-                SessionAction::Abort => claim.merge_record(ClaimRecord { is_aborted: true, ..record }, false),
-                SessionAction::RecordCommit => claim.merge_record(ClaimRecord { is_committed: true, ..record }, false),
-                SessionAction::Claim { .. } | SessionAction::Notify { .. } => claim.merge_record(record, false),
+                SessionAction::Abort => claim.merge_record(ClaimRecord { is_aborted: true, ..record }),
+                SessionAction::RecordCommit => claim.merge_record(ClaimRecord { is_committed: true, ..record }),
+                SessionAction::Claim { .. } | SessionAction::Notify { .. } => claim.merge_record(record),
             }
             debug_assert!(
                 is_valid_successor(&previous, &claim.record),
@@ -174,9 +172,6 @@ impl SessionTable {
             );
             (status, horizon) = (claim.get_status(request), claim.horizon.min(table_horizon));
             split_count = if claim.record.number == record.number { count_splits(&claim.record) } else { 0 };
-            if (request.action, status) == (SessionAction::Verify, ClaimStatus::Granted) && !claim.is_copied {
-                horizon = Horizon::MIN;
-            }
             if status == ClaimStatus::Granted
                 && matches!(request.action, SessionAction::Claim { .. } | SessionAction::Verify)
             {
@@ -236,8 +231,8 @@ impl SessionTable {
     pub fn import_record(&mut self, session: SessionKey, record: CopiedRecord, now: Instant) {
         match record {
             CopiedRecord::Claim(record) => {
-                let claim = Claim { record, horizon: self.get_horizon(), is_copied: true, holder: None };
-                self.claims.peek_or_import_entry(session, claim).merge_record(record, true);
+                let claim = Claim { record, horizon: self.get_horizon(), holder: None };
+                self.claims.peek_or_import_entry(session, claim).merge_record(record);
             }
             CopiedRecord::Notice { number, region, remaining_validity } => {
                 let notice = Notice { number, region, valid_until: now + remaining_validity };

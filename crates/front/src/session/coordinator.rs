@@ -499,7 +499,7 @@ impl<T> SessionCoordinator<T> {
 
     fn build_verification(&self, claim: &HeldClaim, now: Instant, deadline: Instant) -> Registration {
         let mut verification = Registration::new(claim.id, claim.owner, SessionAction::Verify, now, deadline);
-        verification.required_history = Some(now - claim.start_time);
+        verification.required_history = Some(now - claim.checked_time);
         verification.add_region(self.region, true, now);
         claim.home.into_iter().for_each(|home| verification.set_home(home, self.region, now));
         verification
@@ -532,7 +532,9 @@ impl<T> SessionCoordinator<T> {
         // The notice of another region's start may still be on its way, and substitutes form no single majority.
         let has_lease = !is_new_in_region && registration.is_confirmed_everywhere();
         let lease_end_time = start_time + if has_lease { LEASE_DURATION } else { Duration::ZERO };
-        let claim = HeldClaim { id: registration.id, owner, home, start_time, lease_end_time };
+        // A claim that requires no history is that of a driver which sends nothing else before the reply.
+        let checked_time = registration.required_history.map_or(registration.last_confirmation_time, |_| start_time);
+        let claim = HeldClaim { id: registration.id, owner, home, start_time, checked_time, lease_end_time };
         if is_new_in_region {
             self.notify_regions(environment, &claim);
         }

@@ -120,7 +120,7 @@ pub struct Registration {
     pub has_other_owner: bool,
     pub is_committed: bool,
     error: Option<RegistryError>,
-    last_confirmation_time: Instant,
+    pub last_confirmation_time: Instant,
 }
 
 impl Registration {

@@ -54,6 +54,8 @@ pub struct HeldClaim {
     pub home: Option<ShardId>,
     /// When the latest granted request was sent.
     pub start_time: Instant,
+    /// No other front has failed a statement before this time without the granted request finding that.
+    pub checked_time: Instant,
     /// A commit that arrives later must verify the claim.
     pub lease_end_time: Instant,
 }

@@ -2,8 +2,10 @@
 
 use crate::fixture::*;
 use bson::{Document, doc};
+use hearthdb_base::NodeId;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::message::Response;
+use hearthdb_protocol::session_registry::SessionMessage;
 use hearthdb_protocol::worker::{ConnectionId, Event, Worker};
 
 const TRANSIENT: &[&str] = &["TransientTransactionError"];
@@ -228,6 +230,41 @@ fn never_count_a_restarted_store_that_has_copied_the_claim_but_not_the_abort() {
             commit_transaction(&mut front, connection, 1);
         }
     }
+}
+
+#[test]
+fn never_count_a_restarted_store_that_has_received_a_duplicate_of_the_claim() {
+    for driver_name in ["nodejs", "PyMongo"] {
+        let (mut front, connection) = start_replicated_front(driver_name);
+        let mut other_front = front.start_other_front();
+        let other_connection = other_front.connect_user("alice");
+        open_transaction(&mut front, connection, 1);
+        let claim_batches = front.registries.borrow().received_batches.clone();
+        let statement = continue_transaction(build_insert(), 1);
+        assert_failure(&divert_statement(&mut front, (&mut other_front, other_connection), statement), 251, TRANSIENT);
+        front.restart_stores(&STORE_NAMES);
+        for (from, to, batch) in claim_batches {
+            // The duplicate precedes the copies from the other stores.
+            let other_names = Vec::from_iter(STORE_NAMES.into_iter().filter(|name| NodeId::from_name(name) != to.node));
+            front.registries.borrow_mut().deliver_message(from, to, SessionMessage::Requests(batch), &other_names);
+        }
+        assert_rejected_commit(&mut front, connection, 1);
+    }
+}
+
+#[test]
+fn verify_a_claim_that_stores_have_granted_after_their_restart() {
+    let (mut front, connection) = start_replicated_front("PyMongo");
+    front.unreachable_nodes.extend(["second", "third"]);
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.advance_time(50);
+    front.restart_stores(&STORE_NAMES);
+    front.unreachable_nodes.clear();
+    assert_success(&await_reply(&mut [&mut front], connection, build_open(true)));
+    front.advance_time(LEASE_EXPIRY_MS);
+    front.store_calls.clear();
+    front.send_command(connection, build_commit(1));
+    assert_success(&await_reply(&mut [&mut front], connection, DataResponse::Committed));
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Registries {
     context: MockContext,
     /// The messages for each front, with their senders.
     pub mailboxes: BTreeMap<Address, VecDeque<(Address, Message)>>,
+    /// Every batch that a store has received, with its sender and the store.
+    pub received_batches: Vec<(Address, Address, RequestBatch)>,
 }
 
 impl Registries {
@@ -38,7 +40,7 @@ impl Registries {
             let shards = [(ShardId::for_directory(region.id), Versioned { version: 1, record })].into();
             maps.insert(region.id, RegionMap { version: 1, shards, ..RegionMap::default() });
         }
-        Self { maps, stores, context: MockContext::new(0), mailboxes: BTreeMap::new() }
+        Self { maps, stores, context: MockContext::new(0), mailboxes: BTreeMap::new(), received_batches: Vec::new() }
     }
 
     pub fn restart_store(&mut self, name: &str) {
@@ -99,6 +101,9 @@ impl Registries {
             match (self.stores.get_mut(&to.node), message) {
                 _ if unreachable_nodes.iter().any(|name| NodeId::from_name(name) == to.node) => {}
                 (Some((region, registry)), Message::Session(message)) => {
+                    if let SessionMessage::Requests(batch) = &message {
+                        self.received_batches.push((from, to, batch.clone()));
+                    }
                     self.context.address = to;
                     registry.handle_message(&mut self.context, &self.maps[region], from, message);
                     queue.extend(self.context.messages.drain(..).map(|(recipient, message)| (to, recipient, message)));
