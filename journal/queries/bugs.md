@@ -320,7 +320,9 @@ This bug is open. No fix was attempted.
   only negative daylight saving, but 886 of 43,875 shifts around the transitions of 275 zones differed, also where a standard offset changed.
 - **Fix:** one rule for all operators, and a table of the four negative periods, because the bundled data marks the other half of the year.
 - **Result:** of 50,205 inputs in 293 zones, each with 15 expressions, 6 differ. All are skipped local times of 2007-03-11 in
-  `America/Indiana/Winamac`, whose clocks advanced by two hours. We did not find the cause.
+  `America/Indiana/Winamac`, whose clocks advanced by two hours. MongoDB resolves 02:00 to 02:59 with the offset before that gap, as
+  everywhere, but 03:00 to 03:59 with the one after it. The likely cause is that the zone's last listed transition is an hour later than that
+  of the recurring rule which follows it. That hour is now an exception, and `edge_cases.txt` compares it.
 
 ## A search ignored the stop words of a document's language
 

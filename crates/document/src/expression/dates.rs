@@ -25,6 +25,13 @@ const NEGATIVE_DAYLIGHT_SAVING_PERIODS: [(&[&str], Range<i64>); 4] = [
     (&["Europe/Prague", "Europe/Bratislava"], -728_517_600..-721_260_000),
 ];
 
+/// The second of the two hours that the zone has skipped at once. MongoDB resolves it as if only the first were skipped, as
+/// in the rest of Eastern Time.
+const EARLY_RESOLVED_GAP: (&str, Range<DateTime>) = (
+    "America/Indiana/Winamac",
+    DateTime::constant(2007, 3, 11, 3, 0, 0, 0)..DateTime::constant(2007, 3, 11, 4, 0, 0, 0),
+);
+
 const PART_NAMES: [&str; 11] = [
     "year",
     "month",
@@ -119,6 +126,11 @@ pub(super) fn resolve_local_time(time: DateTime, zone: &TimeZone, origin_ms: i64
         (time.duration_since(UNIX_EPOCH) - SignedDuration::from_secs(offset.seconds().into())).as_millis() as i64
     };
     match zone.to_ambiguous_timestamp(time).offset() {
+        AmbiguousOffset::Gap { after, .. }
+            if zone.iana_name() == Some(EARLY_RESOLVED_GAP.0) && EARLY_RESOLVED_GAP.1.contains(&time) =>
+        {
+            apply_offset(after)
+        }
         AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => apply_offset(offset),
         AmbiguousOffset::Fold { before, after } => {
             let (first_ms, second_ms) = (apply_offset(before), apply_offset(after));
