@@ -31,6 +31,24 @@ An outcome record has no time, and adding 8 bytes to each would cost every trans
 the session's time. A retried commit and a mapper's commit must exceed the session's mark. Raising the commit to that mark would let any
 client set a shard's clock. Those replies have a counter that no commit gets instead, and a stream refuses it.
 
-The time of `hello` or `ping` is still a front's clock, and a stream takes it literally. Nothing was built, because no option is both sound
-and compatible. Refusing it breaks the usual way to obtain a start time. Starting earlier by a bound is unsound, since one clock's error has
-none. Subtracting the front's lead over the leader fails when the time comes from another front, or precedes a failover.
+## The time of `hello`
+
+The time of `hello` or `ping` was the front's clock, so a stream that started at it skipped commits if that clock was ahead, or if the leader's
+was up to 10 s behind. Refusing it breaks the usual way to obtain a start time. Starting earlier by a bound is unsound, since one clock's error
+has none. Subtracting the front's lead over the leader fails when the time comes from another front, or precedes a failover.
+
+Both sides now follow a majority, which the fault model assumes to be right. Each revocation proof carries the time that most of the directory's
+voters have reached, and a front reports at most that, less 250 ms. A leader lags its majority by at most 50 ms instead of 10 s: a delayed
+reading only makes a peer seem behind, so that direction needs no tolerance for delays. No message was added.
+`tests/streams/test_clock_skew.py` has one case for each side, and both failed before.
+
+## Not closed: the time of another database
+
+An exact commit time can have no margin, so any difference between two shards' clocks, however small, can skip a commit.
+
+| Option, none built | Why not |
+| --- | --- |
+| Each commit waits out the clock error before its reply | It adds at least 150 ms: the tolerance, and the ceiling's lead after a failover. |
+| A hash of the database in each time's counter, and a refusal of the others | It misses 1 in 4,096, and breaks clients that add 1 to a time. |
+| A stream refuses a time that its history lacks | That also refuses dates, and the times of `hello` and of reads. |
+| A commit exceeds the client's `$clusterTime`, as in MongoDB | It covers only that client's own writes, and needs signed times. |

@@ -202,6 +202,11 @@ impl DirectoryClient {
         correlation_id
     }
 
+    /// Returns a time that the wall clocks of a majority of a directory's voters have reached, or 0 if none is known.
+    pub fn get_majority_time_ms(&self, now: Instant) -> i64 {
+        self.proof.get_majority_time_ms(now)
+    }
+
     /// Returns whether `call` was started by `flush` and has not finished.
     pub fn owns_call(&self, call: CallId) -> bool {
         self.proof.owns_call(call) || self.lookups.owns_call(call) || self.commands.owns_call(call)
@@ -221,7 +226,7 @@ impl DirectoryClient {
             }
         }
         if self.proof.owns_call(call) {
-            self.proof.handle_response(call, result.ok(), &mut self.caches, &mut self.lookups);
+            self.proof.handle_response(now, call, result.ok(), &mut self.caches, &mut self.lookups);
         } else if self.lookups.owns_call(call) {
             self.lookups.handle_response(now, call, result.ok(), &mut self.caches);
         } else {

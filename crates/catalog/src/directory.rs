@@ -175,6 +175,7 @@ impl Directory {
             age_us: self.get_proof_age(context).map(|age| age.as_micros() as u64),
             update: self.list_control_changes(front_sequence).map_or_else(reset, ControlUpdate::Changes),
             clock: if context.get_time() < self.clock_expiry_time { self.clock } else { CatalogClock::default() },
+            majority_time_ms: context.get_expiry_time_ms(),
         }
     }
 

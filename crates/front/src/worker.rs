@@ -175,7 +175,7 @@ impl FrontWorker {
             next_maintenance_time: now,
             shutdown: None,
             isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
-            reply_encoder: ReplyEncoder::new(context.get_unix_time_ms()),
+            reply_encoder: ReplyEncoder::new(),
             metrics: FrontMetrics::new(),
             shared,
         }
@@ -283,7 +283,7 @@ impl FrontWorker {
         self.cancel_abandoned_operations();
         self.refresh_slow_routes();
         self.sessions.sweep_sessions(now);
-        self.reply_encoder.set_cluster_time(context.get_unix_time_ms());
+        self.reply_encoder.set_cluster_time(self.get_past_time_s(context.get_unix_time_ms()));
         let SharedState { settings, cursors, .. } = &*self.shared;
         let cursor_timeout = Duration::from_millis(settings.limits.cursor_idle_timeout_ms);
         cursors.entries.sweep_next_partition(|_, cursor| now - cursor.last_use_time <= cursor_timeout);

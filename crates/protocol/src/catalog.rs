@@ -635,6 +635,8 @@ pub struct RevocationProof {
     pub update: ControlUpdate,
     /// The default if the directory has had no message from the catalog recently.
     pub clock: CatalogClock,
+    /// The directory's `ShardTime::expiry_time_ms`.
+    pub majority_time_ms: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -208,10 +208,16 @@ pub struct ReplicationMessage {
 /// The wall-clock time of a shard, on which its leader acts instead of its own clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ShardTime {
-    /// The leader's clock, or the majority's if the clocks of a majority of the voters are all far from it.
+    /// The leader's clock, or the majority's if the clocks of a majority of the voters are all far behind it, or all
+    /// ahead of it by over `MAX_LAG_MS`.
     pub unix_time_ms: i64,
     /// The latest time up to `unix_time_ms` that a majority of the voters has reached, or 0 if that is unknown.
     pub expiry_time_ms: i64,
+}
+
+impl ShardTime {
+    /// A message's delay can make its sender's clock seem behind, but never ahead, so this tolerance can be small.
+    pub const MAX_LAG_MS: i64 = 50;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

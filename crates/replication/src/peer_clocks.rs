@@ -104,7 +104,7 @@ impl PeerClocks {
         // A majority has reached `min_time_ms`, and a majority has not passed `max_time_ms`.
         let (min_time_ms, max_time_ms) = (times.iter().nth_back(minority_count), times.get(minority_count));
         let unix_time_ms = match min_time_ms.zip(max_time_ms) {
-            Some(((time_ms, _), _)) if time_ms.saturating_sub(own_time_ms) > MAX_CLOCK_SKEW_MS => *time_ms,
+            Some(((time_ms, _), _)) if time_ms.saturating_sub(own_time_ms) > ShardTime::MAX_LAG_MS => *time_ms,
             Some((_, (time_ms, _))) if own_time_ms.saturating_sub(*time_ms) > MAX_CLOCK_SKEW_MS => *time_ms,
             _ => own_time_ms,
         };
@@ -152,7 +152,8 @@ mod tests {
             (3, 0, &[-YEAR_MS, 0], (0, 0)),
             (3, 0, &[YEAR_MS, YEAR_MS], (YEAR_MS, YEAR_MS)),
             (3, 500, &[0, -20], (500, 0)),
-            (3, -500, &[0, 20], (-500, -500)),
+            (3, -50, &[0, 20], (-50, -50)),
+            (3, -500, &[0, 20], (0, 0)),
             (3, YEAR_MS, &[0], (YEAR_MS, 0)),
             (3, 0, &[YEAR_MS], (0, 0)),
             (3, 0, &[-YEAR_MS], (0, -YEAR_MS)),

@@ -37,6 +37,8 @@ pub struct ProofTracker {
     /// The highest position in a reply to a command.
     reply_position: u64,
     generation_expiry_time: Instant,
+    /// The latest known `RevocationProof::majority_time_ms`, and its arrival.
+    majority_time: Option<(i64, Instant)>,
 }
 
 impl ProofTracker {
@@ -51,6 +53,7 @@ impl ProofTracker {
             clock: CatalogClock::default(),
             reply_position: 0,
             generation_expiry_time: Instant::default(),
+            majority_time: None,
         }
     }
 
@@ -62,6 +65,12 @@ impl ProofTracker {
     /// Returns the catalog's generation, or 0 if the known one may be about to expire.
     pub fn get_generation(&self, now: Instant) -> u64 {
         if now < self.generation_expiry_time { self.clock.generation } else { 0 }
+    }
+
+    /// Returns 0 before the first reading. A reading advances only for `MAX_PROOF_AGE`, so that no drift accumulates.
+    pub fn get_majority_time_ms(&self, now: Instant) -> i64 {
+        let Some((time_ms, arrival_time)) = self.majority_time else { return 0 };
+        time_ms.saturating_add((now - arrival_time).min(MAX_PROOF_AGE).as_millis() as i64)
     }
 
     pub fn get_position(&self) -> u64 {
@@ -96,6 +105,7 @@ impl ProofTracker {
 
     pub fn handle_response(
         &mut self,
+        now: Instant,
         call: CallId,
         response: Option<Response>,
         caches: &mut Caches,
@@ -104,6 +114,9 @@ impl ProofTracker {
         let Some(poll_index) = self.polls.iter().position(|poll| poll.call == call) else { return };
         let poll = self.polls.swap_remove(poll_index);
         let Some(Response::Directory(DirectoryResponse::Proof(proof))) = response else { return };
+        if proof.majority_time_ms > 0 {
+            self.majority_time = Some((proof.majority_time_ms, now));
+        }
         if proof.history.number != caches.history.get_number() {
             return;
         }

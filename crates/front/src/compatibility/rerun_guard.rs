@@ -153,7 +153,7 @@ impl SessionRequest {
         role: TransactionRole,
         is_mapper: bool,
         is_success: bool,
-        unix_time_ms: i64,
+        (unix_time_ms, past_time_s): (i64, u32),
     ) -> Timestamp {
         let may_hide_mark = match (self.action, role.get_transaction()) {
             (Action::Commit { is_read_only: true }, _) if is_success && !is_mapper => return MIN_TIME,
@@ -175,7 +175,7 @@ impl SessionRequest {
             Some(time) if role.get_transaction().is_some() => time.min(clock_time).max(MIN_TIME),
             Some(time) => time.max(MIN_TIME),
             None if self.uses_database => session_time,
-            None => clock_time.max(session_time),
+            None => Timestamp { time: past_time_s, increment: 1 }.max(session_time),
         }
     }
 

@@ -5,7 +5,7 @@ use super::wire::{ReplyFormat, ReplyHeader, get_elements};
 use super::{Connection, Login};
 use crate::commands::parser::{SessionNumber, TransactionRole, append_element_header};
 use crate::compatibility::driver::DriverProperties;
-use crate::compatibility::session_mark::convert_to_bits;
+use crate::compatibility::session_mark::{MIN_TIME, convert_to_bits};
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Charge;
 use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
@@ -61,7 +61,7 @@ pub struct ReplyEncoder {
 }
 
 impl ReplyEncoder {
-    pub fn new(unix_time_ms: i64) -> Self {
+    pub fn new() -> Self {
         let mut encoder = Self {
             buffer: Vec::new(),
             time_fields: RawDocumentBuf::new(),
@@ -70,12 +70,12 @@ impl ReplyEncoder {
             catalog_position: 0,
             history_nonce: 0,
         };
-        encoder.set_cluster_time(unix_time_ms);
+        encoder.set_cluster_time(MIN_TIME.time);
         encoder
     }
 
-    pub fn set_cluster_time(&mut self, unix_time_ms: i64) {
-        self.unix_time_s = (unix_time_ms / 1000) as u32;
+    pub fn set_cluster_time(&mut self, unix_time_s: u32) {
+        self.unix_time_s = unix_time_s;
         self.encode_time_fields();
     }
 

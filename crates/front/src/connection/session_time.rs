@@ -4,7 +4,7 @@ use super::ActiveRequest;
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::Command;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
-use crate::compatibility::session_mark::convert_from_bits;
+use crate::compatibility::session_mark::{MIN_TIME, convert_from_bits};
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use bson::Timestamp;
@@ -12,7 +12,17 @@ use hearthdb_base::CommitTime;
 use hearthdb_document::Document;
 use hearthdb_protocol::worker::Context;
 
+/// Covers `ShardTime::MAX_LAG_MS`, the delay of a leader's clock readings, and the difference between correct clocks.
+const CLOCK_MARGIN_MS: i64 = 250;
+
 impl FrontWorker {
+    /// Returns the time for a reply that involves no database. A client can start a change stream at it, so no later commit
+    /// of any shard may have an earlier time. That holds while most clocks of each shard are correct.
+    pub(crate) fn get_past_time_s(&self, unix_time_ms: i64) -> u32 {
+        let time_ms = unix_time_ms.min(self.directory.get_majority_time_ms(self.now) - CLOCK_MARGIN_MS);
+        ((time_ms / 1000).max(0) as u32).max(MIN_TIME.time)
+    }
+
     /// The session must have been advanced to the request's `txnNumber`.
     pub(super) fn admit_session_request(
         &mut self,
@@ -94,7 +104,8 @@ impl FrontWorker {
             .update_guard(request, |guard| guard.record_reply(session_request, reply, (open_time, now), unix_time_ms));
         let is_mapper = request.driver.mapper.is_some();
         time.or_else(|| {
-            Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), unix_time_ms))
+            let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
+            Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), times))
         })
     }
 }

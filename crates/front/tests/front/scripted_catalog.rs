@@ -56,6 +56,7 @@ impl FakeCatalog {
             age_us: Some(0),
             update,
             clock: CatalogClock { position: 0, generation: 1 },
+            majority_time_ms: i64::MAX,
         })
     }
 
