@@ -14,9 +14,7 @@ from streams.test_events import read_ids
 @pytest.mark.parametrize(("role", "offset_s"), [("front", 3600), ("store", -5)], ids=["front_ahead", "leader_behind"])
 def test_start_at_the_time_of_hello_beside_a_wrong_clock(small_cluster: Cluster, role: str, offset_s: int) -> None:
     machines = start_machines(small_cluster, [role])
-    require_condition(
-        wait_until_ready([machine.name for machine in machines if role == "store"]), "the stores are ready"
-    )
+    require_condition(wait_until_ready([*machines]), "the restarted nodes are ready")
     database = small_cluster.create_database()
     database.create_collection("entries", changeStreamRetentionSeconds=3600)
     leader_name = find_leader(small_cluster, database.entries)
