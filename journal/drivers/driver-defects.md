@@ -17,3 +17,17 @@ A model-run test of 15 driver versions under faults found them. No fix was tried
 **PyMongo from 4.17** retries a failed connection attempt inside a transaction too, so the transaction commits a part of a `bulk_write`.
 A model-run test of the drivers found it. MongoDB 7 shows the same. No fix in the server is possible, because it receives exactly
 a shorter, correct transaction. `transactional_bulk_writes.py` shows it.
+
+## Rows that left the known issues
+
+Each was run once on MongoDB 7.0.34, as a one-node replica set or as two shards with two `mongos`.
+
+| Case | On MongoDB | Why no server can see it |
+| --- | --- | --- |
+| `mongooseIncrement` of `applications.js`: a conflict at the first write, before the save of an outside document | The count is 2 | The first attempt never sends that save, and the rerun's `$inc` of 2 is also that of a correct `updateOne`. |
+| A proxy drops the statement after a `save()`, and its connection's close, with `socketTimeoutMS` of 1,000 | Two attempts, success, and the save is missing | The abort is that of an application which throws after a pause of 1 s, and then reuses its session. |
+| Two first statements through two fronts, on two databases | Both succeed, and the commit stores one | [For two regions](../sessions/transaction-on-two-fronts.md), each front receives a local transaction. |
+| A later statement through another front, whose error is caught | Error 251, and the commit stores the first statement | If that front is cut off, the committing one receives what it would after a caught network error. |
+
+**MikroORM's repetition after a stall stays a known issue.** `mikroOrmStall` is right on MongoDB, whose lock makes the other writer wait. Here
+a stalled transaction may delay others for only 250 ms, so its commit must fail, and the repetition sends no command that could be rejected.

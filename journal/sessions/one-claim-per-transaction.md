@@ -96,3 +96,18 @@ Only the chosen ones were built.
 A claim could go to two voters, and to the third only after a delay. That was not built. The registry takes 1.4% of a store worker's time in a
 profile, so it would save about 0.5%. It would also cost availability: a `Verify` needs a majority that has the claim, so the loss of
 either voter would fail every transaction that outlives its lease. Sending the claim to the third voter later would save only the reply.
+
+## Why a front without the voters still commits
+
+The split beside unresponsive voters stays a [known issue](../../docs/known-issues.md). A front cannot tell dead voters from voters that
+only it cannot reach, and in the second case another front gets their majority. None of these options was built.
+
+| Option | Why not |
+| --- | --- |
+| Reject each transaction whose partition has no majority | Sound, and it deletes the substitutes. But one shard's outage would then fail correct transactions on every database. Drivers reuse the session that was returned last, and `withTransaction` keeps its session, so a client could fail every transaction for the whole outage. The split needs a program that is wrong anyway. |
+| Choose the partition by `txnNumber` too, so that a rerun avoids it | It multiplies the records and the notices of every session, and a program without reruns still fails. |
+| Three of five voters | It survives a second failure only, and each claim waits for its third response. |
+| Reject only if the front's own stores are all unreachable | It ends that front's transactions on other regions' databases, and leaves the other half of the row. |
+| Let the client carry the evidence | A driver keeps the last `recoveryToken` and the highest `$clusterTime`. One front's reply always wins both, and the commit can go there. |
+| A cut-off front closes the connection instead of failing the statement | The callback catches that too. |
+| Fence the voters first | Sound and available, and the way to close this. The catalog publishes that a partition has substitutes, as it does a revocation. After 10 s every front knows that or has stopped, and claims at the substitutes too. Until then those sessions are rejected. It needs a catalog entry, and rules for its start and end. |

@@ -40,7 +40,7 @@ has none. Subtracting the front's lead over the leader fails when the time comes
 Both sides now follow a majority, which the fault model assumes to be right. Each revocation proof carries the time that most of the directory's
 voters have reached, and a front reports at most that, less 250 ms. A leader lags its majority by at most 50 ms instead of 10 s: a delayed
 reading only makes a peer seem behind, so that direction needs no tolerance for delays. No message was added.
-`tests/streams/test_clock_skew.py` has one case for each side, and both failed before.
+`tests/streams/test_clock_skew.py` has one case for each side. Without the fix the first skipped its event, and the second failed with 286.
 
 ## Not closed: the time of another database
 
