@@ -1,7 +1,7 @@
-# mypy: disable-error-code="arg-type, index, no-any-return, type-arg, var-annotated"
+# mypy: disable-error-code="arg-type, index, no-any-return"
 """Crashes, hangs and unbounded memory under load. Needs 12 GB of memory.
 
-A node above --memory-cap-mib (3,072; the stores' budget is 2,048) is killed, and its case fails. Each case has a
+A node above --memory-cap-mib (3,072; the stores' budget is 2,048) is killed, and its test fails. Each test has a
 control that leaves the trigger out.
 """
 
@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from pymongo.collection import Collection
@@ -28,7 +29,7 @@ from faults.stress import (
     run_bystanders,
     start_processes,
 )
-from harness import Cluster
+from harness import Cluster, Document
 from outcomes import capture_status, is_rejection
 
 pytestmark = pytest.mark.own_process
@@ -62,9 +63,8 @@ def update_beside_snapshots(cluster: Cluster, uses_cursors: bool, keeps_snapshot
         f"{index + 1} updates, "
         f"peak_rss_mib={cluster.memory_cap.peak_rss_mib}, old_version_bytes up to {version_mib:.1f} MiB"
     )
-    description = f"{actual}, {bystanders=}"
-    print(description)
-    assert not bystanders["errors"] and not bystanders["election_count"], description
+    print(f"{actual}, {bystanders=}")
+    assert not bystanders["errors"] and not bystanders["election_count"]
 
 
 @pytest.mark.slow
@@ -89,7 +89,7 @@ def test_versions_of_slow_transactions(small_cluster: Cluster, keeps_snapshots_o
     update_beside_snapshots(small_cluster, uses_cursors=False, keeps_snapshots_open=keeps_snapshots_open)
 
 
-def create_mixed_collection(cluster: Cluster) -> Collection:
+def create_mixed_collection(cluster: Cluster) -> Collection[Document]:
     """Return a collection of 820 MB: 100,000 notes of 38 bytes, each followed by four photos of 2 kB."""
     entries = cluster.create_named_database().entries
     for start in range(0, 500_000, 2500):
@@ -123,15 +123,14 @@ def test_blocks_of_sorted_cursors(small_cluster: Cluster, projection: dict[str, 
         f"{dict(statuses)}, "
         f"peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, transaction_bytes up to {charged_mib:.0f} MiB"
     )
-    description = f"{actual}, {bystanders=}"
-    print(description)
-    assert not bystanders["errors"] and not bystanders["election_count"], description
+    print(f"{actual}, {bystanders=}")
+    assert not bystanders["errors"] and not bystanders["election_count"]
 
 
 @pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.parametrize("stages", [[], [{"$project": {"kind": 1, "day": 1}}]], ids=["trigger", "control"])
-def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict]) -> None:
+def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict[Any, Any]]) -> None:
     """A store stays under the cap during one aggregation that sorts 27 MB.
 
     Control: the same with a projection of all fields before the sort, which may be rejected with 146.
@@ -143,9 +142,8 @@ def test_blocks_of_one_sort(small_cluster: Cluster, stages: list[dict]) -> None:
     is_correct = (
         (status == "ok" or is_rejection(status)) and not bystanders["errors"] and not bystanders["election_count"]
     )
-    description = f"{status}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"{status}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}")
+    assert is_correct
 
 
 @pytest.mark.slow
@@ -184,9 +182,8 @@ def test_statement_behind_oversized_request(small_cluster: Cluster, sends_large_
     statement_mib, start_time = sum(read_metric(small_cluster, "statement_bytes").values()) // MIB, time.monotonic()
     status = capture_status(other_database.command, "find", "entries", sort={"day": 1})
     duration_s = round(time.monotonic() - start_time, 2)
-    description = f"{status} after {duration_s} s; before it {statement_mib=}, {states=}"
-    print(description)
-    assert status == "ok" and duration_s < 5, description
+    print(f"{status} after {duration_s} s; before it {statement_mib=}, {states=}")
+    assert status == "ok" and duration_s < 5
 
 
 @pytest.mark.slow
@@ -198,16 +195,15 @@ def test_long_database_names_in_sessions(small_cluster: Cluster, name_length: in
     Control: the same, with an invalid name of 100 bytes.
     """
     small_cluster.create_user("alice", "read", "user_a")
-    connection, codes = WireConnection(small_cluster, "alice"), Counter()
+    connection, codes = WireConnection(small_cluster, "alice"), Counter[Any]()
     while codes.total() < 30_000:
         command = {"find": "entries", **build_transaction_fields(create_session_id(), 1, is_first=True)}
         codes[connection.run_command("x" * name_length, command).get("code")] += 1
     connection.socket.shutdown(2)
     time.sleep(5)
     (front_rss_mib,) = read_node_rss_mib(small_cluster, "front")
-    description = f"{front_rss_mib=} 5 s later, errors: {dict(codes)}"
-    print(description)
-    assert front_rss_mib is not None and front_rss_mib < 512, description
+    print(f"{front_rss_mib=} 5 s later, errors: {dict(codes)}")
+    assert front_rss_mib is not None and front_rss_mib < 512
 
 
 def move_beside_other_moves(cluster: Cluster, fault: str | None, other_move_count: int) -> None:
@@ -236,9 +232,8 @@ def move_beside_other_moves(cluster: Cluster, fault: str | None, other_move_coun
     for name in names[2:12]:
         if time.monotonic() < deadline:
             durations_s.append(move_database(name))
-    description = f"{initial_durations_s=}, then {durations_s=}, {failures=}"
-    print(description)
-    assert max(durations_s) < 8 and not failures, description
+    print(f"{initial_durations_s=}, then {durations_s=}, {failures=}")
+    assert max(durations_s) < 8 and not failures
 
 
 @pytest.mark.slow
@@ -277,9 +272,8 @@ def test_drop_with_many_cursors(small_cluster: Cluster, keeps_cursors_open: bool
         busy_us = read_metric(small_cluster, "loop_busy_microseconds_total")
     busy_s = [round((busy_us[name] - initial_busy_us[name]) / 1e6, 1) for name in busy_us]
     is_correct = status == "ok" and not bystanders["election_count"] and not bystanders["errors"]
-    description = f"{cursor_count=}, drop: {status}, {busy_s=} of the stores' event loops, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"{cursor_count=}, drop: {status}, {busy_s=} of the stores' event loops, {bystanders=}")
+    assert is_correct
 
 
 @pytest.mark.slow
@@ -301,9 +295,8 @@ def test_last_batch_for_slow_readers(small_cluster: Cluster, client_count: int) 
     time.sleep(2)
     with ThreadPoolExecutor(client_count) as pool:
         outcomes = Counter(pool.map(lambda connection: connection.receive_reply().get("codeName", "ok"), connections))
-    description = f"getMore: {dict(outcomes)}"
-    print(description)
-    assert set(outcomes) == {"ok"}, description
+    print(f"getMore: {dict(outcomes)}")
+    assert set(outcomes) == {"ok"}
 
 
 @pytest.mark.slow
@@ -374,8 +367,8 @@ def test_timed_out_requests_in_send_queue(small_cluster: Cluster, max_time_ms: i
     Control: the same without maxTimeMS.
     """
 
-    def send_updates(connection: WireConnection) -> Counter:
-        codes: Counter = Counter()
+    def send_updates(connection: WireConnection) -> Counter[Any]:
+        codes: Counter[Any] = Counter()
         while time.monotonic() < deadline and not small_cluster.memory_cap.violations:
             try:
                 connection.socket.sendall(message)
@@ -430,7 +423,7 @@ def test_timed_out_requests_in_job_queue(small_cluster: Cluster, max_time_ms: in
     photos.insert_one({"body": bytes(2_000_000)})
     find = {"find": "notes", "filter": {"text": {"$regex": "(?i)" + r"[\x{0}-\x{10ffff}]" * 100}}}
     message = encode_command("local", {**find, "maxTimeMS": max_time_ms})
-    connections, codes = [WireConnection(small_cluster, "alice") for _ in range(100)], Counter()
+    connections, codes = [WireConnection(small_cluster, "alice") for _ in range(100)], Counter[Any]()
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         for connection in connections:
@@ -470,9 +463,8 @@ def test_kill_operation_beside_many_transactions(small_cluster: Cluster, transac
             connection.send_command("admin", {"killOp": 1, "op": f"{shard}:1"})
         codes = Counter(connection.receive_reply().get("codeName", "ok") for connection in connections)
         time.sleep(4)
-    description = f"killOp: {dict(codes)}, {bystanders=}"
-    print(description)
-    assert not bystanders["election_count"] and not bystanders["errors"], description
+    print(f"killOp: {dict(codes)}, {bystanders=}")
+    assert not bystanders["election_count"] and not bystanders["errors"]
 
 
 @pytest.mark.slow
@@ -545,9 +537,8 @@ def test_request_memory_of_one_user(small_cluster: Cluster, request_sizes: list[
     )
     status = capture_status(photos.insert_one, {"body": bytes(12_000_000)})
     duration_s = round(time.monotonic() - start_time, 1)
-    description = f"{charged_mib=} of 512; the insert gave {status} after {duration_s} s"
-    print(description)
-    assert status == "ok" and duration_s < 5, description
+    print(f"{charged_mib=} of 512; the insert gave {status} after {duration_s} s")
+    assert status == "ok" and duration_s < 5
 
 
 @pytest.mark.slow
@@ -581,6 +572,5 @@ def test_waiting_requests_of_many_fronts(small_cluster: Cluster, front_count: in
         connections = [WireConnection(small_cluster, port=ports[index % front_count]) for index in range(224)]
         codes = Counter(pool.map(send_update, connections))
     is_correct = not bystanders["errors"] and not bystanders["election_count"]
-    description = f"updates: {dict(codes)}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}"
-    print(description)
-    assert is_correct, description
+    print(f"updates: {dict(codes)}, peak_rss_mib={small_cluster.memory_cap.peak_rss_mib}, {bystanders=}")
+    assert is_correct

@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that a database gets all documents back from its own dump, if a declared index has an outdated collation.
 
 Needs `mongodump` and `mongorestore` on PATH, and the binary of release 6d89d5c in HEARTHDB_6D89D5C.
@@ -10,11 +9,17 @@ from typing import Any
 import pytest
 from pymongo.collection import Collection
 
-from harness import Cluster, require_condition
-from scenarios.administration import create_deployment
-from scenarios.dumped_collations import DOCUMENT_COUNT, RANGE_FILTER, assert_dump_and_restore, build_old_documents
+from harness import Cluster, Document, require_condition
+from scenarios.dumped_collations import (
+    CASE_INSENSITIVE,
+    DOCUMENT_COUNT,
+    RANGE_FILTER,
+    assert_dump_and_restore,
+    build_old_documents,
+)
 from scenarios.failed_adoptions import DAY_S, UNIQUE_INDEX, upgrade_deployment
-from scenarios.two_regions import CASE_INSENSITIVE, DRAFT_TTL, apply_schema, count_after_expiry
+from scenarios.operations import create_deployment
+from scenarios.two_regions import DRAFT_TTL, apply_schema, count_after_expiry
 
 
 def restore_stale_index(cluster: Cluster, index: dict[str, Any], documents: list[dict[str, Any]]) -> None:
@@ -77,7 +82,7 @@ def test_dump_with_violated_collation_control(small_cluster: Cluster) -> None:
     restore_with_violated_collation(small_cluster, small_cluster.binary, {"collation": CASE_INSENSITIVE})
 
 
-def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection:
+def fail_ttl_extension(cluster: Cluster, index_options: dict[str, Any]) -> Collection[Document]:
     """Fail to adopt a version that replaces a TTL of an hour by one of a day with `index_options`."""
     apply_schema(cluster, entries=[DRAFT_TTL])
     database = cluster.create_named_database(schema="journal")

@@ -8,7 +8,7 @@ from pymongo.errors import OperationFailure
 
 from control import PASSWORD, expect_error, send_command
 from harness import Cluster, Database, generate_name, wait_until
-from sessions.test_session_identity import INCREMENT, connect_user, create_automatic_user, generate_write_fields
+from scenarios.session_commands import INCREMENT, create_automatic_user, generate_write_fields
 
 # Its registry has seen none of the first attempts.
 RETRY_REGION = "eu-west"
@@ -128,7 +128,8 @@ def test_retry_does_not_run_after_more_sessions_than_a_drop_lists(cluster: Clust
         for _ in range(OTHER_SESSION_COUNT // THREAD_COUNT):
             send_command(database, INCREMENT | generate_write_fields())
 
-    target, fields = connect_user(cluster, create_automatic_user(cluster))[database.name], generate_write_fields()
+    client = cluster.connect_client(front_index=0, username=create_automatic_user(cluster), password=PASSWORD)
+    target, fields = client[database.name], generate_write_fields()
     send_command(target, INCREMENT | fields)
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
         list(executor.map(write_in_new_sessions, range(THREAD_COUNT)))

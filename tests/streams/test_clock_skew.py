@@ -8,7 +8,6 @@ import pytest
 from faults.disk_faults import wait_until_ready
 from faults.machines import start_machines
 from harness import Cluster, require_condition
-from streams.test_events import read_ids
 
 
 @pytest.mark.parametrize(("role", "offset_s"), [("front", 3600), ("store", -5)], ids=["front_ahead", "leader_behind"])
@@ -28,5 +27,6 @@ def test_start_at_the_time_of_hello_beside_a_wrong_clock(small_cluster: Cluster,
         start_times = (hello["operationTime"], hello["$clusterTime"]["clusterTime"], ping["operationTime"])
         for database, start_time in itertools.product(databases, start_times):
             with database.entries.watch(start_at_operation_time=start_time, max_await_time_ms=10) as stream:
-                assert index in read_ids(stream), f"{machine.name=} {start_time=}"
+                document_ids = [event["documentKey"]["_id"] for event in iter(stream.try_next, None)]
+                assert index in document_ids, f"{machine.name=} {start_time=}"
         machine.set_wall_clock_offset(0)

@@ -1,31 +1,17 @@
-# mypy: disable-error-code="type-arg"
 """Deployments whose nodes change their addresses."""
 
 from collections.abc import Sequence
-from typing import Any
 
 import pymongo
-from pymongo import MongoClient
 
 from bootstrap import EMPTY_NODE_REASON
-from faults.deployment import Deployment, start_deployment
-from harness import REGIONS, Cluster, require_condition
+from faults.deployment import Deployment
+from harness import REGIONS, Client, Cluster
 from outcomes import Failure, capture_status
+from scenarios.operations import create_deployment
 
 
-def create_deployment(cluster: Cluster, binary: str = "", **options: Any) -> Deployment:
-    """Start nodes from a configuration file, instead of the case's local cluster."""
-    cluster.kill_running_nodes()
-    context = start_deployment(binary or cluster.binary, cluster.base_port + 200, **options)
-    return cluster.cleanup.enter_context(context)
-
-
-def require_success(deployment: Deployment, *arguments: object) -> None:
-    result = deployment.run_cli(*arguments)
-    require_condition(result.returncode == 0, f"{arguments[0]} succeeds, but it printed {result.stderr!r}")
-
-
-def create_databases(client: MongoClient, count: int, body: bytes = b"", region: str = REGIONS[0]) -> list[str]:
+def create_databases(client: Client, count: int, body: bytes = b"", region: str = REGIONS[0]) -> list[str]:
     """Create `count` databases with one document each, and return their names."""
     names = [f"{region}_{index}" for index in range(count)]
     client.admin.command("createDatabases", names, region=region)
@@ -34,7 +20,7 @@ def create_databases(client: MongoClient, count: int, body: bytes = b"", region:
     return names
 
 
-def insert_document(client: MongoClient, name: str) -> str | Failure:
+def insert_document(client: Client, name: str) -> str | Failure:
     with pymongo.timeout(3):
         return capture_status(client[name].entries.insert_one, {})
 
