@@ -1,5 +1,7 @@
 """A retry does not run in a later database of its name, although no session registry knows its first attempt."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from bson import Int64
 from pymongo.errors import OperationFailure
@@ -10,6 +12,9 @@ from scenarios.session_commands import INCREMENT, create_automatic_user, generat
 
 # Its registry has seen none of the first attempts.
 RETRY_REGION = "eu-west"
+# A drop lists the latest 30,000 sessions, and puts the others into a filter.
+OTHER_SESSION_COUNT = 30_100
+THREAD_COUNT = 20
 
 
 @pytest.mark.parametrize(
@@ -115,3 +120,28 @@ def test_retry_of_a_deletion_does_not_read_its_dropped_database_as_empty(cluster
     with expect_error(6, "dropped or replaced"):
         send_command(second[database.name], deletion)
     assert database.name not in database.client.list_database_names()
+
+
+@pytest.mark.slow
+def test_retry_does_not_run_after_more_sessions_than_a_drop_lists(cluster: Cluster, database: Database) -> None:
+    def write_in_new_sessions(_: int) -> None:
+        for _ in range(OTHER_SESSION_COUNT // THREAD_COUNT):
+            send_command(database, INCREMENT | generate_write_fields())
+
+    client = cluster.connect_client(front_index=0, username=create_automatic_user(cluster), password=PASSWORD)
+    target, fields = client[database.name], generate_write_fields()
+    send_command(target, INCREMENT | fields)
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        list(executor.map(write_in_new_sessions, range(THREAD_COUNT)))
+
+    for drop_count in range(1, 3):
+        database.command("dropDatabase")
+        with expect_error(6):
+            send_command(target, INCREMENT | fields)
+        database.client.admin.command("createDatabase", database.name, region="us-east")
+        with expect_error(6):
+            send_command(target, INCREMENT | fields)
+        send_command(database, INCREMENT | generate_write_fields())
+        assert database.entries.distinct("count") == [1], f"{drop_count=}"
+    send_command(target, INCREMENT | fields | {"txnNumber": Int64(2)})
+    assert database.entries.distinct("count") == [2]
