@@ -31,3 +31,5 @@ Each was run once on MongoDB 7.0.34, as a one-node replica set or as two shards 
 
 **MikroORM's repetition after a stall stays a known issue.** `mikroOrmStall` is right on MongoDB, whose lock makes the other writer wait. Here
 a stalled transaction may delay others for only 250 ms, so its commit must fail, and the repetition sends no command that could be rejected.
+
+**The split through two regions stays a known issue too,** although MongoDB shows it, because abacb91 refused it where the regions could reach each other.
