@@ -5,8 +5,10 @@ import contextlib
 import hashlib
 import hmac
 import random
+import select
 import socket
 import struct
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -150,14 +152,20 @@ def test_reject_command_before_authentication(cluster: Cluster) -> None:
         assert connection.run_command({"saslContinue": 1, "payload": b""})["code"] == 18
 
 
-def test_reject_connections_over_limit(cluster: Cluster) -> None:
-    accepted_count = 0
+@pytest.mark.parametrize("pause_s", [0, pytest.param(6, marks=pytest.mark.slow)])
+def test_reject_connections_over_limit(cluster: Cluster, pause_s: int) -> None:
+    """A full front closes connections that have not logged in for 5 s, so only those that are still open count."""
+    accepted_count, peak_open_count, closed_connections = 0, 0, select.poll()
     with contextlib.ExitStack() as connections:
-        for _ in range(2 * MAX_CONNECTIONS):
+        for index in range(2 * MAX_CONNECTIONS):
+            time.sleep(pause_s if index == MAX_CONNECTIONS else 0)
             with contextlib.suppress(ConnectionError):
-                connections.enter_context(RawConnection(cluster, should_authenticate=False)).run_command({"ping": 1})
+                connection = connections.enter_context(RawConnection(cluster, should_authenticate=False))
+                connection.run_command({"ping": 1})
+                closed_connections.register(connection, select.POLLRDHUP)
                 accepted_count += 1
-    assert MAX_CONNECTIONS // 2 < accepted_count < MAX_CONNECTIONS
+                peak_open_count = max(peak_open_count, accepted_count - len(closed_connections.poll(0)))
+    assert MAX_CONNECTIONS // 2 < peak_open_count < MAX_CONNECTIONS
 
 
 def test_bound_memory_for_clients_that_never_read(cluster: Cluster, database: Database) -> None:
