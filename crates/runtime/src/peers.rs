@@ -13,6 +13,7 @@
 //! connection starts a probe too.
 
 mod relay;
+mod write_spacing;
 
 pub use relay::RelayedFrames;
 
@@ -39,6 +40,7 @@ use std::mem;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
+use write_spacing::{ReceivedTimestamp, WriteSpacing};
 
 /// A message is dropped if its link already has more unsent bytes of encoded frames than this.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -50,6 +52,8 @@ const MIN_READ_BYTES: usize = 128 << 10;
 const SMALL_WINDOW_BYTES: usize = 512 << 10;
 /// The window on other links. It allows 80 MB/s at a round trip of 100 ms.
 const LARGE_WINDOW_BYTES: usize = 8 << 20;
+/// Output above this size is written directly and at once, because a write costs less than two more copies of it.
+const MAX_SMALL_OUTPUT_BYTES: usize = 32 << 10;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A registered address is probed once an outbound connection has had no input for this long after a write.
 const ADDRESS_PROBE_DELAY: Duration = Duration::from_secs(3);
@@ -96,6 +100,9 @@ struct Connection {
     unacknowledged_write_time: Option<Instant>,
     is_outbound: bool,
     is_front: bool,
+    /// The connection is on the interactive channel inside a region.
+    is_spaced: bool,
+    received_timestamp: Option<ReceivedTimestamp>,
     stream: Stream,
     /// The bytes of `Frame::Message`s that the stream's buffer has received since the last write.
     message_bytes: usize,
@@ -106,13 +113,22 @@ struct Connection {
     large_messages: SendQueue,
     window_bytes: usize,
     reassembly: Reassembly,
-    /// Whether the connection is in `Peers::pending_indexes`.
+    /// Whether the connection is in `Peers::pending_indexes` or `Peers::held_indexes`.
     is_pending: bool,
     /// The socket's send buffer is full. Writes resume when epoll reports space.
     is_blocked: bool,
 }
 
 impl Connection {
+    /// Returns whether the pending output is a few `Frame::Message`s, of which nothing has been written.
+    fn has_only_small_messages(&self) -> bool {
+        self.is_pending
+            && self.large_messages.is_empty()
+            && (1..=MAX_SMALL_OUTPUT_BYTES).contains(&self.message_bytes)
+            && self.message_bytes == self.stream.get_buffered_length()
+            && !self.stream.has_unsent_ciphertext()
+    }
+
     /// Returns whether another process of the remote node may listen at its registered `address`.
     fn needs_address_probe(&self, now: Instant, address: &str) -> bool {
         // A cached resolution can still lead to the predecessor of a process that has connected to this one.
@@ -131,6 +147,7 @@ struct PeerMetrics {
     writes: Counter,
     reads: Counter,
     relays: Counter,
+    holding_iterations: Counter,
     connections: metrics::Gauge,
 }
 
@@ -145,6 +162,7 @@ impl PeerMetrics {
             writes: counter!("hearthdb_peer_writes_total", &labels),
             reads: counter!("hearthdb_peer_reads_total", &labels),
             relays: counter!("hearthdb_peer_relayed_writes_total", &labels),
+            holding_iterations: counter!("hearthdb_peer_holding_iterations_total", &labels),
             connections: metrics::gauge!("hearthdb_peer_connections"),
         }
     }
@@ -152,6 +170,8 @@ impl PeerMetrics {
 
 pub struct Peers {
     pub deliveries: DeliveryQueue,
+    /// The input of this iteration may have waited for the worker since this time. The event loop sets it.
+    pub busy_start_time: Instant,
     local_address: Address,
     connector: Arc<Connector>,
     /// The latest address of each registered node in each region, the last registered first. A name has several if it
@@ -164,6 +184,11 @@ pub struct Peers {
     connections: Slab<Connection>,
     /// Connections to write to at the end of this iteration.
     pending_indexes: Vec<usize>,
+    /// Pending connections that `write_spacing` has postponed to a later iteration.
+    held_indexes: Vec<usize>,
+    /// When the first of those is due.
+    write_deadline: Option<Instant>,
+    write_spacings: FxHashMap<NodeId, WriteSpacing>,
     next_stall_check_time: Instant,
     /// Every connection has had the node's report with this number.
     sent_report_number: u64,
@@ -174,6 +199,7 @@ impl Peers {
     pub fn new(local_address: Address, connector: Arc<Connector>, deliveries: DeliveryQueue) -> Self {
         Self {
             deliveries,
+            busy_start_time: Instant::default(),
             local_address,
             connector,
             socket_addresses: FxHashMap::default(),
@@ -181,6 +207,9 @@ impl Peers {
             links: FxHashMap::default(),
             connections: Slab::new(),
             pending_indexes: Vec::new(),
+            held_indexes: Vec::new(),
+            write_deadline: None,
+            write_spacings: FxHashMap::default(),
             next_stall_check_time: Instant::default(),
             sent_report_number: 0,
             metrics: PeerMetrics::new(local_address.worker),
@@ -228,6 +257,9 @@ impl Peers {
 
     pub fn send_message(&mut self, to: Address, message: &Message) {
         self.send_changed_report();
+        if message.is_urgent() {
+            self.write_spacings.entry(to.node).and_modify(WriteSpacing::release_output);
+        }
         let key = LinkKey { address: to, channel: message.get_channel() };
         match self.queue_message(key, message) {
             Some(Ok(())) => return self.metrics.unreported_message_count += 1,
@@ -311,6 +343,8 @@ impl Peers {
             unacknowledged_write_time: None,
             is_outbound,
             is_front: remote.peer_address.is_empty(),
+            is_spaced: is_latency_critical,
+            received_timestamp: None,
             stream,
             message_bytes: 0,
             relay_count: 0,
@@ -394,7 +428,16 @@ impl Peers {
     fn read_messages(&mut self, index: usize, shared_input: &mut Vec<u8>) -> anyhow::Result<()> {
         self.connections[index].unacknowledged_write_time = None;
         let Connection {
-            link, remote, stream, partial_frame, large_messages, window_bytes, reassembly, report, ..
+            link,
+            remote,
+            stream,
+            partial_frame,
+            large_messages,
+            window_bytes,
+            reassembly,
+            report,
+            received_timestamp,
+            ..
         } = &mut self.connections[index];
         // The rest of a long frame is received in place, so that it is not copied for every read.
         let is_in_place = partial_frame.len() > MAX_MOVED_FRAME_BYTES;
@@ -429,6 +472,15 @@ impl Peers {
                         RelayedFrames { from: link.address, start_id: remote.start_id, frames: frames.into() };
                     if !inbox.send_relayed_frames(relayed) {
                         self.metrics.dropped_messages.increment(1);
+                    }
+                    None
+                }
+                Frame::Timestamp { send_time_us, echo_time_us } => {
+                    let receive_time = self.busy_start_time;
+                    *received_timestamp = Some(ReceivedTimestamp { send_time_us, receive_time });
+                    if let Some(echo_time_us) = echo_time_us {
+                        let round_trip = Duration::from_micros(receive_time.as_micros().saturating_sub(echo_time_us));
+                        self.write_spacings.entry(link.address.node).or_default().record_round_trip(round_trip);
                     }
                     None
                 }
@@ -467,14 +519,24 @@ impl Peers {
         }
     }
 
-    /// Writes once to each connection that has new output or has become writable.
+    /// Returns the time by which the event loop must run another iteration.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deliveries.get_deadline().into_iter().chain(self.write_deadline).min()
+    }
+
+    /// Writes once to each connection that has become writable, or has new output that is due.
     pub fn write_connections(&mut self, poller: &OwnedFd, is_shutting_down: bool) {
         self.send_changed_report();
+        self.pending_indexes.append(&mut self.held_indexes);
+        self.write_deadline = None;
+        let now = clock::get_time();
         if !is_shutting_down {
+            self.hold_output(now);
             self.combine_output();
         }
         let mut indexes = mem::take(&mut self.pending_indexes);
         for index in indexes.drain(..) {
+            self.record_write(index, now);
             self.write_connection(index, poller);
         }
         self.pending_indexes = indexes;
@@ -530,6 +592,7 @@ impl Peers {
         let Connection { link: key, remote, .. } = self.connections.remove(index);
         tracing::info!(peer = remote.name, peer_worker = key.address.worker, reason, "closed a peer connection");
         self.metrics.connections.decrement(1);
+        self.write_spacings.remove(&key.address.node);
         let link = self.links.get_mut(&key).expect("every connection belongs to a link");
         link.connection_indexes = link.connection_indexes.map(|slot| slot.filter(|other_index| *other_index != index));
         if link.get_sending_index().is_none() {

@@ -7,10 +7,13 @@
 //! # Invariants
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
 
+mod hints;
 mod rows;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+
+pub(crate) use hints::split_hints;
 
 use crate::KeyspaceId;
 use crate::batch::{Mutation, visit_mutations};
@@ -31,9 +34,11 @@ const SET_OVERHEAD_BYTES: usize = 256;
 const MAX_CREDIT: usize = 768;
 /// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
 const MISSES_PER_CREDIT: usize = 8;
-/// A set survives this many rounds of the eviction queue without being used.
-const MAX_USE_COUNT: u8 = 3;
-/// It is then trimmed, and survives this many more, because its small rows save far more time per byte than the others.
+/// Another replica loads the sets that have this share of the uses. Each further one would save less, and displace
+/// a set that is used as much.
+const LISTED_USE_PERCENT: usize = 90;
+/// A set without uses is trimmed, and survives this many more rounds of the eviction queue, because its small rows save far
+/// more time per byte than the others.
 const MAX_IDLE_ROUND_COUNT: u8 = 8;
 /// A snapshot adds one set at most, so evicting this many at each keeps up, and takes a few microseconds each.
 const MAX_EVICTIONS_PER_STEP: usize = 4;
@@ -163,6 +168,7 @@ impl Drop for WorkingSet {
 struct Slot {
     working_set: Arc<WorkingSet>,
     version: Version,
+    /// The recent snapshots. Each round of the queue about halves it.
     use_count: u8,
     /// The rounds of the queue since `use_count` was last above 0. The first trims the set.
     idle_round_count: u8,
@@ -230,7 +236,7 @@ impl WorkingSets {
     ) -> ResidentSnapshot {
         let slot = self.shards.entry(shard).or_default().entry(keyspace);
         let slot = slot
-            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (MAX_USE_COUNT.min(slot.use_count + 1), 0))
+            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (slot.use_count.saturating_add(1), 0))
             .or_insert_with(|| {
                 self.load_count.increment(1);
                 self.next_serial = self.next_serial.wrapping_add(1);
@@ -240,6 +246,35 @@ impl WorkingSets {
             });
         slot.working_set.prefetch_entries();
         ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
+    }
+
+    /// Sorts by counting, because the worker's thread may have a hundred thousand sets.
+    pub fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId> {
+        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + 1];
+        for (keyspace, slot) in self.shards.get(&shard).into_iter().flatten() {
+            groups[usize::from(slot.use_count)].push(*keyspace);
+        }
+        let total_use_count: usize = groups.iter().enumerate().map(|(count, group)| count * group.len()).sum();
+        let (mut remaining_use_count, mut keyspaces) =
+            ((total_use_count * LISTED_USE_PERCENT).div_ceil(100), Vec::new());
+        for (use_count, group) in groups.iter().enumerate().skip(1).rev() {
+            keyspaces.extend(group.iter().take(remaining_use_count.div_ceil(use_count)));
+            remaining_use_count = remaining_use_count.saturating_sub(use_count * group.len());
+        }
+        keyspaces
+    }
+
+    /// Omits the sets that are locked or have been evicted.
+    pub fn describe_sets(&self, shard: ShardId, keyspaces: &[KeyspaceId]) -> Vec<u8> {
+        let mut output = Vec::new();
+        for keyspace in keyspaces {
+            if let Some(slot) = self.shards.get(&shard).and_then(|slots| slots.get(keyspace))
+                && let Ok(contents) = slot.working_set.contents.try_lock()
+            {
+                hints::append_hint(&mut output, *keyspace, &contents.rows);
+            }
+        }
+        output
     }
 
     pub fn prefetch_set(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8) {
@@ -305,7 +340,7 @@ impl WorkingSets {
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
         let is_trimmed = slot.use_count == 0 && slot.idle_round_count == 0;
         if slot.use_count > 0 {
-            slot.use_count -= 1;
+            slot.use_count = (slot.use_count - 1).min(slot.use_count / 2 + 1);
         } else if slot.idle_round_count >= MAX_IDLE_ROUND_COUNT {
             return slots.remove(&keyspace).is_some();
         } else {
