@@ -40,3 +40,11 @@ test's driver kept choosing it, and a transaction failed.
 
 `scripts/build_next_version.py` edits a copy of the source: one more version, a new message and a new write batch format. A switch in
 the shipped binary would have tested code that no release runs. The first cluster version is 4, which continues the protocol's numbers.
+
+## The snapshot of the messages
+
+We meant to trace the types with `serde-reflection`. By its source, it keys types by their unqualified name, which conflicts for `Page<T>` and
+for four names that two modules use, and each nested enum must be traced by hand. Golden bytes cover only the variants that someone lists.
+The test parses the source with `syn` instead, and follows the field types from the frame. It misses the contents of opaque payloads, such
+as log entries, which are stored formats with golden bytes of their own. It also fails on a rename, which changes no byte, because names
+are the only sign that two fields of one type have been swapped.
