@@ -231,6 +231,11 @@ pub trait ShardService {
         true
     }
 
+    /// Like `is_drained`, but a transaction's time to finish counts from its first write, and not from the drain's start.
+    fn has_only_old_transactions(&self) -> bool {
+        self.is_drained()
+    }
+
     /// Ends the term. The store sends `NotLeader` to the returned callers, which makes them resend at once.
     fn stop(self: Box<Self>) -> Vec<Caller>;
 }

@@ -18,24 +18,36 @@ use hearthdb_replication::GroupStatus;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// What a transfer may abort.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AbortPolicy {
+    Nothing,
+    /// Cursors, and the transactions that have had 1 s since their start and since their first write.
+    OldTransactions,
+    /// The transfer takes place at the drain's timeout even if transactions are still open.
+    Everything,
+}
+
 #[derive(Clone, Copy)]
 struct Attempt {
     /// From the previous attempt, or from when a successor became available.
     delay_ms: u64,
     drain_timeout_ms: u64,
-    /// The transfer takes place at the timeout even if transactions are still open.
-    is_forced: bool,
+    aborts: AbortPolicy,
 }
 
-const REQUIRED_ATTEMPT: Attempt = Attempt { delay_ms: 1500, drain_timeout_ms: 3000, is_forced: true };
-/// The last attempt is forced, because a shard that always has a slow client would otherwise never be balanced. It
-/// gives the transactions that have written the 1 s for which the service waits for them.
-const BALANCING_ATTEMPTS: [Attempt; 5] = [
-    Attempt { delay_ms: 1500, drain_timeout_ms: 15, is_forced: false },
-    Attempt { delay_ms: 500, drain_timeout_ms: 60, is_forced: false },
-    Attempt { delay_ms: 1000, drain_timeout_ms: 240, is_forced: false },
-    Attempt { delay_ms: 15_000, drain_timeout_ms: 240, is_forced: false },
-    Attempt { delay_ms: 45_000, drain_timeout_ms: 1000, is_forced: true },
+const REQUIRED_ATTEMPT: Attempt = Attempt { delay_ms: 1500, drain_timeout_ms: 3000, aborts: AbortPolicy::Everything };
+/// Only a shard that always has a young, slow transaction reaches the last attempt, and would otherwise never be
+/// balanced. It gives the transactions that have written the 1 s for which the service waits for them.
+const BALANCING_ATTEMPTS: [Attempt; 8] = [
+    Attempt { delay_ms: 1500, drain_timeout_ms: 15, aborts: AbortPolicy::Nothing },
+    Attempt { delay_ms: 500, drain_timeout_ms: 60, aborts: AbortPolicy::Nothing },
+    Attempt { delay_ms: 1000, drain_timeout_ms: 240, aborts: AbortPolicy::Nothing },
+    Attempt { delay_ms: 15_000, drain_timeout_ms: 240, aborts: AbortPolicy::Nothing },
+    Attempt { delay_ms: 45_000, drain_timeout_ms: 60, aborts: AbortPolicy::OldTransactions },
+    Attempt { delay_ms: 1000, drain_timeout_ms: 240, aborts: AbortPolicy::OldTransactions },
+    Attempt { delay_ms: 2000, drain_timeout_ms: 240, aborts: AbortPolicy::OldTransactions },
+    Attempt { delay_ms: 2000, drain_timeout_ms: 1000, aborts: AbortPolicy::Everything },
 ];
 /// The longest wait for the warm-up of a successor. In a stop it counts from the start of the stop.
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,7 +81,7 @@ struct Drain {
     shard: ShardId,
     successors: NodeList,
     deadline: Instant,
-    is_forced: bool,
+    aborts: AbortPolicy,
 }
 
 struct Backoff {
@@ -177,7 +189,7 @@ impl Handover {
             *backoff = Backoff { start_time: now, attempt_count: backoff.attempt_count + 1 };
             let deadline = now + Duration::from_millis(attempt.drain_timeout_ms);
             tracing::info!(%shard, timeout_ms = attempt.drain_timeout_ms, "draining for a leader transfer");
-            self.drains.push(Drain { shard, successors: plan.successors, deadline, is_forced: attempt.is_forced });
+            self.drains.push(Drain { shard, successors: plan.successors, deadline, aborts: attempt.aborts });
             leaders.call_service(context, host, shard, |service, context| service.set_draining(context, true));
         }
     }
@@ -190,9 +202,13 @@ impl Handover {
         leaders: &mut Leaders,
         now: Instant,
     ) {
-        self.drains.retain(|&Drain { shard, ref successors, deadline, is_forced }| {
-            let is_drained = leaders.is_drained(shard) && (is_forced || !leaders.has_snapshots(shard));
-            if is_drained || (is_forced && now >= deadline) {
+        self.drains.retain(|&Drain { shard, ref successors, deadline, aborts }| {
+            let can_transfer = match aborts {
+                AbortPolicy::Nothing => leaders.is_drained(shard) && !leaders.has_snapshots(shard),
+                AbortPolicy::OldTransactions => leaders.has_only_old_transactions(shard),
+                AbortPolicy::Everything => leaders.is_drained(shard) || now >= deadline,
+            };
+            if can_transfer {
                 leaders.propose_open_batches(host);
                 if successors.iter().any(|node| host.replication.transfer_leadership(shard, *node).is_ok()) {
                     return false;

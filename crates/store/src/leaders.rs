@@ -86,6 +86,10 @@ impl Leaders {
         self.leaders.get(&shard).is_some_and(|leader| leader.service.has_snapshots())
     }
 
+    pub fn has_only_old_transactions(&self, shard: ShardId) -> bool {
+        self.leaders.get(&shard).is_some_and(|leader| leader.service.has_only_old_transactions())
+    }
+
     pub fn is_drained(&self, shard: ShardId) -> bool {
         self.leaders.get(&shard).is_some_and(|leader| leader.service.is_drained())
     }

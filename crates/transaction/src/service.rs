@@ -74,6 +74,7 @@ pub struct DataService {
     has_awaited_transactions: bool,
     /// Updated only while the shard drains.
     has_snapshots: bool,
+    has_young_transactions: bool,
     drain_started_at: Instant,
 }
 
@@ -98,6 +99,7 @@ impl DataService {
             next_maintenance_at: Instant::default(),
             has_awaited_transactions: false,
             has_snapshots: false,
+            has_young_transactions: false,
             drain_started_at: Instant::default(),
         }
     }
@@ -261,6 +263,7 @@ impl DataService {
         let now = context.get_time();
         let mut copies = self.databases.values().filter_map(|database| database.get_copy());
         self.has_snapshots = copies.clone().any(|copy| copy.has_snapshots());
+        self.has_young_transactions = copies.clone().any(|copy| copy.has_young_transactions(now));
         self.has_awaited_transactions = copies.any(|copy| copy.delays_leader_transfer(self.drain_started_at, now));
         context.set_timer(now + DRAIN_CHECK_INTERVAL);
     }
@@ -496,6 +499,10 @@ impl ShardService for DataService {
 
     fn has_snapshots(&self) -> bool {
         self.has_snapshots
+    }
+
+    fn has_only_old_transactions(&self) -> bool {
+        !self.has_young_transactions && self.state.applied_actions.is_empty()
     }
 
     fn is_drained(&self) -> bool {

@@ -139,6 +139,10 @@ impl ShardService for OverriddenDataService {
         self.service.has_snapshots()
     }
 
+    fn has_only_old_transactions(&self) -> bool {
+        self.service.has_only_old_transactions()
+    }
+
     fn is_drained(&self) -> bool {
         self.service.is_drained()
     }

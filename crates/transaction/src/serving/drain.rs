@@ -45,6 +45,11 @@ impl ServingCopy {
             .any(|open| now - open.started_at < DRAIN_TIMEOUT || (awaits_writers && open.has_written))
     }
 
+    pub fn has_young_transactions(&self, now: Instant) -> bool {
+        let get_start = |open: &Transaction| if open.has_written { open.timeout_started_at } else { open.started_at };
+        self.transactions.values().any(|open| now - get_start(open) < DRAIN_TIMEOUT)
+    }
+
     /// Returns whether a move or a leader transfer that does not wait for `open` may have begun.
     pub(super) fn may_abort_for_transfer(&self, shard: &Shard<'_>, open: &Transaction) -> bool {
         self.is_frozen || (shard.state.is_draining && shard.now - open.started_at >= DRAIN_TIMEOUT)

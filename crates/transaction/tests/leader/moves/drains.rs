@@ -82,3 +82,17 @@ fn transfer_leadership_after_an_old_transaction_that_has_written() {
         assert!(shard.service.is_drained());
     }
 }
+
+#[test]
+fn count_a_transaction_as_old_one_second_after_its_first_write() {
+    let (shard, mut writer) = (&mut create_habits(Limits::default(), 1), Session::new(1));
+    writer.begin_transaction(shard, &build_find(doc! {"_id": 0}));
+    shard.advance_time(Duration::from_secs(2));
+    shard.send_operation(writer.build_continue(&build_increment(0)));
+    shard.advance_time(Duration::from_millis(900));
+    shard.service.set_draining(&mut shard.context, true);
+    shard.advance_time(Duration::from_millis(99));
+    assert!(!shard.service.has_only_old_transactions());
+    shard.advance_time(Duration::from_millis(3));
+    assert!(shard.service.has_only_old_transactions() && !shard.service.is_drained());
+}
