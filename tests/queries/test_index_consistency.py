@@ -1,4 +1,3 @@
-# mypy: disable-error-code="type-arg"
 """Checks that indexes and statistics agree with documents under load and faults."""
 
 import random
@@ -11,10 +10,9 @@ from typing import Any
 
 import bson
 import pytest
-from pymongo.database import Database
 
 from documents import get_time
-from harness import Cluster, poll_until, require_condition
+from harness import Cluster, Database, poll_until, require_condition
 from outcomes import capture_status
 
 ACCOUNT_COUNT = 12_000
@@ -168,6 +166,5 @@ def test_indexes_under_faults(small_cluster: Cluster, fault_kinds: list[str]) ->
     restored_sizes = database.command("collStats", "accounts")["indexSizes"]
     if list(database.accounts.find()) != documents or restored_sizes != statistics["indexSizes"]:
         inconsistencies.append(f"the restore differs: sizes={statistics['indexSizes']} restored_sizes={restored_sizes}")
-    description = f"inconsistencies={inconsistencies[:5]} outcomes={dict(sorted(counts.items()))}"
-    print(description)
-    assert not inconsistencies, description
+    print(f"inconsistencies={inconsistencies[:5]} outcomes={dict(sorted(counts.items()))}")
+    assert not inconsistencies
