@@ -4,7 +4,6 @@ from harness import Cluster, Database, wait_until
 from region_helpers import REGION, list_stores, run_region
 
 DATABASE_COUNT = 60
-READ_COUNT = 20
 
 
 def count_working_set_loads(cluster: Cluster, store: str) -> float:
@@ -33,11 +32,11 @@ def test_restarted_store_has_working_sets_before_it_serves_a_request() -> None:
         for database in databases:
             database.items.insert_one({"_id": 1, "name": database.name})
         cluster.kill_nodes(store)
-        read_documents(databases * READ_COUNT)
+        read_documents(databases)
 
         cluster.restart_node(store)
         wait_until(lambda: list_led_shards() == led_shards, f"{store} leads its shards again")
         initial_load_count = count_working_set_loads(cluster, store)
         read_documents(databases)
         # Without a warm-up, each database loads one.
-        assert count_working_set_loads(cluster, store) - initial_load_count < 0.75 * len(databases)
+        assert count_working_set_loads(cluster, store) - initial_load_count < len(databases) / 2

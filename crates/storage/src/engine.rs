@@ -105,7 +105,7 @@ pub trait Engine: SegmentStore + Send {
     /// the pointers that the previous one loaded, so call it for several keyspaces at one depth before the next.
     fn prefetch_keyspace(&self, shard: ShardId, keyspace: KeyspaceId, depth: u8);
 
-    /// Returns the keyspaces whose working sets have had most of the recent uses, the most used one first.
+    /// Returns the keyspaces that have a working set, the most used one first.
     fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId>;
 
     /// Returns hints that name the keys in the working sets of `keyspaces`. The shard need not exist.

@@ -34,9 +34,6 @@ const SET_OVERHEAD_BYTES: usize = 256;
 const MAX_CREDIT: usize = 768;
 /// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
 const MISSES_PER_CREDIT: usize = 8;
-/// Another replica loads the sets that have this share of the uses. Each further one would save less, and displace
-/// a set that is used as much.
-const LISTED_USE_PERCENT: usize = 90;
 /// A set without uses is trimmed, and survives this many more rounds of the eviction queue, because its small rows save far
 /// more time per byte than the others.
 const MAX_IDLE_ROUND_COUNT: u8 = 8;
@@ -248,20 +245,14 @@ impl WorkingSets {
         ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
     }
 
-    /// Sorts by counting, because the worker's thread may have a hundred thousand sets.
+    /// Sorts by counting, because the worker's thread may have a hundred thousand sets. Under memory pressure the queue
+    /// turns within seconds, so most sets have no uses, and differ only in their idle rounds.
     pub fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId> {
-        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + 1];
+        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + usize::from(MAX_IDLE_ROUND_COUNT) + 1];
         for (keyspace, slot) in self.shards.get(&shard).into_iter().flatten() {
-            groups[usize::from(slot.use_count)].push(*keyspace);
+            groups[usize::from(u8::MAX - slot.use_count) + usize::from(slot.idle_round_count)].push(*keyspace);
         }
-        let total_use_count: usize = groups.iter().enumerate().map(|(count, group)| count * group.len()).sum();
-        let (mut remaining_use_count, mut keyspaces) =
-            ((total_use_count * LISTED_USE_PERCENT).div_ceil(100), Vec::new());
-        for (use_count, group) in groups.iter().enumerate().skip(1).rev() {
-            keyspaces.extend(group.iter().take(remaining_use_count.div_ceil(use_count)));
-            remaining_use_count = remaining_use_count.saturating_sub(use_count * group.len());
-        }
-        keyspaces
+        groups.concat()
     }
 
     /// Omits the sets that are locked or have been evicted.

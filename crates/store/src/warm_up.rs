@@ -18,7 +18,7 @@ use std::time::Duration;
 /// The successor's job takes a few milliseconds for this many sets.
 const BATCH_KEYSPACE_COUNT: usize = 16;
 /// A successor that is slower than this, or has lost a batch, gets no further one.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Pass {
     successor: NodeId,
@@ -52,6 +52,7 @@ impl WarmUps {
         if self.passes.get(&shard).is_none_or(|pass| pass.successor != successor) {
             let mut remaining_keyspaces = host.engine.list_used_keyspaces(shard);
             remaining_keyspaces.reverse();
+            tracing::info!(%shard, working_set_count = remaining_keyspaces.len(), "warming the successor");
             self.passes.insert(shard, Pass { successor, start_time: now, remaining_keyspaces, batch_count: 0 });
         }
         match self.sent_batches.get(&successor) {

@@ -112,12 +112,12 @@ fn old_snapshots_on_other_threads_read_their_own_version() {
 }
 
 #[test]
-fn list_the_keyspaces_that_have_most_of_the_uses() {
+fn list_the_most_used_keyspace_first() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
-    for (keyspace, snapshot_count) in [(1, 4), (2, 31), (3, 1), (4, 64), (5, 4)] {
+    for (keyspace, snapshot_count) in [(1, 4), (2, 31), (3, 1), (4, 64), (5, 300)] {
         (0..snapshot_count).for_each(|_| drop(driver.engine.get_snapshot(SHARD, KeyspaceId(keyspace))));
     }
-    assert_eq!(driver.engine.list_used_keyspaces(SHARD), [KeyspaceId(4), KeyspaceId(2)]);
+    assert_eq!(driver.engine.list_used_keyspaces(SHARD), [5, 4, 2, 1, 3].map(KeyspaceId));
 }
 
 #[test]
