@@ -55,14 +55,16 @@ impl WarmUps {
             tracing::info!(%shard, working_set_count = remaining_keyspaces.len(), "warming the successor");
             self.passes.insert(shard, Pass { successor, start_time: now, remaining_keyspaces, batch_count: 0 });
         }
-        match self.sent_batches.get(&successor) {
-            None => self.send_batch(context, host, successor),
-            Some(batch) if now - batch.time >= BATCH_TIMEOUT => {
-                self.sent_batches.remove(&successor);
-                let passes = self.passes.values_mut().filter(|pass| pass.successor == successor);
-                passes.for_each(|pass| pass.remaining_keyspaces.clear());
-            }
-            Some(_) => {}
+        if let Some(&SentBatch { time, .. }) = self.sent_batches.get(&successor)
+            && now - time >= BATCH_TIMEOUT
+        {
+            self.sent_batches.remove(&successor);
+            // A later pass may be for a successor that has restarted since.
+            let passes = self.passes.values_mut().filter(|pass| pass.successor == successor && pass.start_time <= time);
+            passes.for_each(|pass| pass.remaining_keyspaces.clear());
+        }
+        if !self.sent_batches.contains_key(&successor) {
+            self.send_batch(context, host, successor);
         }
         self.is_running(shard).then(|| now - self.passes[&shard].start_time)
     }
