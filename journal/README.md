@@ -23,7 +23,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [One of two concurrent writes of a session was dropped](sessions/concurrent-writes-of-one-session.md): telling a retry from another write with its `txnNumber`.
 - [One claim per transaction](sessions/one-claim-per-transaction.md): a lease in place of the read before the commit, and partitions in place of one thread.
 - [Retryable writes register nothing](sessions/writes-without-registration.md): fronts ask each other only when an outcome record names another attempt.
-- [Sessions beyond those that a drop hands over](sessions/sessions-beyond-a-drop.md): why the bound of 30,000 stays.
+- [Sessions beyond those that a drop hands over](sessions/sessions-beyond-a-drop.md): a Bloom filter has those that the list of 30,000 omits.
 - [Bugs](sessions/bugs.md)
 
 ## Drivers
@@ -158,6 +158,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Thread counts and pinning on nine cores](performance/thread-placement.md): why the default layout stays, and the launcher pins store workers.
 - [The cost of TLS](performance/tls.md): cache misses on the fronts, and little on the stores.
 - [One write per remote node](performance/relayed-messages.md): relaying between the workers of a node.
+- [Spacing writes by the round trip](performance/write-spacing.md): the messages of a transaction, and the packet limit of a large region.
 - [Socket calls of a front](performance/socket-calls.md): io_uring and edge-triggered events do not pay.
 - [Eight regions on separate machines](performance/eight-regions.md): why the latency goal was out of reach there.
 - [Thirty million databases](performance/thirty-million-databases.md): what an empty database costs.

@@ -157,6 +157,12 @@ impl Environment for Shard {
 }
 
 impl LeaderContext for Shard {
+    /// A directory only passes this time on to the fronts.
+    fn get_expiry_time_ms(&self) -> i64 {
+        assert_ne!(self.id, ShardId::CATALOG, "the catalog must not depend on the wall clock");
+        0
+    }
+
     fn get_shard(&self) -> ShardId {
         self.id
     }
