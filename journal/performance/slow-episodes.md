@@ -54,11 +54,11 @@ the CPU cache. Instead short iterations cost more than the order gained. Each ce
 | 0.5 ms, 32 | 27,945 +- 728 | 43 | 78 |
 | 2 ms, 8 | 30,452 +- 587 | | |
 
-Stalls of up to 0.5 s blurred the middle column. The commit was reverted.
+Backlogs of 0.5 s blurred the middle column. The commit was reverted.
 
 | Other attempt | Result |
 | --- | --- |
-| Checkpoints sleep for 55% of the time | At 22,500/s, four intervals of 6 s each: p50 21.7 ms against 10.2, and p99 193 against 43. Three jobs then overlap, and their changes stay in memory for longer. That contradicts [the earlier run](../storage/checkpoint-cost.md#how-a-checkpoint-slows-transactions), so pacing is not built. |
+| Checkpoints sleep for 55% of the time | At 22,500/s, four intervals of 6 s each: p50 21.7 ms against 10.2, and p99 193 against 43. Both had the ordered start. Probably the jobs overlap more, and their changes displace working sets for longer. That contradicts [the earlier run](../storage/checkpoint-cost.md#how-a-checkpoint-slows-transactions), so pacing is not built. |
 | Writing replies before the flush, in an iteration of over 0.3 ms | At 19,900/s, 29 intervals each: p50 5.9 ms against 5.8, and a median p99 of 12.8 against 11.8. |
 | Syncs spaced by at most 1 ms or 0.5 ms instead of 2 | In the same run: p50 5.4 and 5.4, and a median p99 of 12.7 and 14.4. |
 | jemalloc with slabs of 32 KiB, or huge pages for its metadata | On four shared cores, the allocator's share of the workers fell from 6.6 and 6.8% to 5.4 and 5.7%. The second cost 16 MB, and a repetition of the first with fewer size classes showed no gain. |

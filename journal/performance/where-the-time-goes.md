@@ -87,7 +87,7 @@ two tables do not show its gain. The latency at 50%, 90% and 99% was 6.5, 11.5 a
 | --- | --- |
 | The stores' workers | 100 to 109 us per transaction at saturation, on three threads. That allows 27,500 to 30,000/s, and no function has over 3% except `memmove`. |
 | The fronts' workers | 121 to 131 us on four threads, or 30,500 to 33,000/s. 71% of that is socket calls, mostly the sends to clients. |
-| No spare core | Those seven threads and the checkpoints use 8.0 to 8.1 of the 9 cores, so neither role can get another thread. |
+| No spare core | At saturation the servers use 8.0 to 8.1 of the 9 cores, so neither role can get another thread. |
 | The p99 needs a quarter of the capacity in reserve | For some hundred milliseconds at a time, [the host slows a worker's CPU](slow-episodes.md#the-host) by 25 to 70%. |
 
 So the goal needs a saturation of about 47,000/s: 64 us in the stores' workers and 85 in the fronts'. On these hosts both must lose over a third, and the fronts' socket
