@@ -92,3 +92,48 @@ The steps were 8,000 and 11,000 for ff97ac6, and otherwise 17,000, 21,000, 25,00
 
 The last pair's ranges overlap, so it shows no gain. We expected the removal of the longest stalls to flatten the tail, and it did not: the
 [checkpoints](../storage/checkpoint-cost.md) compete for the CPUs that seven workers leave.
+
+The steps of 06e7387, whose release build had 16 codegen units. No transaction failed, and a saturated one took 200 to 210 us of CPU time.
+
+| Rate | p50, ms | p99, ms |
+| --- | --- | --- |
+| 17,000 | 5.6; 5.8; 5.1 | 12.8; 13.7; 10.7 |
+| 21,000 | 6.5; 6.5; 6.2 | 19.6; 25.8; 16.5 |
+| 25,000 | 8.9; 7.1; 7.0 | 51; 37; 31 |
+| 29,000, two runs | 7.9; 7.9 | 51; 66 |
+
+In steps of 10 s, that code held 25,000/s on `warm` twice, and no step on a disturbed host. It saturated at 38,036, 35,050 and 27,847. On `cold` it held 10,000, which was
+the highest step, and 8,000 twice on a disturbed host, and saturated at 21,280, 16,897 and 16,154. One run of `warm` at the earlier commit bf5c264 saturated at 39,439. In steps
+of 6 to 8 s it had a p50 of 3.9 ms and a p99 of 8.2 ms at 8,000/s, and a p99 of 25 to 31 ms at 31,500/s.
+
+## Earlier releases
+
+With the Node.js handshake. The two systems of a shape alternated on one idle machine, three times each, in steps of 25 s for `wide` and 20 s for `warm`.
+
+| Shape | System | Within 25 ms | Next step, missed | Saturated | CPU time each | p50 at 8,000/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide` | abacb91 | 8,000 three times | 11,000 | 15,638; 15,889; 16,797 | 395 to 413 us | 11.4 ms |
+| `wide` | 0.1.0 | 14,000; 11,000; 11,000 | 17,000; 14,000; 14,000 | 23,316; 24,663; 25,725 | 256 to 293 us | 5.1 to 5.3 ms |
+| `warm` | abacb91 | 10,000 three times | 12,000 | 23,559; 23,773; 23,837 | 300 to 308 us | 10.8 to 11.0 ms |
+| `warm` | PostgreSQL 18.6 | 9,000; 8,000; 9,000 | None above 9,000 was run | 10,196; 10,518; 10,824 | 689 to 743 us | 4.6 to 4.9 ms |
+
+On another machine PostgreSQL held 8,000, 6,000 and 6,000 on `warm`, and saturated at 8,528 to 10,730. abacb91 is slower than 0.1.0. Its session checks and the page
+faults of returning freed memory at once explain only a part of that.
+
+### Without the session checks
+
+These figures overstate what a stock driver gets. A front checks that the transactions of most drivers are not split over two fronts. In abacb91 that took two round trips,
+and one for a retryable write. `hearthdb bench` was exempt up to abacb91, and 0.1.0 had no such checks. Each figure is from three runs of `scripts/benchmark_main_job.py`, of
+25 to 40 s. Commit 2b7f2a0, shortly before abacb91, ran on a shared host, and 0.1.0 on quiet ones.
+
+| Shape | Version | Within 25 ms | Saturated | CPU time each |
+| --- | --- | --- | --- | --- |
+| `wide` | 2b7f2a0 | 15,000 had a p99 of 22, 27 and 30 ms | 21,500 to 24,100 | 289 to 325 us; 415 to 429 us at 15,000 |
+| `wide` | 0.1.0 | 15,000 | 31,700 to 35,900 | 208 us |
+| `cold`, with a budget of 2 GiB | 0.1.0 | 6,000 | 17,200 to 19,600 | 441 us |
+| `warm` | 0.1.0 | 24,000 | 43,000 | 170 us |
+
+On a busy machine, 0.1.0 held only 9,000/s on `wide`. With a tenth of the data as its budget, it saturated `cold` at 7,400 to 16,400 on a busy host.
+
+Before the change to jemalloc, one run of `scripts/benchmark_isolation.py` on 4 cores and tmpfs took stores with a budget of 2 GiB to 2,529 MiB. The bystanders' p99 was 30 ms.
+At 6d89d5c, six tenants that all wrote large documents gave a p99 of 37 to 45 ms.
