@@ -65,7 +65,7 @@ between runs. That build had the first two changes below. Their own figures are 
 
 **Why three words varied between 1.2 and 2.3 ms.** A database earns inline time for a quarter of the elapsed time. A search in a loop spent that
 on the worker, exceeded it, and started again on a query thread. So a search that may fetch all its candidates, or that has three terms, now
-moves there at its 500th candidate.
+moves there at its 500th candidate. The rule for three terms, and the longer rounds of their merge, came after the idle run, and the busy machine could not resolve their gain.
 
 | Attempt | Result |
 | --- | --- |

@@ -58,6 +58,7 @@ One region with three stores and one front on three shared cores, tmpfs, the `qu
 | --- | --- |
 | Main job, nothing watched, saturated | The new functions that were not inlined have about 0.2% of the samples in `perf`, including all readings of the shard's clock. No alternating runs were made. |
 | 10,000 streams on 10,000 databases, 440 commits a second | From sending a write to its event: p50 1.3 ms, p99 6.3 ms. Its acknowledgement: 1.2 and 6.2 ms. |
+| The same, later, three runs at a load average of 50 to 105 on 32 cores | p99 of 11.8, 27.6 and 28.7 ms. The acknowledgements: 11.5, 27.1 and 28.5 ms. |
 | The same streams, idle | 0.25 cores at the front and 0.42 at the stores, for one read per stream and 0.9 s. 3.4 KB of front memory each. |
 | 10,000 streams on one database | All have the event after at most 0.5 s. The Python client was probably the limit. |
 

@@ -31,6 +31,8 @@ RUNNABLE_PAGES = (
     "docs/guide/transactions.md",
     "docs/internals/catalog.md",
     "docs/internals/formats.md",
+    "docs/internals/replication.md",
+    "docs/internals/storage.md",
     "docs/operations/backup.md",
     "docs/operations/benchmark.md",
     "docs/operations/monitoring.md",
