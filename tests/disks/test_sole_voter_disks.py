@@ -18,6 +18,7 @@ pytestmark = pytest.mark.real_disk
 
 FIRST_SEGMENT_BYTES = 256 << 10
 BLOCKED_REASON = "cannot tell whether its disk is an old copy"
+OVERRIDE_WAIT_MESSAGE = "the quorum override waits for nodes"
 
 
 def check_unavailable(database: Database) -> None:
@@ -173,3 +174,28 @@ def test_commits_survive_the_removal_of_a_running_log() -> None:
         wait_until_ready(cluster, store.name)
         wait_until_serving(cluster)
         assert database.entries.count_documents({}) == 40
+
+
+def test_replica_with_an_earlier_log_does_not_override_in_place_of_a_sole_voter() -> None:
+    """Only the first peer receives the sole voter's position. The second one has the later log of the two peers."""
+    with run_region() as cluster:
+        database = cluster.create_database()
+        store, first_peer, second_peer = cluster.list_nodes("store")
+        cluster.wait_for_replicas(REGION)
+        cluster.kill_nodes(first_peer.name)
+        database.entries.insert_one({"_id": "two_replicas"})
+        cluster.kill_nodes(second_peer.name)
+        accept_disk(cluster, store)
+        database.entries.insert_one({"_id": "one_replica"})
+
+        cluster.kill_nodes(store.name)
+        run_hearthdb("override-quorum", "--data-dir", store.data_dir, "--lost-nodes", store.name)
+        cluster.restart_nodes(store.name, first_peer.name)
+        wait_until(lambda: OVERRIDE_WAIT_MESSAGE in read_log(cluster, first_peer.name), "the first peer has a query")
+        cluster.pause_node(store.name)
+        cluster.restart_node(second_peer.name)
+        check_unavailable(database)
+        cluster.resume_node(store.name)
+        wait_until_ready(cluster, store.name)
+        wait_until_serving(cluster)
+        assert sorted(database.entries.distinct("_id")) == ["one_replica", "two_replicas"]
