@@ -11,6 +11,8 @@
 //!   voters.
 //! - A sole voter declares itself lost to the others, so that a learner whose log is later can override in its place.
 //!   A declared node that has sent a query counts in the comparison, so only one of the two overrides.
+//! - A replica does not pass on the declaration of a node that has reported a later log. The recipient may not have
+//!   received that position, and would override without it.
 
 use crate::host::ReplicaHost;
 use crate::recovery::sole_voters::is_sole_voter;
@@ -160,11 +162,14 @@ impl PositionQuery {
             return;
         }
         let now = context.get_time();
+        let own_node = host.address.node;
+        let has_later_log =
+            |node: NodeId| self.positions.get(&node).map(|(other, _)| (*other, node) > (Some(position), own_node));
+        let forwarded_nodes = self.declared_nodes.iter().copied().filter(|node| has_later_log(*node) != Some(true));
+        let lost_nodes = Vec::from_iter(forwarded_nodes.chain(accepts_own_disk.then_some(own_node)));
         let mut blocking_nodes = Vec::new();
         for node in self.list_queried_nodes(host, voters) {
-            let own_node = accepts_own_disk.then_some(host.address.node);
-            let lost_nodes = Vec::from_iter(self.declared_nodes.iter().copied().chain(own_node));
-            let remaining_time = self.expiry_time - now;
+            let (lost_nodes, remaining_time) = (lost_nodes.clone(), self.expiry_time - now);
             let lost_regions = host.catalog_permission.lost_regions.clone();
             host.send_to_peer(
                 context,
@@ -174,11 +179,7 @@ impl PositionQuery {
             // The election needs every voter that is not declared lost.
             let is_optional =
                 !voters.contains(&node) && host.get_map().get_store(node).is_some_and(|store| store.is_decommissioned);
-            if self
-                .positions
-                .get(&node)
-                .map_or(!is_optional, |(other, _)| (*other, node) > (Some(position), host.address.node))
-            {
+            if has_later_log(node).unwrap_or(!is_optional) {
                 blocking_nodes.push(node);
             }
         }
