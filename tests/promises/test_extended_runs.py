@@ -30,7 +30,7 @@ def test_keep_all_promises_during_the_extended_faults(directory: Path) -> None:
     faults = ("power_loss_cluster", "restart_beside_suspended", "kill_during_rebalancing", "reload_certificates")
     options = [f"--fault={name}" for name in (*faults, "cut_off_region", "kill_catalog")]
     result = run_check(directory, "--tls", "--erasure-deadline-s=30", *options)
-    assert result.returncode == 0, f"the record and the nodes' logs are in {directory}\n{result.stdout}"
+    assert result.returncode == 0, result.stdout
 
 
 def test_find_the_loss_of_an_unsynced_log(directory: Path) -> None:
