@@ -66,7 +66,8 @@ class AvailabilityChecker:
     def _check_errors(self) -> None:
         """Outside outages, and the time to reconnect after one, each error must be one that the driver retries."""
         for operation in self._history.operations:
-            start_s, end_s = operation.requests[0].start_s, operation.requests[-1].end_s
+            # Concurrent requests can end in any order.
+            start_s, end_s = operation.requests[0].start_s, max(request.end_s for request in operation.requests)
             outage_end_s = max((fault.end_s for fault in self._outages if fault.start_s < end_s), default=None)
             if operation.kind == "read_probe" or not self._has_reconnected(outage_end_s, start_s):
                 continue

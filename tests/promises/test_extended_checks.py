@@ -8,7 +8,7 @@ import pytest
 
 from promises.check_extended import check_node_driver
 from promises.check_replay import Event
-from promises.history import NO_REPLY, OK, History, Plan, Request, Statement, Step, summarize_contents
+from promises.history import NO_REPLY, OK, Fault, History, Plan, Request, Statement, Step, summarize_contents
 from promises.test_checker import (
     INSERT_ROW,
     build_append,
@@ -151,6 +151,13 @@ def test_check_node_driver(second_front: str, second_code: int, expected: str) -
     verdicts = Verdicts()
     check_node_driver(History(Plan(0, "check", 0, {}, []), operations), verdicts)
     assert verdicts.get_verdict(Promise.NODE_DRIVER) == expected
+
+
+@pytest.mark.parametrize(("error_time_s", "expected"), [(4, {"TRANSPARENT"}), (6, set())])
+def test_check_error_of_a_concurrent_request(error_time_s: float, expected: set[str]) -> None:
+    requests = [Request("update", 1, error_time_s, NO_REPLY), Request("find", 1, 2)]
+    operation = build_command(1, build_append("x"), *requests, kind="transaction")
+    assert find_violations(operation, Fault("kill", "cluster", None, 5, 6, 7, 8), allows_errors=False) == expected
 
 
 @pytest.mark.parametrize(
