@@ -100,7 +100,8 @@ function runAction(listRequests, action) {
     }, 1000);
     action()
       .then(() => resolve("succeeded"))
-      .catch((error) => (error instanceof MongoError ? resolve("failed") : reject(error)))
+      // The driver passes on the socket's own error if it writes after the front has closed the connection.
+      .catch((error) => (error instanceof MongoError || error.code === "EPIPE" ? resolve("failed") : reject(error)))
       .finally(() => clearInterval(timer));
   });
 }
