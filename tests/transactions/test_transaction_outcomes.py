@@ -260,6 +260,7 @@ def test_repair_of_two_updates(small_cluster: Cluster, document_bytes: int) -> N
 
 @pytest.mark.slow
 @pytest.mark.parametrize("thread_count", [30, 8], ids=["trigger", "control"])
+@pytest.mark.own_process
 def test_last_batch_at_reply_limit(small_cluster: Cluster, thread_count: int) -> None:
     """Without a move or a failover, none of 30 concurrent cursors over 15 MB, each read at 6 MB/s, fails with 43.
 
