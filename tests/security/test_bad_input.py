@@ -156,7 +156,8 @@ def test_reject_command_before_authentication(cluster: Cluster) -> None:
 def test_reject_connections_over_limit(cluster: Cluster, pause_s: int) -> None:
     """A full front closes connections that have not logged in for 5 s, so only those that are still open count."""
     accepted_count, peak_open_count, closed_connections = 0, 0, select.poll()
-    with contextlib.ExitStack() as connections:
+    # This login counts toward the limit too. The bystander's driver closes its pool if the front evicts its monitor.
+    with RawConnection(cluster), contextlib.ExitStack() as connections:
         for index in range(2 * MAX_CONNECTIONS):
             time.sleep(pause_s if index == MAX_CONNECTIONS else 0)
             with contextlib.suppress(ConnectionError):
