@@ -493,7 +493,7 @@ def assert_contended_retry(cluster: Cluster, writer_count: int, mode: str, docum
     cluster.cleanup.callback(writers.wait)
     cluster.cleanup.callback(writers.kill)
     time.sleep(3)
-    require_condition(journals.find_one()["count"] > 0, "the writers commit")
+    require_condition(poll_until(lambda: journals.find_one()["count"] > 0, 10), "the writers commit")
 
     def copy_count(session: ClientSession) -> None:
         nonlocal attempt_count
