@@ -81,7 +81,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
 - [Spreading a failure over many stores](replication/failure-spread.md): one survivor took all leaders of a killed store.
-- [What a store's failure costs its clients](replication/failover-latency.md): the timeout of a silent leader, the order of the backlog, and failures at 70% of the peak.
+- [What a store's failure costs its clients](replication/failover-latency.md): the timeout of a silent leader, the order of the backlog, warming a successor, and failures at 70% of the peak.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)

@@ -71,8 +71,70 @@ We measured only their sum. One build with a switch, on the same cores and data 
 The kill and the isolation followed the pause on the same cluster. A former leader keeps its working sets, so their new leaders were partly
 warm, and the kill is not comparable with the earlier ones, which came first. We have not found the cause of the sixth second.
 
+## The rolling restart
+
+It took 2.4 s for all three stores, and p99 was then 248, 671, 689, 588, 457, 293 and 16 ms. We blamed the missing working sets. The stores' metrics of each
+second showed a second cause. A store that has just restarted rejects leadership for 1.2 s more, so the next one to stop gave **all leaders to the third store.**
+That store had them for 3 s, and 15,468 transactions timed out. A stop now waits up to 1.5 s for such a rejection to end.
+
+In a profile of cold leaders, misses of the working sets were about 60% of the statements' time. A cold database costs its worker about 150 us on busy cores, in 10 misses.
+
+| Option | Verdict |
+| --- | --- |
+| Send the sets' rows | Not built. It needs an exact log position, and about 230 MB per shard. |
+| Keep followers warm all the time | Not built. It doubles the sets' memory, and adds write-through to the thread that limits the main job. |
+| Keep only keys on the successor, and load them after a failure | Not built. At the paced rate below it would load little faster than the requests do. |
+| `/ready` waits until the leaders are back | Not built. It would slow every restart, also an idle one. It remains the next thing to try. |
+| **Send the keys before a planned transfer, and load the rows in a job** | Chosen. Without a transfer it runs no code, and a wrong key cannot change a read. |
+
+All runs had 14,700/s as above, but **three different hosts,** and only the first ran the old code too.
+
+| Host's saturation | Variant | Failures | Worst second's p99, ms | Duration, s |
+| --- | --- | --- | --- | --- |
+| 29,832 | Before | 15,468 | Over 1,000 | 3 |
+| 31,227, the same host | All sets, no pauses, at most 3 s | 0 | 148 | 13.6 |
+| 25,307, with 712 s of CPU time stolen in 278 s | The sets with 90% of the uses, a third of the time, at most 10 s | 110,295 | Over 1,000 | 16.5 |
+| The same host | 70% of the uses | 0 | 760 | 9.1 |
+| The same host | 90%, a sixth of the time | 66,960 | Over 1,000 | 28.9 |
+| 25,633, with 25 s stolen in 450 s | All sets, a third or half of the time, at most 10 s (chosen) | 1,534; 0 | Over 1,000; 266 | 27.8; 21 |
+
+- Without pauses a successor loaded 3,000 to 5,000 sets a second. Two such jobs made the workers wait for a CPU 15 to 20% of the time, in a second with 142 ms.
+- Paced, it loaded 500 to 1,300 a second on the disturbed host. With 90% of the uses, one warm-up ended after about 1,200 of 6,667 sets. We infer that the eviction queue
+  turns so fast under memory pressure that most sets have no uses, and so removed the limit.
+- **The pacing and the timeout of 10 s are not shown to be better than the first variant,** which has the best figure. We chose them before the last run.
+- The first variant and the old code also ran a kill, after the restart. The seconds after the store's return had 20, 32, 39, 20, 33 and 29 ms, against 38, 123, 77, 44, 63 and 47.
+
+## The last run
+
+Commit 0f8f5d37, on the third host, in this order on one cluster. [The manual](../../docs/operations/performance.md#failures-and-stress) has the other rows.
+
+| Fault | During the fault | After the store's return |
+| --- | --- | --- |
+| Kill | 97, 71, 97, 92, 136, 39 | 43, 64, 104, 43, 28, 31, 35, 40, 54, 39 |
+| Pause | 789, 390, 137, 40, 52, 48 | 149, 50, 196, 75, 99, 45, 54, 41, 48, 15 |
+| Isolation | 794, 250, 25, 23, 45, 21 | 42, 37, 24, 53, 41, 43, 22, 39, 14, 15 |
+
+The rows after them were far worse than before: the bystanders of `append` had 117 ms against 19, and those of slow clients 52 ms against 12. We have three untested explanations: a slower
+host, a regression in the builds between, and the sets that the warm-ups had left on followers. The goals were set for a cluster that saturates at 38,000/s.
+
 ## What remains
 
-A rolling restart took 2.4 s for all three stores, and p99 was then 248, 671, 689, 588, 457, 293 and 16 ms. It discards every working set of
-the region, and the order of requests cannot add capacity. A planned transfer could warm its successor first, and `/ready` could wait
-for that. Neither is built.
+With a store down, each survivor has 105% of the load that it can serve within 25 ms, and was 92 to 99% busy. The rarely used databases also keep loading for 10 s and more, at 400 to 800 a second.
+So recovery within 3 s needs a cheaper transaction or more headroom. We found no long iteration during a catch-up, and did not limit it.
+
+## Balancing past an abandoned transaction
+
+The promise check saw a shard stall for 1.03 s. The last attempt of a balancing transfer waited its whole second, probably for a transaction whose region had been cut off. Three attempts now precede it, which
+drain for at most 240 ms and abort only what has had 1 s since its first write. The last remains, because a shard that always has a young, slow transaction cannot give each 1 s without holding new ones.
+
+## One journal
+
+A journal's worker is 93 to 96% busy at 20,000 appends a second, with a flat profile. Two items were avoidable.
+
+| Item | Share of the worker | Change |
+| --- | --- | --- |
+| Indexing the unwritten changes after a miss | 4% | Outcome records had displaced the counter from the working set's history, and no longer enter it. Misses in 6 s fell from 5,530 and 5,870 to 193 and 498. |
+| The depth check of the counter's document | 2.4% | A count of the bytes that could be a container's type replaces most traversals. |
+
+Together they changed the rate on 4 busy cores from 7,212 and 7,283/s to 7,645 and 7,400/s, which is within the noise. On 9 cores, the code before had 19,905 and 20,032/s on the first host, and the code
+after 18,706/s on the second and 17,664 and 13,421/s on the third. No gain is shown, and 24,000/s is missed.
