@@ -17,5 +17,5 @@ inside tests that kept their names.
 
 `hold_parts_while_the_budget_is_exhausted` replaces `refuse_parts_while_the_move_window_is_full`, but sets the budget by hand.
 `limit_the_unacknowledged_move_parts_of_all_groups` had checked how the bound follows from the disk margin. Its successors check
-only which voters count, so the bound was left to one slow test with a paused follower.
+only which voters count, so the bound was left to a slow test that is an expected failure.
 `limit_the_unacknowledged_bulk_data_by_the_disk_margin` now checks it.
