@@ -81,7 +81,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The restart quorum rule](replication/restart-quorum.md): a restarted disk may be an old copy.
 - [Suspending a failed voter](replication/suspension.md): a restart beside a dead store was an outage.
 - [Spreading a failure over many stores](replication/failure-spread.md): one survivor took all leaders of a killed store.
-- [What a store's failure costs its clients](replication/failover-latency.md): the timeout of a silent leader, the order of the backlog, and failures at 70% of the peak.
+- [What a store's failure costs its clients](replication/failover-latency.md): the timeout of a silent leader, the order of the backlog, warming a successor, and failures at 70% of the peak.
 - [A failure during a move wave stalled a shard](replication/slowest-voter.md): why moves wait for the slowest replica.
 - [A shard's time is that of a majority](replication/majority-clock.md): one wrong clock deleted every TTL document.
 - [Bugs](replication/bugs.md)
@@ -178,6 +178,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [A generator of expensive operations](testing/expensive-tenants.md): finding the inputs that stall other tenants.
 - [Review of the checks' allowances](testing/review-of-allowances.md): which exceptions in the checks hid bugs.
 - [Bugs that small transactions and short faults do not reach](testing/review.md): large values, long statements and long outages.
+- [Trying to break the last fixes](testing/breaking-the-fixes.md): an override that dropped a live store's commits, and what held.
 - [Finding silent differences from MongoDB](testing/unusual-arguments.md): enumerating what the grammar leaves out.
 - [Renaming by script, and assertions](testing/names-and-assertions.md): the old and new names, and which invariants are checked.
 - [Bugs](testing/bugs.md)
