@@ -52,3 +52,8 @@ The answer is no: 6 stores keep 85% of linear throughput, 12 keep 71%, and 24 ke
 - We expected relaying to raise the figure for 12 stores, and it did not show: 156,700 before, on other hosts. Old and new never ran on the
   same machines, whose speeds differ by up to 2 times.
 - With 24 stores, admission refused first statements in the second and third loop, which the generator retried.
+
+## With write spacing
+
+The figures in [Write spacing](write-spacing.md) are those of a prototype, and lack 6 stores. Does the final version keep 75% of linear throughput at 6, 12
+and 24 stores, on the same machines?
