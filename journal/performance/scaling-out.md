@@ -57,3 +57,21 @@ The answer is no: 6 stores keep 85% of linear throughput, 12 keep 71%, and 24 ke
 
 The figures in [Write spacing](write-spacing.md) are those of a prototype, and lack 6 stores. Does the final version keep 75% of linear throughput at 6, 12
 and 24 stores, on the same machines?
+
+Commit 5fe2c676, in the layout above. The 24 stores ran first. Then the clusters of 12, 6 and 3 ran at the same time, each on a part of the same machines. Each
+ran three closed loops of 20 s, and then passed `verify`. No transaction failed. The costs are those of the first loop.
+
+| Stores | Transactions/s | Share of linear | CPU us: stores, fronts | Messages: stores, fronts | Socket writes: stores, fronts | Syncs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 41,800; 40,600; 38,900 | | 165, 200 | 8.2, 8.6 | 0.3, 1.9 | 0.03 |
+| 6 | 81,200; 73,900; 70,600 | 93% | 163, 203 | 9.5, 9.9 | 0.4, 2.5 | 0.03 |
+| 12 | 129,700; 119,500; 114,500 | 74.9% | 195, 263 | 12.5, 13.0 | 0.7, 3.2 | 0.03 |
+| 24 | 261,800; 254,700; 235,000 | 77% | 197, 257 | 12.8, 13.4 | 0.9, 3.1 | 0.04 |
+
+So 6 and 24 stores do, and 12 miss by a tenth of a point, which is far less than the noise. The cost per transaction no longer grows from 12 to 24 stores.
+
+- One of the 12 stores lost 32% of its time to other guests, and admission rejected 1.1 million first statements in that cluster, which the generators retried.
+  Its slowest transaction took 23 s. We suspect that this store set the rate of the closed loop, but did not record the figures by store.
+- The prototype reached 278,000/s on 24 stores with 1.9 writes per transaction, against 3.1 here. It also counted a busy worker's delay as part of the round trip,
+  had half the databases, and ran on other machines. We did not separate those.
+- Every cluster slowed down by 7 to 13% over its three loops. We do not know why.

@@ -95,4 +95,10 @@ calls alone exceed their share. `cold` is limited by the stores' workers alone, 
 
 ## Eight regions
 
-See [Eight regions on separate machines](eight-regions.md).
+The tables for 300,000 transactions/s and 40,000 moves a minute on 107 machines are in [Eight regions on separate machines](eight-regions.md#where-the-time-goes).
+
+| Phase | Time | Limit | What sets the limit |
+| --- | --- | --- | --- |
+| Creating 30 million databases | 1,029 s | 920 s | The catalog's one thread. The other machines were 85 to 92% idle. |
+| The load with moves and faults | 600 s, fixed | 484 s | The one thread of each store's network tunnel |
+| A transaction in it: typical, slowest 1% | 74 ms, 298 ms | 34 ms, 118 ms | The same round trips over bare TCP |
