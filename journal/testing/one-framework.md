@@ -37,3 +37,5 @@ result of `find_one`.
   mypy reported the callers.
 - The vocabulary pass renamed a fault's method, but not the strings that select it through `getattr`. Only manual tests use it, so a search for
   the old words found it, and no test run would have.
+- `Cluster.processes` no longer starts with the launcher. The script shifted the constant indexes, but one exclusive test read the
+  output of the last process when there was none. Only the run of the exclusive tests found it.

@@ -152,7 +152,8 @@ def run_fault_matrix(cluster: Cluster, has_slow_store: bool) -> None:
         for index, (fault, name) in enumerate(faults, 1):
             time.sleep(max(0, start_time + index * FAULT_INTERVAL_S - time.monotonic()))
             is_ready = poll_until(lambda: all(is_node_ready(cluster, store) for store in names), 60)
-            state = f"exited={list_exited_nodes(cluster)}, output={cluster.read_output(len(cluster.processes) - 1)!r}"
+            output = cluster.read_output(len(cluster.processes) - 1) if cluster.processes else ""
+            state = f"exited={list_exited_nodes(cluster)}, {output=}"
             require_condition(is_ready, f"all stores are ready before {fault=} of {name}, but {state}")
             print(f"{time.monotonic() - start_time:.0f} s: {fault} {name}", file=sys.stderr)
             inject_fault(cluster, name, fault, start_node)
