@@ -123,7 +123,7 @@ The run with faults failed for five reasons.
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | Four stores cannot carry the load | With five, the tunnel's thread was 85 to 96% busy and the workers 75 to 86%. With four, the region committed 31,600/s. | 8 stores per region, and write spacing. |
-| A learner was promoted long before it had caught up | The promotion needed only its registration entry, which follows the snapshot. Beside the dead voter every majority includes it, so 16 of 20 shards took 5 to 25 s to commit the promotion, and their writes waited. | The leader times rounds of catch-up, and promotes after one of at most 400 ms. |
+| A learner was promoted long before it had caught up | The promotion needed only its registration entry, which follows the snapshot. Beside the dead voter every majority includes it, so 15 of 20 shards took 5 to 25 s to commit the promotion, and their writes waited. | The leader times rounds of catch-up, and promotes after one of at most 400 ms. |
 | A busy shard accepted about one chunk per commit latency | Found by reading: a chunk counted as unapplied log until the shard's latest proposal was applied, although it bypasses the log. A shard needed about 12 chunks a second, at commit latencies near 100 ms. | A segment's chunks count with a sixteenth of their size. |
 | A few stalled shards stopped the moves to all others | The sources' windows, which all shards of a region share, were full at 80 to 170 MB per store, while about 7% of the attempts failed. One target received 100 MB/s more than it stored, which fits resent parts. | The catalog starts each move toward the shard with the fewest incoming ones. |
 | Leaders stayed unevenly spread | Two shards repeated their short drains for 90 and 150 s, because their backoff started again whenever the successor lagged for a moment. | Not changed. |
