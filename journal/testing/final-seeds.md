@@ -1,0 +1,23 @@
+# 20,000 simulator seeds before release 0.4.0
+
+Earlier runs of 3,000 seeds had one failure at most, so we expected a larger run to pass. Any change of timing draws other
+histories for the same seeds, so each row is an independent sample. A seed takes about 1.9 s of CPU time.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 88564083 | From 3,000, stopped at about 16,300 | 20 |
+| f1fc6d0b | 0 to 19,999 | 2 |
+| 81ec90cf, the product code of the release | 0 to 19,999 | **1:** seed 17396 |
+
+| Failures | Cause | Change |
+| --- | --- | --- |
+| 8, then 1 | A new feed skipped a database's commits, or repeated older ones after a resumption. We traced one seed of each run, and grouped the others by their message. | [One start time for all shards](../streams/region-feed.md#what-failed) |
+| 4 | A sole voter's override waited for a learner for good. We traced three. | [The later log overrides](../recovery/store-overrides.md#a-sole-voter-beside-a-learner). That fix [lost commits](breaking-the-fixes.md) at first. |
+| 0, then 1 | A transaction committed in part after a restart of all voters. | [A duplicate claim](../sessions/bugs.md#a-duplicate-of-a-claim-revived-it-without-its-abort) does not count. |
+| 2 | The simulated operator destroyed a removed region's catalog node while it still voted. | It waits as `status --check` does. |
+| 2 | The feed of a database's former region had events that an override in its new region had lost. We traced one. | The check allows that. |
+| 4 | The check for missed wake-ups fired for a write that its session had superseded, and for a commit that another database's part had made room for. We traced two. | The check skips both. |
+
+**Seed 17396 still fails.** A repeated write waited behind a large commit. The check for missed wake-ups ran it again after a second, and `wait_for_expiry` then
+responded, which precedes the wait. The commit still held its priority, so no wake-up was missed, and the write had not run. A release build only logs a warning
+there. The check should compare the cause of the wait, instead of collecting exceptions. That was too late to change for this release.
