@@ -175,6 +175,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Fuzzing](testing/fuzzing.md): fuzz targets as ordinary tests.
 - [One test runner, and a parallel CI](testing/parallel-ci.md): tests wait for timeouts, so the disk and the ports were the limit.
 - [One test framework](testing/one-framework.md): converting 1,205 cases by script without weakening one.
+- [The slow tests before 0.4.0](testing/slow-runs.md): every run, and the cause of each failure.
 - [Review of the deleted tests](testing/deleted-tests.md): 236 tests, of which one had lost its coverage.
 - [A generator of expensive operations](testing/expensive-tenants.md): finding the inputs that stall other tenants.
 - [Review of the checks' allowances](testing/review-of-allowances.md): which exceptions in the checks hid bugs.

@@ -1,0 +1,32 @@
+# The slow tests before release 0.4.0
+
+All runs used the selection of `scripts/test-slow`, but called pytest directly, with far more workers per core than the
+script's one in four, on a machine whose other cores were busy. The `manual` tests did not run, except for five below.
+
+| Build | Tests | Workers, cores | Result |
+| --- | --- | --- | --- |
+| `88564083` | The 975 converted parallel ones, in two parts | 6 or 7, 4 | 7 failed |
+| `88564083` | 5 manual histories, with 15 s of load | 3, 4 | 1 failed after its load, because `mongod` is not installed |
+| `5fe2c676` | All 985 parallel ones, in 20 minutes | 17, 12 | 965 passed, 9 expected failures, 2 unexpected passes of racy known issues, 9 failed |
+| `81ec90cf` | 26 of quorum overrides, and the 6 failures with a load cause | 9, 12 | 1 failed again, and passed on 4 idle cores |
+| `81ec90cf` | All 54 exclusive ones | Up to 3 at a time on separate cores: 8 each, but 4 for 10 tests | 1 failed, and passed after its fix |
+
+The run on `5fe2c676` includes the emulated power losses, the upgrades and downgrades with the three earlier releases, and the
+rolling upgrade to a build with one more cluster version. No failure showed a lost write or a wrong result.
+
+## Failures
+
+No limit was changed. A cause marked as load is inferred from the message and from the pass with less load.
+
+| Test | Builds | Cause | Then |
+| --- | --- | --- | --- |
+| `test_move_back_after_catalog_loss[control]` | `88564083` | [The setup paused the target too early](../catalog/bugs.md) | Fixed |
+| Four of `test_order_limits.py`, beside remote uploads | `88564083`; one of them on `5fe2c676` | Load: 1.8 to 3.9 s against a limit of 1.5 s | Passed |
+| `test_ruby_retry_during_overload[trigger]` | `88564083` | Load: its Python clients did not overload the store | Passed |
+| `test_schema_change_during_backup`, one or both sets | All three | Load: a serial backup of 10,000 databases exceeded 120 s | Passed in 80 s. In one comparison on two cores each, the backup took up to 80 s, and up to 50 s with `abacb91`. That difference is not traced. |
+| `test_statements_across_front_pause` | `5fe2c676` | Load: the front, pinned to a busy core and paused repeatedly, lost its revocation proof and aborted the transaction | Passed |
+| `test_failed_sync_of_log_directory[trigger]` | `5fe2c676` | Load: not every store reached the failing sync within 45 s | Passed |
+| `test_retry_beside_pipelined_commits[trigger]` | `5fe2c676` | The writers had not committed after a fixed 3 s | The setup now waits for them |
+| `test_reject_connections_over_limit[6]` | `5fe2c676` | 400 open connections against a bound of 399, which assumed that the bystander holds one. Its driver closes the pool if the front evicts its monitor, the probable cause. | The test holds a login itself, and passed 10 times |
+| Both of `test_extended_runs.py` | `5fe2c676` | `tmp_path` is not on a tmpfs, so the power losses were unknown faults | Fixed; see [the promise check](promise-check.md) |
+| `test_each_store_fails_during_move_wave` | `81ec90cf` | [A mistake of the conversion](one-framework.md#mistakes-of-the-script) | Fixed |
