@@ -8,6 +8,7 @@ histories for the same seeds, so each row is an independent sample. A seed takes
 | 88564083 | From 3,000, stopped at about 16,300 | 20 |
 | f1fc6d0b | 0 to 19,999 | 2 |
 | 81ec90cf, the product code of the release | 0 to 19,999 | **1:** seed 17396 |
+| The same with `--archive` | 0 to 999 | **2:** seeds 259 and 665 |
 
 | Failures | Cause | Change |
 | --- | --- | --- |
@@ -21,3 +22,11 @@ histories for the same seeds, so each row is an independent sample. A seed takes
 **Seed 17396 still fails.** A repeated write waited behind a large commit. The check for missed wake-ups ran it again after a second, and `wait_for_expiry` then
 responded, which precedes the wait. The commit still held its priority, so no wake-up was missed, and the write had not run. A release build only logs a warning
 there. The check should compare the cause of the wait, instead of collecting exceptions. That was too late to change for this release.
+
+**Seeds 259 and 665 with the archive still fail,** and are [known issues](../../docs/known-issues.md). A move's target starts its stream at the time of the seal, but the source
+ends its own at its shard's latest time, so the two overlap by up to the clock difference.
+
+- In seed 259 the target had no archive. A restore to a time in the overlap selected the source, and lacked a commit of the target that was 25 ms older than that time.
+  The source's stream should end at the time of the seal.
+- In seed 665 the source's stream began inside the overlap, so sorting by start made it the latest one, and every later time counted as "moved away". `History::new` should
+  order one database's streams by epoch.
