@@ -117,7 +117,8 @@ With the Node.js handshake. The two systems of a shape alternated on one idle ma
 | `warm` | abacb91 | 10,000 three times | 12,000 | 23,559; 23,773; 23,837 | 300 to 308 us | 10.8 to 11.0 ms |
 | `warm` | PostgreSQL 18.6 | 9,000; 8,000; 9,000 | None above 9,000 was run | 10,196; 10,518; 10,824 | 689 to 743 us | 4.6 to 4.9 ms |
 
-On another machine PostgreSQL held 8,000, 6,000 and 6,000 on `warm`, and saturated at 8,528 to 10,730. abacb91 is slower than 0.1.0. Its session checks and the page
+On another machine PostgreSQL held 8,000, 6,000 and 6,000 on `warm`, and saturated at 8,528 to 10,730. In a single run of `wide` it saturated at 9,139, and missed the limit at 8,000.
+abacb91 is slower than 0.1.0. Its session checks and the page
 faults of returning freed memory at once explain only a part of that.
 
 ### Without the session checks
@@ -137,3 +138,69 @@ On a busy machine, 0.1.0 held only 9,000/s on `wide`. With a tenth of the data a
 
 Before the change to jemalloc, one run of `scripts/benchmark_isolation.py` on 4 cores and tmpfs took stores with a budget of 2 GiB to 2,529 MiB. The bystanders' p99 was 30 ms.
 At 6d89d5c, six tenants that all wrote large documents gave a p99 of 37 to 45 ms.
+
+## Release 0.4.0
+
+Commits 81ec90cf and 88564083, both plain release builds, on 9 cores of one idle machine, with the Node.js handshake. The host was quiet: the virtual CPUs waited for it at
+most 3.7 s in a phase of 660 s. No transaction failed, and every run reconciled its counters. Each shape was loaded once per build. A cell with a rate has
+p50 and p99 in ms. Runs of 8 s chose the first rate of the runs of 60 s, and a miss lowered it by a step.
+
+### `wide`
+
+The builds alternated, 81ec90cf first, and each cluster stopped while the other ran. Saturation is 15 s, after 45 s of it in round 1 and 15 s in the others.
+
+| | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| 81ec90cf saturated | 32,622/s, 239 us | 25,303/s, 300 us | 23,569/s, 332 us |
+| 88564083 saturated | 40,908/s, 204 us | 28,377/s, 273 us | 24,957/s, 304 us |
+| 81ec90cf for 8 s | 21,000: 6.9, 18.4; 25,000: 12.4, 65.3; 23,000: 8.4, 33.8 | | |
+| 81ec90cf for 60 s | **21,000**: 7.3, 18.7 | 21,000: 8.3, 29.7; **19,000**: 6.7, 20.8 | 19,000: 7.5, 29.0; **17,000**: 6.6, 24.2 |
+| 88564083 for 15 s | 21,000: 6.0, 20.2 | 19,000: 6.7, 33.4 | 17,000: 7.8, 27.0 |
+| 81ec90cf at 8,000/s for 10 s | 4.2, 8.9 | 4.0, 8.4 | 4.4, 10.2 |
+
+**The release saturated lower in every round, by 20%, 11% and 6%, so a regression is probable. Its size and cause are unknown.** Only round 1 compares equal data,
+since the release ran more transactions afterwards, and single runs of one binary differ by 10% and more. At equal rates its p99 was lower in every round.
+Steady eviction, the decay of the working sets' use counts and write spacing changed between the commits. None was tested alone here.
+
+**Both builds became slower from round to round,** by 28% and 39% in all. A transaction adds about 570 bytes, so the release's 10 million doubled the data. Growth is the likely
+cause: `warm` and `cold` fell by 25% and 31% without a restart. We did not profile it. Runs that each load new data do not show this.
+
+### `warm` and `cold`
+
+In order. The first saturation of a shape is 15 s after 45 s of it. PostgreSQL ran first, on the same machine, with 96 connections and 10 s of saturation before its runs.
+
+| Shape | Runs |
+| --- | --- |
+| `warm`, saturated | 36,047/s, 217 us |
+| 8 s each | 25,000: 7.7, 23.6; 30,000: 6.7, 16.8; 35,000: 8.7, 29.3; 32,500: 8.1, 27.8 |
+| 60 s each | 30,000: 7.8, 25.5; 27,500: 8.5, 37.9; 25,000: 7.7, 25.5; 22,500: 7.4, 35.2; **20,000**: 7.4, 23.6; 20,000: 9.2, 31.9; **17,500**: 7.5, 19.0 |
+| 8,000/s for 10 s, between those | 4.1, 11.9; 4.0, 8.4; 4.6, 9.6 |
+| Saturated for 10 s, after about 14 million transactions | 26,996/s, 279 us; 27,007/s, 283 us |
+| PostgreSQL 18.6 on `warm`, saturated for 10 s | 9,803/s, 799 us |
+| 8,000/s for 10 s | 5.4, 13.4; 5.4, 17.5; 4.9, 11.3 |
+| `cold`, saturated | 20,315/s, 367 us |
+| 8 s each | 10,000: 6.7, 24.6; 14,000: 626, 731; 12,000: 11.8, 63.1 |
+| 60 s each | **10,000**: 6.6, 21.4; **10,000**: 6.6, 21.5 |
+| Saturated for 10 s | 14,383/s, 507 us; 13,961/s, 508 us |
+
+The search started too high on `warm`: 30,000/s had a p99 of 16.8 ms for 8 s, and each miss then grew the data before the next rate. New data may hold more than 20,000/s.
+There was no time for a third passing run of `warm` and `cold`, or for a run of 10 minutes.
+
+### Change streams and search
+
+One run each of 81ec90cf on that machine. `scripts/benchmark_streams.py watchers` had a p50 of 1.3 ms, a p99 of 2.6 ms and a maximum of 6.6 ms for 4,558 events on 10,000 streams.
+`scripts/benchmark_queries.py --groups search` gave these medians:
+
+| Search, ms | 4 MB | 40 MB |
+| --- | --- | --- |
+| Best 20 for a rare word | 0.6 | 1.0 |
+| A common word | 0.7 | 0.9 |
+| Two common words | 1.2 | 5.0 |
+| Three common words | 1.5 | 7.2 |
+| A common word without another | 0.8 | 3.3 |
+| A phrase | 1.4 | 6.3 |
+| An absent phrase with a rare word | 2.6 | 27 |
+| An absent phrase of common words | 3.7 | 26 |
+| Count of a common word | 1.3 | 4.8 |
+| Newest 20 with a common word | 1.2 | 4.4 |
+| The same without an index on the time | 2.2 | 15 |
