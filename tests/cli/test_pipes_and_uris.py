@@ -29,7 +29,7 @@ def test_restore_a_backup_that_has_passed_through_pipes(cluster: Cluster, databa
     database.entries.insert_many(documents)
     for script in (
         "$0 backup {name} -o - | tee copy | gzip -1 | gunzip | $0 restore -i - --as {copy} --region us-east",
-        "$0 backup {name} -o /dev/stdout | cat >copy && $0 restore -i <(cat copy) --as {copy} --region us-east",
+        "$0 backup {name} -o /dev/fd/1 | cat >copy && $0 restore -i <(cat copy) --as {copy} --region us-east",
     ):
         copy_name = generate_name()
         result = run_script(cluster, tmp_path, script.format(name=database.name, copy=copy_name))
