@@ -158,12 +158,27 @@ The builds alternated, 81ec90cf first, and each cluster stopped while the other 
 | 88564083 for 15 s | 21,000: 6.0, 20.2 | 19,000: 6.7, 33.4 | 17,000: 7.8, 27.0 |
 | 81ec90cf at 8,000/s for 10 s | 4.2, 8.9 | 4.0, 8.4 | 4.4, 10.2 |
 
-**The release saturated lower in every round, by 20%, 11% and 6%, so a regression is probable. Its size and cause are unknown.** Only round 1 compares equal data,
+**The release saturated lower in every round, by 20%, 11% and 6%, so we suspected a regression.** [A second series](#no-regression-on-equal-data) did not show one.
+Only round 1 compares equal data,
 since the release ran more transactions afterwards, and single runs of one binary differ by 10% and more. At equal rates its p99 was lower in every round.
-Steady eviction, the decay of the working sets' use counts and write spacing changed between the commits. None was tested alone here.
+Steady eviction, the decay of the working sets' use counts and write spacing changed between the commits.
 
 **Both builds became slower from round to round,** by 28% and 39% in all. A transaction adds about 570 bytes, so the release's 10 million doubled the data. Growth is the likely
 cause: `warm` and `cold` fell by 25% and 31% without a restart. We did not profile it. Runs that each load new data do not show this.
+
+### No regression on equal data
+
+On another quiet machine, each run loaded `wide` anew, and measured 20 s of saturation after 15 s of it. The three variants took turns. 81ec90cf had two temporary switches.
+Rates are from the fronts' commit counters. Replies were checked, but the counters were not reconciled.
+
+| Variant | Transactions/s | Fronts, us each | Stores, us each |
+| --- | --- | --- | --- |
+| 88564083 | 32,058; 31,474; 32,003 | 120; 125; 123 | 130; 118; 116 |
+| 81ec90cf | 32,772; 33,770; 33,880 | 120; 116; 116 | 114; 109; 110 |
+| The same without steady eviction | 33,862; 30,670; 32,338 | 116; 128; 121 | 109; 119; 114 |
+
+Write spacing was switched under load in the six runs of 81ec90cf: 24 intervals of 1.2 s had a mean of 33,100/s with it, and 24 had 32,700/s without. It held output in
+at most 4 iterations a second on average. The 40,908/s of 88564083 above is unexplained.
 
 ### `warm` and `cold`
 
