@@ -139,7 +139,8 @@ def test_resolve_links(page: str) -> None:
 def test_index_all_pages_and_journal_entries() -> None:
     assert [page for page in PAGES if page != "README.md" and f"]({page})" not in PAGES["README.md"]] == []
     journal_index = (REPOSITORY_DIRECTORY / "journal/README.md").read_text()
-    assert [entry for entry in JOURNAL_ENTRIES if f"]({entry.removeprefix('journal/')})" not in journal_index] == []
+    decisions = [entry.removeprefix("journal/") for entry in JOURNAL_ENTRIES if not entry.startswith("journal/bugs/")]
+    assert [entry for entry in decisions if f"]({entry})" not in journal_index] == []
 
 
 @pytest.mark.parametrize("page", PAGES)

@@ -9,6 +9,7 @@
 //! - A node receives nothing of a version before that version is active on it: the sender's runtime announces it first.
 
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::fmt;
 use std::sync::atomic::{AtomicU16, Ordering};
 
@@ -22,12 +23,26 @@ pub struct VersionRange {
 }
 
 /// A release that changes a message or a stored format raises `max` by one, and sets `min` to the previous release's `max`.
-pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: ClusterVersion(4), max: ClusterVersion(4) };
+pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: ClusterVersion(4), max: ClusterVersion(5) };
 
 static ACTIVE_VERSION: AtomicU16 = AtomicU16::new(SUPPORTED_VERSIONS.min.0);
 
+thread_local! {
+    static THREAD_VERSION: Cell<Option<ClusterVersion>> = const { Cell::new(None) };
+}
+
 pub fn get_active_version() -> ClusterVersion {
-    ClusterVersion(ACTIVE_VERSION.load(Ordering::Acquire))
+    THREAD_VERSION.get().unwrap_or_else(|| ClusterVersion(ACTIVE_VERSION.load(Ordering::Acquire)))
+}
+
+/// Returns whether this node may send and store what release 0.4.0 cannot read.
+pub fn is_version_5_active() -> bool {
+    get_active_version() >= ClusterVersion(5)
+}
+
+/// Overrides the active version on the current thread. For tests and the simulator, which run many clusters in one process.
+pub fn set_thread_version(version: ClusterVersion) {
+    THREAD_VERSION.set(Some(version));
 }
 
 /// Only the runtime calls this.

@@ -19,6 +19,7 @@ use crate::verification::{verify_database, wait_for_recovery};
 use crate::workload::{Client, Profile};
 use crate::world::World;
 use bson::doc;
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
 use hearthdb_base::planted_bug::{PlantedBug, set_planted_bug};
 use hearthdb_store::InitRequest;
 use rand::SeedableRng;
@@ -52,6 +53,7 @@ pub struct RunOptions {
 /// Returns the violated promise, or the message of a node's panic.
 pub fn run_seed(seed: u64, options: &RunOptions) -> Result<Report, String> {
     set_planted_bug(options.planted_bug);
+    set_thread_version(SUPPORTED_VERSIONS.max);
     let run = || {
         let counters = Counters::default();
         let simulation = Simulation::new(World::new(Random::seed_from_u64(seed), counters.clone()));

@@ -8,9 +8,10 @@
 //!   those that the operator has named as lost.
 //! - A new cluster's regions are created after its catalog. Data in a region without any in the catalog therefore shows
 //!   an existing cluster, and not an interrupted run.
-//! - Only `InitRequest::Cluster` permits the catalog to create `root`.
+//! - Only `InitRequest::Cluster` permits the catalog to create `root`, and only it finalizes a cluster version.
 
 use super::node_statuses::{Group, NodeStatuses, describe_node};
+use hearthdb_base::cluster_version::SUPPORTED_VERSIONS;
 use hearthdb_base::{Address, Instant};
 use hearthdb_protocol::bootstrap::{
     BootstrapAction, BootstrapRequest, BootstrapStatus, CatalogPermission, CatalogState,
@@ -80,6 +81,17 @@ fn require_condition(is_met: bool, explain_wait: impl FnOnce() -> String) -> Res
     if is_met { Ok(()) } else { Err(Blocker::Wait(explain_wait())) }
 }
 
+/// A new cluster has no earlier release to roll back to, so it starts at the newest version that all its nodes support.
+/// The finalization reaches each node before the request that creates its group.
+fn finalize_common_version(context: &mut dyn Context) {
+    let versions = context.list_node_reports().into_iter().map(|report| report.versions.supported.max);
+    if let Some(version) = versions.min().filter(|version| *version > SUPPORTED_VERSIONS.min)
+        && let Err(error) = context.finalize_cluster_version(version)
+    {
+        tracing::warn!("cannot finalize cluster version {version}: {error}");
+    }
+}
+
 type ResultHandler = Box<dyn FnOnce(Result<(), InitError>)>;
 
 pub struct Initializer {
@@ -144,6 +156,9 @@ impl Initializer {
         if now >= self.next_log_time {
             self.next_log_time = now + WAIT_LOG_INTERVAL;
             tracing::warn!("waiting: {reason}");
+        }
+        if self.is_new_cluster() && created_groups.contains(&Group::Catalog) {
+            finalize_common_version(context);
         }
         let permission = CatalogPermission {
             may_create_root: self.is_new_cluster(),
