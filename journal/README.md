@@ -2,7 +2,8 @@
 
 Why HearthDB is built as it is. Each file records one decision: the problem, the options with their measurements, and the
 reason for the choice. An entry describes the code at the time when it was written; the [manual](../README.md#manual) describes
-it today. Each area also has a `bugs.md`, with the symptom, cause and fix of each bug.
+it today. Each area also has a `bugs.md`, with the symptom, cause and fix of each bug up to release 0.4.0. Each later bug has a file in
+`bugs/`.
 
 ## Transactions
 

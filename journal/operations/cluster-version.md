@@ -48,3 +48,10 @@ for four names that two modules use, and each nested enum must be traced by hand
 The test parses the source with `syn` instead, and follows the field types from the frame. It misses the contents of opaque payloads, such
 as log entries, which are stored formats with golden bytes of their own. It also fails on a rename, which changes no byte, because names
 are the only sign that two fields of one type have been swapped.
+
+## A new cluster starts finalized
+
+Version 5 is the first that differs from a binary's oldest one, and it carries fixes of lost data. `init` used to leave a new cluster at the
+oldest version, so it would have had those bugs until someone ran `upgrade finalize`. Now `init` finalizes the newest version that all nodes
+support, in the rounds in which it creates the catalog. It does so only there: `cluster start` also runs `init` on existing directories, and
+finalizing then would end the rollback without being asked. The cost is that a new cluster cannot go back to the previous release.

@@ -97,7 +97,7 @@ def test_retry_after_rolling_restart(small_cluster: Cluster, store_count: int) -
     "A new session's transaction through fronts of two regions can commit in part", is_deterministic=False
 )
 @pytest.mark.cluster_settings(region_count=2)
-@pytest.mark.parametrize("is_isolated", [True, False], ids=["trigger", "control"])
+@pytest.mark.parametrize("is_isolated", [True, False], ids=["isolated", "connected"])
 def test_split_transaction_after_healed_isolation(small_cluster: Cluster, is_isolated: bool) -> None:
     """A transaction through two regions stores both inserts or none, 10 s after a short isolation has ended.
 

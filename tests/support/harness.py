@@ -391,10 +391,12 @@ def open_cluster(
     arguments: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
     is_whole_port_range: bool = False,
+    binary: str | Path = BINARY_PATH,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory` on free ports, with `arguments` appended to `hearthdb cluster start`."""
     with reserve_ports(is_whole_port_range) as base_port, contextlib.ExitStack() as cleanup:
         cluster = Cluster(directory, regions, ["--base-port", base_port, *arguments], environment or {})
+        cluster.binary = str(binary)
         cleanup.callback(cluster.stop_nodes)
         cleanup.push(cluster.cleanup)
         # pytest shows this output only for a failed test.
@@ -405,12 +407,15 @@ def open_cluster(
 
 @contextlib.contextmanager
 def run_cluster(
-    regions: Sequence[str] = REGIONS, arguments: Sequence[object] = (), environment: Mapping[str, str] | None = None
+    regions: Sequence[str] = REGIONS,
+    arguments: Sequence[object] = (),
+    environment: Mapping[str, str] | None = None,
+    binary: str | Path = BINARY_PATH,
 ) -> Iterator[Cluster]:
     """Runs a new cluster in a temporary directory."""
     with (
         tempfile.TemporaryDirectory(prefix="hearthdb-test-") as directory,
-        open_cluster(Path(directory, "cluster"), regions, arguments, environment) as cluster,
+        open_cluster(Path(directory, "cluster"), regions, arguments, environment, binary=binary) as cluster,
     ):
         yield cluster
 

@@ -10,6 +10,8 @@ OPTIONAL_MARKERS = ("slow", "manual")
 # The promise check discards its timings during stalls. Its package is independent of these markers.
 PROMISE_CHECK_PATH = REPOSITORY_DIRECTORY / "tests/promises/test_short_run.py"
 
+with_trigger = pytest.mark.parametrize("is_triggered", [True, False], ids=["trigger", "control"])
+
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     for name in OPTIONAL_MARKERS:
@@ -20,8 +22,16 @@ def build_expected_failure(title: str, is_deterministic: bool = True) -> pytest.
     return pytest.mark.xfail(reason=title, raises=BrokenPromiseError, strict=is_deterministic)
 
 
+def find_known_issue(item: pytest.Item) -> pytest.Mark | None:
+    """A function's marker does not apply to its parameter sets with the id `control`."""
+    callspec = getattr(item, "callspec", None)
+    if callspec and "control" in callspec.id.split("-"):
+        return next((mark for mark in callspec.marks if mark.name == "known_issue"), None)
+    return item.get_closest_marker("known_issue")
+
+
 def pytest_itemcollected(item: pytest.Item) -> None:
-    if issue := item.get_closest_marker("known_issue"):
+    if issue := find_known_issue(item):
         item.add_marker(build_expected_failure(*issue.args, **issue.kwargs))
     if item.get_closest_marker("manual"):
         item.add_marker(pytest.mark.timeout(0))

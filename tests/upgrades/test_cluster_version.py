@@ -16,6 +16,15 @@ def test_report_all_nodes_and_finalize_only_with_all_stores() -> None:
         nodes = {(node["node"], node["role"], node["release"], node["clusterVersion"]) for node in status["nodes"]}
         assert nodes == {(node.name, node.role, release, version) for node in cluster.list_nodes()}
         assert "eu-west-front-1" in run_hearthdb("upgrade", "status", "--dir", cluster.directory).stdout
+        assert {node["maxVersion"] for node in status["nodes"]} == {version}, "a new cluster has the newest version"
+
+        # The state of a cluster that the previous release has created.
+        cluster.stop_nodes()
+        for path in list(cluster.directory.glob("*/cluster-version-*")):
+            path.rename(path.with_name(f"cluster-version-{version - 1}"))
+        cluster.start_nodes()
+        client = cluster.connect_client()
+        assert client.admin.command("describeNodes")["clusterVersion"] == version - 1
 
         monitor_name = create_user(client, "clusterMonitor", "admin")
         monitor = cluster.connect_client(username=monitor_name, password=PASSWORD).admin

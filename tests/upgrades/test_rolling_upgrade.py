@@ -1,19 +1,32 @@
 """Upgrades between real builds.
 
-Needs release abacb91 in HEARTHDB_ABACB91, and the output of scripts/build_next_version.py in HEARTHDB_NEXT_VERSION.
+Needs the releases abacb91 and 0.4.0 in HEARTHDB_ABACB91 and HEARTHDB_0_4_0, and the output of
+scripts/build_next_version.py in HEARTHDB_NEXT_VERSION.
 """
 
 import os
 import signal
 import subprocess
+from datetime import datetime
 from pathlib import Path
 
 import pytest
 
+from archives import FAST_UPLOADS, mark_time, read_state, restore_copy, wait_for_archive
 from control import expect_error
 from counter_writers import run_counter_writers
 from faults.deployment import start_deployment
-from harness import BINARY_PATH, REPOSITORY_DIRECTORY, Cluster, reserve_ports, run_cluster, run_hearthdb, wait_until
+from harness import (
+    BINARY_PATH,
+    REPOSITORY_DIRECTORY,
+    Cluster,
+    Document,
+    generate_name,
+    reserve_ports,
+    run_cluster,
+    run_hearthdb,
+    wait_until,
+)
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
 NEW_MESSAGE_METRIC = "hearthdb_next_version_messages_total"
@@ -56,6 +69,52 @@ def test_upgrade_roll_back_and_finalize_without_a_failed_request() -> None:
             result = run_hearthdb("cluster", "restart", last_name, "--dir", cluster.directory, check=False)
             assert "exit status: 2" in result.stderr and f"the cluster has version {version + 1}" in result.stderr
             replace_binaries(cluster, ["us-east-store-0", last_name, "eu-west-store-0"], next_binary)
+        assert cluster.sum_metric("hearthdb_store_damaged_replicas_total") == 0
+
+
+def test_upgrade_release_0_4_0_with_its_archives_and_backups(tmp_path: Path) -> None:
+    """Each stage moves, replaces and restores databases under load, with what all earlier stages have stored."""
+    old_binary = os.environ["HEARTHDB_0_4_0"]
+    with run_cluster(["us-east", "eu-west"], ["--archive", *FAST_UPLOADS], binary=old_binary) as cluster:
+        admin, names = cluster.connect_client().admin, [node.name for node in cluster.list_nodes()]
+        journal = cluster.create_database()
+        journal.entries.create_index({"text": "text"})
+        stages: list[tuple[datetime, Path, Document]] = []
+
+        def check_stage(tool_binary: str | Path) -> None:
+            journal.entries.insert_one({"text": f"stage{len(stages)}"})
+            admin.command("moveDatabase", journal.name, toRegion=cluster.regions[(len(stages) + 1) % 2])
+            path = tmp_path / f"stage-{len(stages)}.backup"
+            subprocess.run(
+                [tool_binary, "backup", journal.name, "--output", path, "--dir", cluster.directory], check=True
+            )
+            stages.append((mark_time(), path, read_state(journal)))
+            for index, (at_time, backup_path, expected) in enumerate(stages):
+                assert journal.entries.count_documents({"$text": {"$search": f"stage{index}"}}) == 1
+                assert read_state(restore_copy(journal, at_time)) == expected
+                name = generate_name()
+                command = [tool_binary, "restore", "--input", backup_path, "--as", name, "--dir", cluster.directory]
+                subprocess.run(list(map(str, command)), check=True)
+                assert read_state(journal.client[name]) == expected
+                wait_for_archive(journal.client[name], mark_time())
+                journal.client.drop_database(name)
+                admin.command("undropDatabase", name)
+                assert read_state(journal.client[name]) == expected
+
+        with run_counter_writers([cluster.create_database(region) for region in cluster.regions]):
+            check_stage(old_binary)
+            replace_binaries(cluster, names[::2], BINARY_PATH)
+            check_stage(old_binary)
+            replace_binaries(cluster, names[1::2], BINARY_PATH)
+            check_stage(BINARY_PATH)
+            assert admin.command("describeNodes")["clusterVersion"] == 4
+            replace_binaries(cluster, names[::-1], old_binary)
+            check_stage(old_binary)
+            replace_binaries(cluster, names, BINARY_PATH)
+            assert run_hearthdb("upgrade", "finalize", "--dir", cluster.directory).stdout == "clusterVersion: 5\n"
+            check_stage(BINARY_PATH)
+            replace_binaries(cluster, names, BINARY_PATH)
+            check_stage(BINARY_PATH)
         assert cluster.sum_metric("hearthdb_store_damaged_replicas_total") == 0
 
 

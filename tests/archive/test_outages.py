@@ -1,0 +1,68 @@
+"""The outage of an archive leaves no gap, and delays no other region."""
+
+import time
+from pathlib import Path
+
+import pytest
+from pymongo.errors import OperationFailure
+
+from archives import BUCKET, list_shard_states, mark_time, restore_copy, run_s3_server, wait_for_archive
+from harness import (
+    assert_promise,
+    require_condition,
+    run_cluster,
+)
+from markers import with_trigger
+from scenarios.archived_regions import HOME, NEAR_REGIONS, OTHER_REGION, UPLOAD_DELAY_S, ArchiveDirectory
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A move at the start of an outage leaves a gap")
+@with_trigger
+def test_restore_the_times_after_a_move_during_an_outage(tmp_path: Path, is_triggered: bool) -> None:
+    """The database arrives just after the target's archive has failed. In the control, the failure is already known."""
+    with run_cluster([HOME, OTHER_REGION], NEAR_REGIONS) as cluster:
+        archives = {region: ArchiveDirectory(tmp_path, region) for region in cluster.regions}
+        for region, archive in archives.items():
+            archive.configure_region(cluster, region)
+        database = cluster.create_named_database()
+        database.entries.insert_one({"_id": "before_move"})
+        wait_for_archive(database, mark_time())
+        with archives[OTHER_REGION].run_outage(cluster):
+            time.sleep(0 if is_triggered else 2 * UPLOAD_DELAY_S)
+            cluster.client.admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+            database.entries.insert_one({"_id": "after_move"})
+            time.sleep(15)
+            at_time = mark_time()
+            require_condition(list_shard_states(cluster.client) == {"healthy", "failing"}, "the state is `failing`")
+            database.entries.delete_many({})
+        wait_for_archive(database, mark_time())
+        try:
+            outcome: object = restore_copy(database, at_time).entries.distinct("_id")
+        except OperationFailure as error:
+            outcome = (error.code, (error.details or {})["errmsg"])
+        assert_promise(outcome == ["after_move", "before_move"], f"the restore to 15 s after the move gave {outcome}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("One region's hanging archive stalls the uploads of the others")
+@with_trigger
+def test_uploads_continue_while_the_archive_of_another_region_hangs(tmp_path: Path, is_triggered: bool) -> None:
+    """`hearthdb backup` describes 300 databases while the other region's S3 server is paused. The control omits it."""
+    with (
+        run_s3_server() as server,
+        run_cluster([HOME, OTHER_REGION], NEAR_REGIONS, server.build_environment()) as cluster,
+    ):
+        admin = cluster.client.admin
+        ArchiveDirectory(tmp_path).configure_region(cluster)
+        admin.command("configureRegion", OTHER_REGION, archive={"url": f"s3://{BUCKET}"})
+        admin.command("createDatabases", [f"user_{index}" for index in range(300)], region=HOME)
+        time.sleep(UPLOAD_DELAY_S)
+        with server.pause_server():
+            if is_triggered:
+                cluster.run_cli("backup", "--region", HOME, "--output", tmp_path / "region.backup")
+            time.sleep(15)
+            archives = admin.command("describeArchives")["archives"]
+        shards = next(archive["shards"] for archive in archives if archive["region"] == HOME)
+        statuses = [(shard["state"], shard["lagSeconds"]) for shard in shards]
+        assert_promise(all(lag_s < 10 for _, lag_s in statuses), f"the states and lags in {HOME} are {statuses}")

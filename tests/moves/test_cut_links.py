@@ -1,0 +1,137 @@
+"""Checks requests and moves on slow and cut links between regions."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from control import find_catalog_leader
+from faults.network import ProxiedNetwork
+from harness import PASSWORD, REGIONS, Cluster, assert_promise, poll_until, require_condition
+from outcomes import capture_status
+
+SLOW_REGION = REGIONS[2]
+# About what one TCP connection carries at a round trip of 150 ms and a loss rate of 0.1%.
+CONNECTION_BYTES_PER_SECOND = 400_000
+# The larger backlog takes about 3 s at that rate.
+RECOVERY_TIMEOUT_S = 45
+# Longer than the lifetime of a revocation proof.
+MIN_PARTITION_S = 10
+OUTAGE_DETECTION_S = 10
+LEADER_BALANCING_S = 5
+# Twice the longest documented wait of a move that cannot finish.
+MOVE_TIMEOUT_S = 40
+
+
+class SlowInboundNetwork(ProxiedNetwork):
+    """With `is_slow`, each connection carries at most `CONNECTION_BYTES_PER_SECOND` into `SLOW_REGION`."""
+
+    is_slow = False
+    limited_byte_count = 0
+
+    async def copy_stream(
+        self, sender: str, receiver: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        is_inbound = self.get_region(sender) != self.get_region(receiver) == SLOW_REGION
+        send_time = 0.0
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(1 << 13):
+                if is_inbound and self.is_slow:
+                    send_time = max(send_time, time.monotonic() - 0.01) + len(data) / CONNECTION_BYTES_PER_SECOND
+                    self.limited_byte_count += len(data)
+                    await asyncio.sleep(send_time - time.monotonic())
+                writer.write(data)
+                await writer.drain()
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("After a partition, a region on a slow link does not serve again")
+@pytest.mark.cluster_settings(region_count=3)
+@pytest.mark.parametrize("revocation_count", [6000, 1000], ids=["trigger", "control"])
+def test_region_serves_after_a_partition_on_a_slow_link(small_cluster: Cluster, revocation_count: int) -> None:
+    """A region that has missed about 1 MB of revocations serves its own databases again once its link works.
+
+    Control: the same link, and a sixth of the revocations.
+    """
+    network, admin = SlowInboundNetwork(small_cluster), small_cluster.client.admin
+    entries = small_cluster.create_database(SLOW_REGION).entries
+    entries.insert_one({})
+    admin.command("createUser", "template", pwd=PASSWORD, roles=[])
+    credentials = admin.command("usersInfo", "template", showCredentials=True)["users"][0]["credentials"]
+    roles = {f"user_{index}": [{"role": "readWrite", "db": f"user_{index}"}] for index in range(revocation_count)}
+    users = [{"user": name, "credentials": credentials, "roles": user_roles} for name, user_roles in roles.items()]
+    require_condition(admin.command("createUsers", users)["n"] == revocation_count, "all users are created")
+
+    def get_directory_lag() -> dict[str, int]:
+        regions = admin.command("describeCatalog")["regions"]
+        return dict(next(region["lag"] for region in regions if region["name"] == SLOW_REGION))
+
+    require_condition(poll_until(lambda: not any(get_directory_lag().values()), 30), "the directory has all users")
+    small_cluster.isolate_target(SLOW_REGION)
+    heal_time = time.monotonic() + MIN_PARTITION_S
+    with ThreadPoolExecutor(190) as executor:
+        list(executor.map(lambda name: admin.command("revokeRolesFromUser", name, roles=roles[name]), roles))
+    time.sleep(max(heal_time - time.monotonic(), 0))
+    network.is_slow = True
+    small_cluster.heal_network()
+
+    is_serving = poll_until(lambda: capture_status(entries.find_one) == "ok", RECOVERY_TIMEOUT_S, 0.5)
+    description = (
+        f"{RECOVERY_TIMEOUT_S} s after the partition a local read gives {capture_status(entries.find_one)}; "
+        f"lag={get_directory_lag()}, although the region has received {network.limited_byte_count >> 20} MiB"
+    )
+    network.is_slow = False
+    require_condition(poll_until(lambda: capture_status(entries.find_one) == "ok", 30), "a fast link ends the outage")
+    assert_promise(is_serving, description)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A waiting move behind a wave hangs on a cut link")
+@pytest.mark.cluster_settings(region_count=3)
+@pytest.mark.parametrize("queued_move_count", [1100, 100], ids=["trigger", "control"])
+def test_waiting_move_during_a_wave_on_a_cut_link(small_cluster: Cluster, queued_move_count: int) -> None:
+    """A waiting move whose source alone cannot reach the target fails with 133, also behind a wave of queued moves.
+
+    Control: the wave is smaller than the 1,024 moves that run at once.
+    """
+    network = ProxiedNetwork(small_cluster)
+    time.sleep(LEADER_BALANCING_S)
+    leader_region = network.get_region(find_catalog_leader(small_cluster))
+    source_region, target_region = (region for region in REGIONS if region != leader_region)
+    admin = small_cluster.connect_client(leader_region).admin
+    wave_names = [f"user_{index}" for index in range(queued_move_count)]
+    reply = admin.command("createDatabases", [*wave_names, "traveller"], region=source_region)
+    require_condition(not reply["errors"], "all databases are created")
+    network.cut_regions(source_region, target_region)
+    time.sleep(OUTAGE_DETECTION_S)
+    regions = admin.command("describeCatalog")["regions"]
+    require_condition(all(region["isReachable"] for region in regions), "the catalog's leader reaches every region")
+    reply = admin.command("moveDatabases", wave_names, toRegion=target_region, wait=False)
+    require_condition(not reply["errors"], "the wave is queued")
+
+    waiting_admin = small_cluster.connect_client(leader_region, socketTimeoutMS=MOVE_TIMEOUT_S * 1000).admin
+    status = capture_status(waiting_admin.command, "moveDatabase", "traveller", toRegion=target_region)
+    moves = admin.command("listMoves", prefix="traveller")["moves"]
+    assert_promise(getattr(status, "code", None) == 133, f"within {MOVE_TIMEOUT_S} s: status={status}, moves={moves}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A write that is redirected to a cut-off region gets 6 instead of 133")
+@pytest.mark.cluster_settings(region_count=3)
+@pytest.mark.parametrize("has_stale_route", [True, False], ids=["trigger", "control"])
+def test_write_redirected_to_a_cut_off_region(small_cluster: Cluster, has_stale_route: bool) -> None:
+    """A write that is sent long after its home was cut off gets 133, also through a front that has the previous home.
+
+    Control: the front has read the database since its move.
+    """
+    entries = small_cluster.create_named_database().entries
+    entries.insert_one({})
+    small_cluster.connect_client(REGIONS[1]).admin.command("moveDatabase", entries.database.name, toRegion=REGIONS[2])
+    if not has_stale_route:
+        entries.find_one()
+    small_cluster.isolate_target(REGIONS[2])
+    time.sleep(OUTAGE_DETECTION_S)
+    status = capture_status(entries.insert_one, {})
+    assert_promise(getattr(status, "code", None) == 133, f"status={status}")

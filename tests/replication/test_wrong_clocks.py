@@ -1,0 +1,301 @@
+"""Checks restores, TTL indexes and change streams beside one store whose wall clock is wrong.
+
+Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+from bson import Timestamp
+from pymongo.errors import OperationFailure
+
+from archives import mark_time, restore_copy
+from faults.disk_faults import describe_region, wait_until_ready
+from faults.machines import Machine, start_machines
+from harness import (
+    REGIONS,
+    Cluster,
+    Database,
+    assert_promise,
+    poll_until,
+    require_condition,
+    wait_until,
+)
+from markers import with_trigger
+from outcomes import Failure, capture_outcome, capture_status
+
+DAY_S = 86_400
+DATABASE_COUNT = 12
+
+
+def start_stores(cluster: Cluster) -> list[Machine]:
+    """Restarts all stores with the clock shim, and returns those of the first region."""
+    stores = start_machines(cluster, ["store"])
+    require_condition(wait_until_ready([*stores]), "the stores are ready")
+    return [store for store in stores if store.region == REGIONS[0]]
+
+
+def create_databases(cluster: Cluster) -> list[Database]:
+    return [cluster.create_named_database(f"user_{index}") for index in range(DATABASE_COUNT)]
+
+
+def select_led_databases(cluster: Cluster, store: Machine, databases: Sequence[Database]) -> list[Database]:
+    """Returns those of `databases` whose shard `store` leads."""
+    shard_ids = {shard["id"] for shard in describe_region(cluster)["shards"] if shard.get("leader") == store.name}
+    descriptions = (cluster.client.admin.command("describeDatabase", database.name) for database in databases)
+    return [database for database, fields in zip(databases, descriptions, strict=True) if fields["shard"] in shard_ids]
+
+
+def is_suspended(cluster: Cluster, store: Machine) -> bool:
+    shards = describe_region(cluster)["shards"]
+    replicas = [replica for shard in shards for replica in shard["replicas"] if replica["node"] == store.name]
+    return bool(replicas) and all(replica.get("isSuspended") for replica in replicas)
+
+
+@contextlib.contextmanager
+def restart_beside_dead_store(
+    cluster: Cluster, stores: Sequence[Machine], databases: Sequence[Database], offset_s: float
+) -> Iterator[list[Database]]:
+    """Restarts one store with a clock offset while another is down, and yields the databases that it then leads.
+
+    On exit all clocks are correct, and all replicas are healthy.
+    """
+    store, _, dead_store = stores
+    dead_store.kill()
+    wait_until(lambda: is_suspended(cluster, dead_store), "the dead store is suspended")
+    store.kill()
+    store.set_wall_clock_offset(offset_s)
+    store.start()
+    require_condition(wait_until_ready([store]), "the restarted store is ready")
+    yield wait_until(lambda: select_led_databases(cluster, store, databases), "the restarted store leads a shard")
+    store.set_wall_clock_offset(0)
+    dead_store.start()
+    require_condition(wait_until_ready([*stores]), "all stores are ready")
+    cluster.wait_for_replicas(REGIONS[0])
+
+
+def count_restored_entries(database: Database) -> int | None:
+    """Inserts 100 documents and restores the present. Returns the copy's share of them, or None after an error."""
+    database.entries.insert_many({"is_recent": True} for _ in range(100))
+    copy = capture_outcome(restore_copy, database, mark_time())
+    return None if isinstance(copy, Failure) else copy.entries.count_documents({"is_recent": True})
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("After one wrong clock, restores lack all later commits")
+@pytest.mark.cluster_settings(arguments=("--archive",))
+@with_trigger
+def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: bool) -> None:
+    """A restore to the present has all commits or fails, although a store's clock was a day ahead before."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    with restart_beside_dead_store(small_cluster, stores, databases, DAY_S * is_triggered) as (database, *_):
+        database.entries.insert_one({})
+    time.sleep(5)
+    restored_count = count_restored_entries(database)
+    require_condition(is_triggered or restored_count is not None, "the restore succeeds")
+    description = small_cluster.client.admin.command("describeDatabase", database.name)
+    assert_promise(
+        restored_count in (100, None),
+        f"the restored copy has {restored_count} of 100 earlier documents; now={datetime.now(UTC)} "
+        f"latestRestoreTime={description.get('latestRestoreTime')} "
+        f"status={small_cluster.run_cli('status', '--check', check=False)}",
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A move spreads a wrong commit time to the target's shard")
+@pytest.mark.cluster_settings(region_count=2, arguments=("--archive", "--rtt-ms", "2-4"))
+@with_trigger
+def test_restore_in_another_region_after_a_move(small_cluster: Cluster, is_triggered: bool) -> None:
+    """The databases of a region whose clocks were always correct stay restorable after another one has arrived."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    admin = small_cluster.client.admin
+    neighbours = [small_cluster.create_named_database(f"other_{index}", REGIONS[1]) for index in range(DATABASE_COUNT)]
+    with restart_beside_dead_store(small_cluster, stores, databases, DAY_S * is_triggered) as (database, *_):
+        database.entries.insert_one({})
+    admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+    restored_counts = [count_restored_entries(neighbour) for neighbour in neighbours]
+    require_condition(is_triggered or None not in restored_counts, "the restores succeed")
+    assert_promise(set(restored_counts) <= {100, None}, f"of 100 earlier documents, {restored_counts=}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Beside a slow clock, a restore has commits after its time")
+@pytest.mark.cluster_settings(arguments=("--archive",))
+@with_trigger
+def test_restore_to_the_time_before_a_delete(small_cluster: Cluster, is_triggered: bool) -> None:
+    """A restore to 5 s before a delete has the documents or fails, although the leader's clock was a day behind."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    for database in databases:
+        database.entries.insert_many({} for _ in range(100))
+    with restart_beside_dead_store(small_cluster, stores, databases, -DAY_S * is_triggered) as (database, *_):
+        at_time = mark_time()
+        time.sleep(5)
+        capture_status(database.entries.delete_many, {})
+    copy = capture_outcome(restore_copy, database, at_time)
+    require_condition(is_triggered or not isinstance(copy, Failure), f"the restore succeeds: {copy}")
+    document_count = None if isinstance(copy, Failure) else copy.entries.count_documents({})
+    assert_promise(document_count in (100, None), f"the restored copy has {document_count} of 100 documents")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Beside a slow clock, a TTL deletes renewed documents")
+@with_trigger
+def test_ttl_after_a_restart_with_a_slow_clock(small_cluster: Cluster, is_triggered: bool) -> None:
+    """Documents that `$currentDate` has renewed outlive a TTL of 1 hour, although one clock was a day behind."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    for database in databases:
+        database.sessions.create_index("used_at", expireAfterSeconds=3600)
+        database.sessions.insert_many({"used_at": datetime.now(UTC)} for _ in range(10))
+    with restart_beside_dead_store(small_cluster, stores, databases, -DAY_S * is_triggered) as (database, *_):
+        outcome = capture_outcome(database.sessions.update_many, {}, {"$currentDate": {"used_at": True}})
+        require_condition(is_triggered or not isinstance(outcome, Failure), "the update succeeds")
+        stored_date = database.sessions.find().next()["used_at"]
+    time.sleep(3)
+    document_count = database.sessions.count_documents({})
+    assert_promise(document_count == 10, f"{document_count} of 10 documents; {stored_date=} now={datetime.now(UTC)}")
+
+
+def read_event_ids(database: Database, start_time: Timestamp) -> list[object] | None:
+    """Returns the `_id` values of the events of `entries` from `start_time` on, or None after an error."""
+    try:
+        with database.entries.watch(start_at_operation_time=start_time, max_await_time_ms=500) as stream:
+            return [event["documentKey"]["_id"] for event in iter(stream.try_next, None)]
+    except OperationFailure:
+        return None
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Beside a slow clock, a stream from the time of hello skips a commit")
+@with_trigger
+def test_stream_from_hello_after_a_restart_with_a_slow_clock(small_cluster: Cluster, is_triggered: bool) -> None:
+    """A stream that starts at the time of `hello` has a later commit of a leader whose clock is 60 s behind."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    for database in databases:
+        database.create_collection("entries", changeStreamRetentionSeconds=3600)
+    # The time of `hello` has whole seconds, and must follow the shards' last commits.
+    time.sleep(3)
+    start_time = small_cluster.client.admin.command("hello")["operationTime"]
+    with restart_beside_dead_store(small_cluster, stores, databases, -60 * is_triggered) as (database, *_):
+        database.entries.insert_one({"_id": 1})
+    database.entries.insert_one({"_id": 2})
+    event_ids = read_event_ids(database, start_time)
+    require_condition(is_triggered or event_ids is not None, "the stream opens")
+    assert_promise(event_ids in ([1, 2], None), f"the inserts 1 and 2 have given {event_ids=}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A stream from the time of another database skips a commit")
+@with_trigger
+def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_triggered: bool) -> None:
+    """A stream that starts at the time of another database, whose leader is 5 s ahead, has all later commits."""
+    (store, *_), databases = start_stores(small_cluster), create_databases(small_cluster)
+    for database in databases:
+        database.create_collection("entries", changeStreamRetentionSeconds=3600)
+    # Leadership is balanced after the restart.
+    time.sleep(5)
+    led_databases = wait_until(lambda: select_led_databases(small_cluster, store, databases), "the store leads a shard")
+    database = next(database for database in databases if database not in led_databases)
+    store.set_wall_clock_offset(5 * is_triggered)
+    start_time = led_databases[0].command("insert", "entries", documents=[{}])["operationTime"]
+    time.sleep(0.2)
+    database.entries.insert_one({"_id": 1})
+    time.sleep(6)
+    database.entries.insert_one({"_id": 2})
+    event_ids = read_event_ids(database, start_time)
+    require_condition(is_triggered or event_ids is not None, "the stream opens")
+    assert_promise(event_ids in ([1, 2], None), f"the inserts 1 and 2 have given {event_ids=}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Expired documents are returned beside a slow follower and a dead store")
+@with_trigger
+def test_expiry_beside_a_slow_follower_and_a_dead_store(small_cluster: Cluster, is_triggered: bool) -> None:
+    """No read returns a document 15 s after its date, while one store is down and the clock of a second is behind."""
+    (store, _, dead_store), databases = start_stores(small_cluster), create_databases(small_cluster)
+    dead_store.kill()
+    store.set_wall_clock_offset(-DAY_S * is_triggered)
+    # Readings of the dead store's clock count for 5 s.
+    time.sleep(7)
+    for database in databases:
+        database.sessions.create_index("expires_at", expireAfterSeconds=0)
+        database.sessions.insert_one({"expires_at": datetime.now(UTC) + timedelta(seconds=1)})
+
+    def count_documents() -> int:
+        outcomes = (capture_outcome(database.sessions.count_documents, {}) for database in databases)
+        return sum(outcome for outcome in outcomes if not isinstance(outcome, Failure))
+
+    is_expired = poll_until(lambda: count_documents() == 0, 16, 1)
+    assert_promise(is_expired, f"{count_documents()} of {DATABASE_COUNT} expired documents are returned")
+
+
+def configure_archive(cluster: Cluster, region: str, directory: Path) -> None:
+    cluster.client.admin.command("configureRegion", region, archive={"url": f"file://{directory}"})
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A restore after a move to an unarchived region lacks commits")
+@pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "100-100"))
+@with_trigger
+def test_restore_after_a_move_to_an_unarchived_region(
+    small_cluster: Cluster, tmp_path: Path, is_triggered: bool
+) -> None:
+    """A restore to the `operationTime` of the first commit at the target has it or fails. The source is 3 s ahead."""
+    (store, *_), databases = start_stores(small_cluster), create_databases(small_cluster)
+    configure_archive(small_cluster, REGIONS[0], tmp_path)
+    # Leadership is balanced after the restart.
+    time.sleep(5)
+    database, *_ = wait_until(lambda: select_led_databases(small_cluster, store, databases), "the store leads a shard")
+    store.set_wall_clock_offset(3 * is_triggered)
+    small_cluster.client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+    commit_time = database.command("insert", "entries", documents=[{}])["operationTime"]
+    # The upper 10 bits of the increment are the millisecond.
+    at_time = commit_time.as_datetime() + timedelta(milliseconds=(commit_time.inc >> 22) + 1)
+    time.sleep(5)
+    copy = capture_outcome(restore_copy, database, at_time)
+    document_count = None if isinstance(copy, Failure) else copy.entries.count_documents({})
+    assert_promise(document_count in (1, None), f"the restore to {at_time} has {document_count} of 1 documents")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("An archive that is enabled during a move cannot restore that database")
+@pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "300-300"))
+@with_trigger
+def test_restore_after_enabling_the_archive_during_moves(
+    small_cluster: Cluster, tmp_path: Path, is_triggered: bool
+) -> None:
+    """Moved databases are restorable, although their source, with one clock 3 s ahead, got its archive meanwhile."""
+    (store, *_), admin = start_stores(small_cluster), small_cluster.client.admin
+    names = [f"user_{index}" for index in range(240)]
+    configure_archive(small_cluster, REGIONS[1], tmp_path)
+    admin.command("createDatabases", names, region=REGIONS[0])
+    # Leadership is balanced after the restart.
+    time.sleep(5)
+    databases = select_led_databases(small_cluster, store, [small_cluster.client[name] for name in names])
+    require_condition(databases, "the store leads a shard")
+    store.set_wall_clock_offset(3)
+
+    def move_database(index: int) -> None:
+        time.sleep(4 * index / len(databases))
+        admin.command("moveDatabase", databases[index].name, toRegion=REGIONS[1])
+
+    if not is_triggered:
+        configure_archive(small_cluster, REGIONS[0], tmp_path)
+    with ThreadPoolExecutor(len(databases)) as executor:
+        moves = executor.map(move_database, range(len(databases)))
+        time.sleep(1.5)
+        configure_archive(small_cluster, REGIONS[0], tmp_path)
+        list(moves)
+    store.set_wall_clock_offset(0)
+    time.sleep(5)
+    at_time = mark_time()
+    time.sleep(4)
+    with ThreadPoolExecutor(16) as executor:
+        outcomes = executor.map(lambda database: capture_status(restore_copy, database, at_time), databases)
+        failures = [outcome for outcome in outcomes if outcome != "ok"]
+    assert_promise(not failures, f"{len(failures)} of {len(databases)} restores have failed: {failures[:2]}")
