@@ -27,19 +27,30 @@ pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> a
 /// Returns the id and an explanation of each shard in `cluster` that has no quorum without `node`.
 fn list_shards_losing_quorum(cluster: &Document, node: &str) -> anyhow::Result<Vec<[String; 2]>> {
     let catalog = cluster.get_document("catalog")?;
-    if find_node(catalog, "replicas", node).is_some() {
-        let reason = explain_quorum_loss(catalog, node, |_| false);
-        return Ok(Vec::from_iter(reason.map(|reason| ["catalog".to_owned(), reason])));
-    }
     let regions = || list_documents(cluster, "regions");
-    if let Some(region) = regions().find(|region| find_node(region, "stores", node).is_some()) {
-        // Placement learns of a store's shutdown before the leaders' reports show it.
-        let is_down = |name: &str| {
-            find_node(region, "stores", name).is_some_and(|store| matches!(store.get_str("state"), Ok("down" | "dead")))
+    let mut shards =
+        Vec::from_iter(explain_quorum_loss(catalog, node, |_| false).map(|reason| ["catalog".to_owned(), reason]));
+    let (mut is_active, mut is_decommissioned) = (find_node(catalog, "replicas", node).is_some(), false);
+    // A decommissioned store stays listed, and another region may have reused its name.
+    for region in regions() {
+        let Some(store) = find_node(region, "stores", node) else { continue };
+        match store.get_str("state") {
+            Ok("decommissioned") => is_decommissioned = true,
+            _ => is_active = true,
+        }
+        // Release 0.4.0 reports the replicas of a stopping store, and those on a full or stalled disk, as healthy.
+        let has_failed = |name: &str| {
+            find_node(region, "stores", name).is_some_and(|store| match store.get_str("state") {
+                Ok("up") => store.get_str("waitingFor").is_ok(),
+                state => matches!(state, Ok("down" | "dead")),
+            })
         };
         let check_shard =
-            |shard| Some([format_value(Document::get(shard, "id")), explain_quorum_loss(shard, node, is_down)?]);
-        return Ok(list_documents(region, "shards").filter_map(check_shard).collect());
+            |shard| Some([format_value(Document::get(shard, "id")), explain_quorum_loss(shard, node, has_failed)?]);
+        shards.extend(list_documents(region, "shards").filter_map(check_shard));
+    }
+    if is_active {
+        return Ok(shards);
     }
     // A region lists no stores while its placement shard has no leader.
     let unknown_regions = regions().filter(|region| list_documents(region, "stores").next().is_none());
@@ -47,7 +58,11 @@ fn list_shards_losing_quorum(cluster: &Document, node: &str) -> anyhow::Result<V
         Vec::from_iter(unknown_regions.map(|region| format!("region {}", format_value(region.get("name")))));
     unknown_groups.extend(catalog.contains_key("error").then(|| "the catalog".to_owned()));
     if unknown_groups.is_empty() {
-        bail!(UsageError(format!("no store or catalog node is named {node}; a front can stop at any time")));
+        ensure!(
+            is_decommissioned,
+            UsageError(format!("no store or catalog node is named {node}; a front can stop at any time"))
+        );
+        return Ok(shards);
     }
     bail!("{node} may belong to a group that has no quorum or is unreachable: {}", unknown_groups.join(", "))
 }
@@ -57,14 +72,14 @@ fn find_node<'a>(parent: &'a Document, field: &'a str, node: &str) -> Option<&'a
 }
 
 /// Returns `None` if `node` has no replica of `shard`, or if the other healthy voters are a majority.
-fn explain_quorum_loss(shard: &Document, node: &str, is_down: impl Fn(&str) -> bool) -> Option<String> {
+fn explain_quorum_loss(shard: &Document, node: &str, has_failed: impl Fn(&str) -> bool) -> Option<String> {
     find_node(shard, "replicas", node)?;
     let get_field = |replica: &Document, field| format_value(replica.get(field));
     let voters =
         Vec::from_iter(list_documents(shard, "replicas").filter(|voter| get_field(voter, "state") != "learner"));
     let (healthy_voters, failed_voters): (Vec<&Document>, Vec<_>) = (voters.iter())
         .filter(|voter| get_field(voter, "node") != node)
-        .partition(|voter| get_field(voter, "state") == "healthy" && !is_down(&get_field(voter, "node")));
+        .partition(|voter| get_field(voter, "state") == "healthy" && !has_failed(&get_field(voter, "node")));
     if healthy_voters.len() > voters.len() / 2 {
         return None;
     }

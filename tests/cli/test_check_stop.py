@@ -21,7 +21,6 @@ from scenarios.separate_nodes import (
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("check-stop approves a name that an earlier region has decommissioned")
 @pytest.mark.parametrize("retired_name", ["store-3", "store-4"], ids=["trigger", "control"])
 def test_check_stop_of_name_decommissioned_in_earlier_region(retired_name: str) -> None:
     """`check-stop` judges the running store, although an earlier region has decommissioned a store of its name.
@@ -60,7 +59,6 @@ def test_check_stop_of_name_decommissioned_in_earlier_region(retired_name: str) 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("check-stop approves a stop beside a stalled disk")
 @pytest.mark.parametrize("is_disk_stalled", [True, False], ids=["trigger", "control"])
 def test_check_stop_beside_stalled_disk(is_disk_stalled: bool) -> None:
     """`check-stop` does not count a store whose disk has been stalled for 15 s toward the quorum.
@@ -93,7 +91,6 @@ def test_check_stop_beside_stalled_disk(is_disk_stalled: bool) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("check-stop approves a stop beside a full disk")
 @pytest.mark.parametrize("is_disk_full", [True, False], ids=["trigger", "control"])
 def test_check_stop_beside_full_disk(is_disk_full: bool) -> None:
     """`check-stop` does not count a store that has less than `storage.min_free_disk_bytes` toward the quorum.
@@ -128,7 +125,6 @@ def test_check_stop_beside_full_disk(is_disk_full: bool) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("check-stop omits a replaced catalog node that still votes")
 @pytest.mark.parametrize("is_replacement_registered", [True, False], ids=["trigger", "control"])
 def test_check_stop_during_replacement_of_dead_catalog_node(is_replacement_registered: bool) -> None:
     """`check-stop` counts a dead catalog node that keeps its vote because its replacement has not caught up.

@@ -10,7 +10,6 @@ from scenarios.separate_nodes import bootstrap_deployment, define_deployment
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("status --check passes with a catalog node to which no node can connect")
 @pytest.mark.parametrize("name", ["catalog-0", "us-east-store-0"], ids=["trigger", "control"])
 def test_status_with_node_without_inbound_connections(name: str) -> None:
     """`status --check` fails while no node can connect to a catalog node, whose `/ready` says so.

@@ -23,7 +23,6 @@ CASES = ["trigger", "control"]
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("SIGHUP accepts a certificate that the node's ca_file rejects")
 @pytest.mark.parametrize("has_other_authority", [True, False], ids=CASES)
 def test_reload_of_an_unverifiable_certificate_keeps_the_region_available(
     tmp_path: Path, has_other_authority: bool

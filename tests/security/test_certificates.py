@@ -108,6 +108,12 @@ def test_report_the_expiry_of_a_front_that_the_command_does_not_use(cluster: Clu
     wait_for_status(1, f"{front.name} expiring")
 
     sign_certificate(directory, -60)
+    send_hangup(front, "cannot reload the certificates")
+    assert f"{EXPIRY_METRIC} {expiry_time}\n" in front.fetch_endpoint("/metrics")
+
+    expiry_time = sign_certificate(directory, 10)
+    send_hangup(front)
+    wait_until(lambda: time.time() > expiry_time + 1, "the certificate has expired")
     send_hangup(front, "the certificate has expired")
     with pytest.raises(urllib.error.HTTPError) as failure:
         front.fetch_endpoint("/ready")
@@ -118,6 +124,13 @@ def test_report_the_expiry_of_a_front_that_the_command_does_not_use(cluster: Clu
     send_hangup(front)
     assert front.fetch_endpoint("/ready") == "ok\n"
     wait_for_status(0, "")
+
+
+def test_keep_the_certificate_if_its_successor_lacks_the_host(cluster: Cluster) -> None:
+    directory, store = cluster.directory / "config", cluster.list_nodes("store")[0]
+    run_hearthdb("generate-certificate", "node", "--dir", directory, "--hosts", "store.example.com")
+    send_hangup(store, "the nodes would reject tls.certificate_file")
+    assert "hearthdb_certificate_reload_failed 1" in store.fetch_endpoint("/metrics")
 
 
 def test_survive_sighup_without_tls() -> None:

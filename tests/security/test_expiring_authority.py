@@ -49,7 +49,6 @@ def reload_certificates(deployment: Deployment) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("status --check overlooks an expiring authority beside its successor")
 @pytest.mark.parametrize("is_new_authority_added", [True, False], ids=["trigger", "control"])
 def test_expiring_authority_beside_its_successor(is_new_authority_added: bool) -> None:
     """`status --check` fails while the authority that has signed the nodes' certificates expires in 5 days.

@@ -86,6 +86,10 @@ impl Liveness {
         self.stores.get(&node).filter(|store| !store.is_stopping && self.now - store.report_time < REPORT_LIFETIME)
     }
 
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        self.stores.get(&node).is_some_and(|store| store.is_stopping && self.now - store.report_time < REPORT_LIFETIME)
+    }
+
     pub fn is_dead(&self, node: NodeId) -> bool {
         self.now - self.stores.get(&node).map_or(self.start_time, |store| store.report_time) >= self.dead_store_timeout
     }

@@ -422,12 +422,13 @@ fn is_replaced_directory(record: &ShardRecord, report: &ShardReport) -> bool {
         && report.term + DIRECTORY_TERM_JUMP / 4 < record.membership_position.term
 }
 
+/// A blocked replica counts, because moving data away is what relieves a full or overloaded store.
 fn is_settled(record: &ShardRecord, report: &ShardReport) -> bool {
     report.replicas.len() == record.target.len()
-        && report
-            .replicas
-            .iter()
-            .all(|replica| replica.state == ReplicaState::Healthy && record.target.contains(&replica.node))
+        && report.replicas.iter().all(|replica| {
+            matches!(replica.state, ReplicaState::Healthy | ReplicaState::Blocked)
+                && record.target.contains(&replica.node)
+        })
 }
 
 #[cfg(test)]

@@ -67,7 +67,8 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
     };
     let replicas = known.report.replicas.iter().map(|replica| ReplicaStatus {
         node: get_name(state, replica.node),
-        state: replica.state,
+        // Placement learns of a store's shutdown before the leaders' reports show it.
+        state: if liveness.is_stopping(replica.node) { ReplicaState::Down } else { replica.state },
         lag_entries: replica.lag_entries,
         is_suspended: replica.is_suspended,
     });
@@ -108,6 +109,7 @@ fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState)
         let action = match replicas.iter().find(|replica| replica.node == *node).map(|replica| replica.state) {
             Some(ReplicaState::Healthy) => return None,
             Some(ReplicaState::Recovering) => "catch up",
+            Some(ReplicaState::Blocked) => "accept new entries; see its /ready",
             Some(ReplicaState::Down) => "return or be replaced",
             Some(ReplicaState::Learner) | None => "receive a copy",
         };

@@ -190,10 +190,16 @@ impl Replication {
     }
 
     /// Returns whether a move into the led `shard` would fill no replica's disk. A follower whose disk is already full
-    /// counts as failed, like an unreachable one.
+    /// counts as failed, like a suspended one.
     pub fn has_capacity_for_moves(&self, shard: ShardId) -> bool {
         self.shared.get_disk_health().space == DiskSpace::Available
             && self.groups.get(&shard).is_some_and(|group| !group.has_follower_with_low_space(&self.shared))
+    }
+
+    /// Returns for how long this worker has been receiving entries that were committed without it, if it still is.
+    pub fn get_catch_up_duration(&self) -> Option<std::time::Duration> {
+        let shared = &self.shared;
+        (shared.now < shared.catching_up_until).then(|| shared.now - shared.catch_up_start_time)
     }
 
     /// Returns whether a commit of the led `shard` needs a log that cannot grow.

@@ -44,6 +44,7 @@ pub struct SharedGroupState {
     pub congested_until: Instant,
     /// Until then replies report that some group receives entries that were committed without it.
     pub catching_up_until: Instant,
+    pub catch_up_start_time: Instant,
     /// Why the process must exit, apart from a failure of the log.
     pub failure: Option<String>,
     pub is_superseded: bool,
@@ -81,6 +82,7 @@ impl SharedGroupState {
             is_catch_up_requested: false,
             congested_until: now,
             catching_up_until: now,
+            catch_up_start_time: now,
             failure: None,
             is_superseded: false,
             is_space_low: false,

@@ -22,7 +22,9 @@ async fn reload_certificates(state: &NodeState) {
     let Some(tls) = state.tls.clone() else {
         return tracing::info!("ignored SIGHUP, because the node has no [tls] table");
     };
-    let result = tokio::task::spawn_blocking(move || tls.reload_files()).await.expect("a panic ends the process");
+    let peer_address = state.get_peer_address().to_owned();
+    let result =
+        tokio::task::spawn_blocking(move || tls.reload_files(&peer_address)).await.expect("a panic ends the process");
     metrics::gauge!("hearthdb_certificate_reload_failed").set(u8::from(result.is_err()));
     match result {
         Ok(()) => {

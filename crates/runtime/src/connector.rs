@@ -11,9 +11,9 @@ use crate::listener::{accept_connections, configure_socket};
 use crate::node_state::NodeState;
 use crate::peers::LinkKey;
 use crate::stream::Stream;
+use crate::tls::parse_server_name;
 use anyhow::Context;
 use hearthdb_base::NodeId;
-use rustls::pki_types::ServerName;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -204,8 +204,7 @@ impl Connector {
             let remote = self.authenticate_acceptor(&mut socket, worker, link).await?;
             return Ok((remote, Stream::from_tcp(socket)?));
         };
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let mut stream = tls.get_peer_connector().connect(ServerName::try_from(host.to_owned())?, socket).await?;
+        let mut stream = tls.get_peer_connector().connect(parse_server_name(address)?, socket).await?;
         let remote = self.authenticate_acceptor(&mut stream, worker, link).await?;
         Ok((remote, Stream::from_tls(stream.into())?))
     }

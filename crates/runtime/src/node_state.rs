@@ -88,6 +88,10 @@ impl NodeState {
         }
     }
 
+    pub fn get_peer_address(&self) -> &str {
+        &self.descriptor.peer_address
+    }
+
     pub fn get_versions(&self) -> NodeVersions {
         NodeVersions { supported: SUPPORTED_VERSIONS, finalized: self.lock_shared().finalized_version }
     }

@@ -1,14 +1,16 @@
 //! Loads TLS configurations from PEM files, and issues certificates from a cluster's own certificate authority.
 
 use crate::secret::{Secret, write_private_file};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hearthdb_protocol::node_report::CertificateExpiry;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -57,9 +59,22 @@ impl TlsContext {
         Ok(Self { configurations: Arc::new(Configurations::load(files)?.into()), files: Arc::new(files.clone()) })
     }
 
-    /// Changes nothing on failure.
-    pub(crate) fn reload_files(&self) -> anyhow::Result<()> {
-        *self.configurations.write().expect("a panic ends the process") = Configurations::load(&self.files)?;
+    /// Changes nothing on failure. Fails if peers that accept the current certificate would reject the new one, because
+    /// the open connections would hide that until the next restart. `peer_address` is empty on a front.
+    pub(crate) fn reload_files(&self, peer_address: &str) -> anyhow::Result<()> {
+        let new = Configurations::load(&self.files)?;
+        let current_results = self.lock_configurations().verify_identity(peer_address);
+        for (current_result, result) in current_results.into_iter().zip(new.verify_identity(peer_address)) {
+            if current_result.is_ok() {
+                result.context("the nodes would reject tls.certificate_file under tls.ca_file")?;
+            }
+        }
+        let expiry = new.expiries.iter().find(|(_, expiry)| expiry.expiry_time < UnixTime::now().as_secs() as i64);
+        let is_current_valid = self.get_earliest_expiry().expiry_time >= UnixTime::now().as_secs() as i64;
+        if let Some((key, _)) = expiry.filter(|_| is_current_valid) {
+            bail!("{key} has expired");
+        }
+        *self.configurations.write().expect("a panic ends the process") = new;
         Ok(())
     }
 
@@ -96,18 +111,24 @@ struct Configurations {
     peer_acceptor: TlsAcceptor,
     peer_connector: TlsConnector,
     expiries: Vec<(&'static str, CertificateExpiry)>,
+    authorities: Vec<CertificateDer<'static>>,
+    peer_chain: Vec<CertificateDer<'static>>,
 }
 
 impl Configurations {
+    /// Returns the results of a peer's checks: as a client, as a server, and of the host in `peer_address`.
+    fn verify_identity(&self, peer_address: &str) -> [anyhow::Result<()>; 3] {
+        let verify_host = || {
+            let name = parse_server_name(peer_address)?;
+            Ok(verify_server_name(&ParsedCertificate::try_from(&self.peer_chain[0])?, &name)?)
+        };
+        let (authorities, chain) = (&self.authorities, &self.peer_chain);
+        [verify_client_chain(authorities, chain), verify_server_chain(authorities, chain), verify_host()]
+    }
+
     fn load(files: &TlsFiles) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
         let authorities = load_certificates(&files.ca_file).context("tls.ca_file")?;
-        for certificate in &authorities {
-            roots.add(certificate.clone()).context("tls.ca_file")?;
-        }
-        let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let (roots, provider) = (build_roots(&authorities).context("tls.ca_file")?, create_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let (mut chain, mut key) = load_identity("tls", &files.certificate_file, &files.key_file)?;
         let mut expiries = vec![("tls.certificate_file", find_chain_expiry(&chain).context("tls.certificate_file")?)];
@@ -121,6 +142,7 @@ impl Configurations {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        let peer_chain = chain.clone();
         if let Some(clients) = &files.clients {
             (chain, key) = load_identity("tls.clients", &clients.certificate_file, &clients.key_file)?;
             const KEY: &str = "tls.clients.certificate_file";
@@ -136,6 +158,8 @@ impl Configurations {
             peer_acceptor: Arc::new(peer_server).into(),
             peer_connector: Arc::new(peer_client).into(),
             expiries,
+            authorities,
+            peer_chain,
         })
     }
 }
@@ -168,9 +192,17 @@ fn find_authority_expiry(
     authorities: &[CertificateDer<'_>],
     chain: &[CertificateDer<'_>],
 ) -> Option<CertificateExpiry> {
-    let issuer = parse_certificate(chain.last()?)?.issuer;
-    let candidates = authorities.iter().filter_map(parse_certificate).filter(|authority| authority.subject == issuer);
-    candidates.map(get_expiry).max_by_key(|expiry| expiry.expiry_time)
+    // All generated authorities have one subject, so only the signature tells them apart.
+    let is_issuer = |authority: &&CertificateDer<'_>| {
+        let authorities = std::slice::from_ref(*authority);
+        verify_client_chain(authorities, chain).or_else(|_| verify_server_chain(authorities, chain)).is_ok()
+    };
+    authorities
+        .iter()
+        .filter(is_issuer)
+        .filter_map(parse_certificate)
+        .map(get_expiry)
+        .max_by_key(|expiry| expiry.expiry_time)
 }
 
 fn load_identity(
@@ -190,6 +222,12 @@ fn load_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
         .with_context(|| format!("cannot read certificates from {}", path.display()))?;
     ensure!(!certificates.is_empty(), "{} contains no PEM certificate", path.display());
     Ok(certificates)
+}
+
+/// Returns the name for which the certificate of the node at `address` must be valid.
+pub(crate) fn parse_server_name(address: &str) -> anyhow::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    Ok(ServerName::try_from(host.to_owned())?)
 }
 
 /// Accepts an IP address, or a DNS name whose first label may be `*`.
@@ -220,14 +258,15 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
     parameters.use_authority_key_identifier_extension = true;
     let key = KeyPair::generate()?;
     let certificate = parameters.signed_by(&key, &issuer)?;
-    verify_certificate(certificate.der(), &files.ca_file).with_context(|| {
+    let (authorities, chain) = (load_certificates(&files.ca_file)?, std::slice::from_ref(certificate.der()));
+    verify_client_chain(&authorities, chain).with_context(|| {
         format!(
             "{} does not verify a certificate that ca-key.pem signs; both files must be those of one authority that \
              HearthDB has created",
             files.ca_file.display()
         )
     })?;
-    let expiry = find_authority_expiry(&load_certificates(&files.ca_file)?, std::slice::from_ref(certificate.der()));
+    let expiry = find_authority_expiry(&authorities, chain);
     ensure!(
         expiry.is_none_or(|expiry| expiry.expiry_time >= UnixTime::now().as_secs() as i64),
         "the authority in {} has expired; use an empty directory for a new one",
@@ -238,15 +277,35 @@ pub fn issue_certificate(directory: &Path, name: &str, hosts: &[String]) -> anyh
     Ok(files)
 }
 
-/// Checks `certificate` as a node with `ca_file` checks that of a connecting peer.
-fn verify_certificate(certificate: &CertificateDer<'_>, ca_file: &Path) -> anyhow::Result<()> {
+fn create_provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn build_roots(authorities: &[CertificateDer<'_>]) -> anyhow::Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    load_certificates(ca_file)?.into_iter().try_for_each(|authority| roots.add(authority))?;
-    #[allow(deprecated, reason = "the same provider as in `Configurations::load`")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?;
-    verifier.verify_client_cert(certificate, &[], UnixTime::now())?;
+    authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+    Ok(roots.into())
+}
+
+/// Returns the present, or the last valid second of an expired `chain`, whose expiry is reported separately.
+fn select_verification_time(chain: &[CertificateDer<'_>]) -> anyhow::Result<UnixTime> {
+    let expiry = Duration::from_secs(find_chain_expiry(chain)?.expiry_time as u64);
+    Ok(UnixTime::now().min(UnixTime::since_unix_epoch(expiry)))
+}
+
+/// Checks `chain` as a node checks that of a connecting peer.
+fn verify_client_chain(authorities: &[CertificateDer<'_>], chain: &[CertificateDer<'_>]) -> anyhow::Result<()> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(build_roots(authorities)?, create_provider()).build()?;
+    verifier.verify_client_cert(&chain[0], &chain[1..], select_verification_time(chain)?)?;
     Ok(())
+}
+
+/// Checks `chain` as a node checks that of the peer to which it connects, except for the host.
+fn verify_server_chain(authorities: &[CertificateDer<'_>], chain: &[CertificateDer<'_>]) -> anyhow::Result<()> {
+    let (certificate, roots) = (ParsedCertificate::try_from(&chain[0])?, build_roots(authorities)?);
+    let (time, algorithms) = (select_verification_time(chain)?, create_provider().signature_verification_algorithms);
+    Ok(verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &chain[1..], time, algorithms.all)?)
 }
 
 fn lock_directory(directory: &Path) -> std::io::Result<File> {

@@ -52,6 +52,7 @@ const BALANCING_ATTEMPTS: [Attempt; 8] = [
 /// The longest wait for the warm-up of a successor. In a stop it counts from the start of the stop.
 pub(crate) const WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(500);
+const PERSISTENT_REJECTION: Duration = Duration::from_secs(3);
 const REJECTION_LIFETIME: Duration = Duration::from_millis(1200);
 
 /// How fit this worker is to lead, from best to worst.
@@ -90,6 +91,8 @@ struct Backoff {
 }
 
 struct Rejection {
+    /// The first of the rejections that have followed each other within `REJECTION_LIFETIME`.
+    first_time: Instant,
     time: Instant,
     is_stopping: bool,
 }
@@ -109,7 +112,19 @@ pub(crate) struct Handover {
 
 impl Handover {
     pub fn record_rejection(&mut self, node: NodeId, is_stopping: bool, now: Instant) {
-        self.rejections.insert(node, Rejection { time: now, is_stopping });
+        let first_time = self.rejections.get(&node).map_or(now, |rejection| rejection.first_time);
+        self.rejections.insert(node, Rejection { first_time, time: now, is_stopping });
+    }
+
+    pub fn is_peer_stopping(&self, node: NodeId) -> bool {
+        self.rejections.get(&node).is_some_and(|rejection| rejection.is_stopping)
+    }
+
+    /// Returns whether `node` has rejected leadership for longer than a burst of writes explains.
+    pub fn is_persistently_unfit(&self, node: NodeId) -> bool {
+        self.rejections
+            .get(&node)
+            .is_some_and(|rejection| rejection.time - rejection.first_time >= PERSISTENT_REJECTION)
     }
 
     /// Tells the other members of this worker's groups not to hand it leadership, unless it is healthy.

@@ -3,6 +3,7 @@
 use crate::host::{CallOwner, ReplicaHost};
 use crate::leaders::Leaders;
 use crate::membership::advance_membership;
+use crate::recovery::rebuild::RebuildCoordinator;
 use crate::status::create_shard_report;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_placement::HEARTBEAT_INTERVAL;
@@ -19,6 +20,13 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Targets are followed only for this long after placement confirmed the map, so that leaders do not undo each other's
 /// changes.
 const MAX_MAP_AGE: Duration = Duration::from_millis(1500);
+
+/// What a heartbeat reports about the worker as a whole.
+pub(crate) struct WorkerCondition {
+    pub is_stopping: bool,
+    pub disk_problem: Option<DiskProblem>,
+    pub uptime: Duration,
+}
 
 pub(crate) struct PlacementClient {
     disk: DiskId,
@@ -72,9 +80,8 @@ impl PlacementClient {
         context: &mut dyn Context,
         host: &mut ReplicaHost,
         leaders: &mut Leaders,
-        is_stopping: bool,
-        disk_problem: Option<DiskProblem>,
-        uptime: Duration,
+        rebuilds: &RebuildCoordinator,
+        WorkerCondition { is_stopping, disk_problem, uptime }: WorkerCondition,
     ) {
         let now = context.get_time();
         synchronize_map(context, host);
@@ -97,7 +104,7 @@ impl PlacementClient {
             let led_shards = leaders.list_shards().into_iter().filter_map(|shard| {
                 let requests_per_second =
                     leaders.take_request_count(shard) * 1000 / (elapsed.as_millis() as u64).max(1);
-                create_shard_report(host, shard, requests_per_second)
+                create_shard_report(host, rebuilds, shard, requests_per_second)
             });
             let report = WorkerReport {
                 node: host.settings.node.clone(),

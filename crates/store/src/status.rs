@@ -1,21 +1,38 @@
 //! What a worker reports about itself: to placement, to the readiness endpoint and as metrics.
 
+use crate::handover::Handover;
 use crate::host::ReplicaHost;
+use crate::recovery::rebuild::RebuildCoordinator;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{NodeId, ShardId};
 use hearthdb_placement::describe_leaderless_shard;
 use hearthdb_protocol::placement::{
     RegionStatus, ReplicaReport, ReplicaState, ReplicaStatus, ShardReport, ShardStatus,
 };
 use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState as LogState, VoterStatus};
+use hearthdb_protocol::worker::Context;
 use hearthdb_replication::{GroupStatus, WaitReason};
 use metrics::{Gauge, gauge};
 
 /// Why a worker is not ready, if it serves reads and drops and has no other problem.
 pub const FULL_DISK_REASON: &str = "the disk is full, or has less than storage.min_free_disk_bytes free";
 
-pub(crate) fn create_shard_report(host: &ReplicaHost, shard: ShardId, requests_per_second: u64) -> Option<ShardReport> {
+pub(crate) fn create_shard_report(
+    host: &ReplicaHost,
+    rebuilds: &RebuildCoordinator,
+    shard: ShardId,
+    requests_per_second: u64,
+) -> Option<ShardReport> {
     let status = host.replication.get_status(shard).filter(|_| host.is_leader(shard))?;
     let is_stable = status.is_membership_committed && status.membership.learners.is_empty();
+    let is_blocked = |node| match status.followers.iter().find(|follower| follower.node == node) {
+        Some(follower) => {
+            !follower.is_caught_up
+                || follower.disk.space >= DiskSpace::Reserve
+                || rebuilds.is_replica_corrupt(shard, node)
+        }
+        None => host.find_disk_problem().is_some() || host.is_corrupt(shard),
+    };
     Some(ShardReport {
         shard,
         term: status.term,
@@ -23,16 +40,24 @@ pub(crate) fn create_shard_report(host: &ReplicaHost, shard: ShardId, requests_p
         size_bytes: host.engine.get_shard_size_bytes(shard),
         live_bytes: host.engine.get_shard_live_bytes(shard),
         requests_per_second,
-        replicas: status.membership.iterate_nodes().map(|node| create_replica_report(&status, node)).collect(),
+        replicas: status
+            .membership
+            .iterate_nodes()
+            .map(|node| create_replica_report(&status, node, is_blocked(node)))
+            .collect(),
     })
 }
 
-fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
+fn create_replica_report(status: &GroupStatus, node: NodeId, is_blocked: bool) -> ReplicaReport {
     let follower = status.followers.iter().find(|follower| follower.node == node);
     let voter_status = status.membership.get_voter_status(node);
     let state = match follower.map_or(Some(status.state), |follower| follower.state) {
         _ if status.membership.learners.contains(&node) => ReplicaState::Learner,
-        Some(LogState::Recovered) if voter_status == VoterStatus::Active => ReplicaState::Healthy,
+        Some(LogState::Recovered) if voter_status == VoterStatus::Active => match is_blocked {
+            false => ReplicaState::Healthy,
+            true if is_version_5_active() => ReplicaState::Blocked,
+            true => ReplicaState::Recovering,
+        },
         Some(_) => ReplicaState::Recovering,
         None => ReplicaState::Down,
     };
@@ -40,19 +65,34 @@ fn create_replica_report(status: &GroupStatus, node: NodeId) -> ReplicaReport {
     ReplicaReport { node, state, lag_entries, is_suspended: voter_status == VoterStatus::Suspended }
 }
 
-/// Returns `None` unless this worker leads the catalog. A catalog node that is no member counts as down.
-pub(crate) fn describe_catalog_group(host: &ReplicaHost) -> Option<RegionStatus> {
-    let report = create_shard_report(host, ShardId::CATALOG, 0)?;
-    let replicas = Vec::from_iter(host.router.get_topology().catalog_nodes.iter().map(|node| {
-        let replica = report.replicas.iter().find(|replica| replica.node == node.get_id());
-        let (state, lag_entries) =
-            replica.map_or((ReplicaState::Down, 0), |replica| (replica.state, replica.lag_entries));
-        let is_suspended = replica.is_some_and(|replica| replica.is_suspended);
-        ReplicaStatus { node: node.name.clone(), state, lag_entries, is_suspended }
+/// Returns `None` unless this worker leads the catalog. Lists the catalog nodes, of which one that is no member counts
+/// as down, and then the replaced nodes that are still members.
+pub(crate) fn describe_catalog_group(
+    context: &dyn Context,
+    host: &ReplicaHost,
+    rebuilds: &RebuildCoordinator,
+    handover: &Handover,
+) -> Option<RegionStatus> {
+    let report = create_shard_report(host, rebuilds, ShardId::CATALOG, 0)?;
+    let mut nodes =
+        Vec::from_iter(host.router.get_topology().catalog_nodes.iter().map(|node| (node.get_id(), node.name.clone())));
+    let (replica_count, leader) = (nodes.len() as u32, Some(host.settings.node.name.clone()));
+    for &ReplicaReport { node, .. } in &report.replicas {
+        if nodes.iter().all(|(id, _)| *id != node) {
+            let mut names = context.list_node_reports().into_iter().map(|report| report.name);
+            let name = names.find(|name| NodeId::from_name(name) == node);
+            nodes.push((node, name.unwrap_or_else(|| host.get_node_name(node))));
+        }
+    }
+    let has_former_member = nodes.len() > replica_count as usize;
+    let unfit_node = nodes.iter().find(|(id, _)| handover.is_persistently_unfit(*id));
+    let unfit_reason = unfit_node.map(|(_, name)| format!("{name} to be able to lead; see its /ready"));
+    let replicas = Vec::from_iter(nodes.into_iter().map(|(id, node)| {
+        let replica = report.replicas.iter().find(|replica| replica.node == id);
+        let (state, lag_entries) = (replica.filter(|_| !handover.is_peer_stopping(id)))
+            .map_or((ReplicaState::Down, 0), |replica| (replica.state, replica.lag_entries));
+        ReplicaStatus { node, state, lag_entries, is_suspended: replica.is_some_and(|replica| replica.is_suspended) }
     }));
-    let (replica_count, leader) = (replicas.len() as u32, Some(host.settings.node.name.clone()));
-    let is_listed = |node| host.router.get_topology().catalog_nodes.iter().any(|listed| listed.get_id() == node);
-    let has_former_member = report.replicas.iter().any(|replica| !is_listed(replica.node));
     let ShardReport { shard: id, size_bytes, live_bytes, requests_per_second, .. } = report;
     let followers = host.replication.get_status(id)?.followers.into_iter().filter(|follower| follower.state.is_some());
     let own_disk = (host.address.node, host.replication.get_disk_health());
@@ -65,7 +105,11 @@ pub(crate) fn describe_catalog_group(host: &ReplicaHost) -> Option<RegionStatus>
             };
             Some(format!("{} to {action}", host.get_node_name(node)))
         });
-    let waiting_for = waiting_for.or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
+    let unreachable_reason = context.is_unreachable().then(|| format!("a connection to {}", host.settings.node.name));
+    let waiting_for = waiting_for
+        .or(unreachable_reason)
+        .or(unfit_reason)
+        .or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
     let shard = ShardStatus { id, leader, replicas, size_bytes, live_bytes, requests_per_second, waiting_for };
     Some(RegionStatus {
         replica_count,

@@ -194,7 +194,8 @@ impl StoreWorker {
                 send_topology(context, host, caller.address);
             }
             PlacementRequest::Describe if shard == ShardId::CATALOG => {
-                let Some(status) = describe_catalog_group(host) else {
+                let Some(status) = describe_catalog_group(context, host, &self.rebuild_coordinator, &self.handover)
+                else {
                     return host.send_not_leader(context, shard, caller);
                 };
                 return send_response(

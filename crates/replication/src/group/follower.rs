@@ -56,6 +56,9 @@ impl Group {
             }
         }
         if append.previous.index < index && index < append.commit_index {
+            if shared.now >= shared.catching_up_until {
+                shared.catch_up_start_time = shared.now;
+            }
             shared.catching_up_until = shared.now + shared.config.election_timeout;
         }
         self.advance_follower_commit(shared, append.commit_index.min(index));

@@ -32,7 +32,7 @@ pub(super) struct Progress {
     pub next_index: u64,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
-    /// When any incarnation last replied as recovered, or else when this leader began to track the follower.
+    /// When any incarnation last replied as recovered and without a stalled log, or else when this leader began to track the follower.
     pub recovered_time: Instant,
     /// In a data shard, whether the follower's worker receives committed entries of any group from any leader.
     pub is_catching_up: bool,
@@ -148,7 +148,7 @@ impl Progress {
         self.state = self.state.max(reply.state);
         self.disk = reply.disk;
         self.contact_time = Some(now);
-        if self.state == ReplicaState::Recovered {
+        if self.state == ReplicaState::Recovered && self.disk.latency != DiskLatency::Stalled {
             self.recovered_time = now;
         }
     }

@@ -23,12 +23,12 @@ use super::Group;
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_protocol::replication::{Membership, ReplicaState, VoterStatus};
+use hearthdb_protocol::replication::{DiskLatency, Membership, ReplicaState, VoterStatus};
 
 /// The election timeouts after which a voter is suspended if its process has exited or is not recovered. No majority
 /// can count it before it has recovered, so a suspension costs only its log entries.
 const RESTART_TIMEOUT_COUNT: u32 = 2;
-/// The same for a voter that is only unresponsive. It may return recovered, and once suspended it cannot replace
+/// The same for a voter that is only unresponsive or stalled. It may return recovered, and once suspended it cannot replace
 /// another voter that fails before it has been resumed. So this outlasts a short pause or partition.
 const UNRESPONSIVE_TIMEOUT_COUNT: u32 = 8;
 
@@ -58,7 +58,7 @@ impl Group {
 
     fn find_next_status(&self, shared: &SharedGroupState, voter: NodeId) -> Option<VoterStatus> {
         let current = self.entries.get_membership().get_voter_status(voter);
-        let target = if self.get_voter_state(shared, voter) == Some(ReplicaState::Recovered) {
+        let target = if self.can_acknowledge(shared, voter) {
             VoterStatus::Active
         } else if current != VoterStatus::Active || self.has_voter_failed(shared, voter) {
             VoterStatus::Suspended
@@ -67,6 +67,12 @@ impl Group {
         };
         let is_last_step = current == VoterStatus::Excluded || is_planted(PlantedBug::SingleStepSuspension);
         (current != target).then_some(if is_last_step { target } else { VoterStatus::Excluded })
+    }
+
+    /// A voter with a stalled log still answers heartbeats.
+    fn can_acknowledge(&self, shared: &SharedGroupState, voter: NodeId) -> bool {
+        self.get_voter_state(shared, voter) == Some(ReplicaState::Recovered)
+            && self.get_follower(voter).is_none_or(|progress| progress.disk.latency != DiskLatency::Stalled)
     }
 
     fn has_voter_failed(&self, shared: &SharedGroupState, voter: NodeId) -> bool {
@@ -80,12 +86,10 @@ impl Group {
         shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count
     }
 
-    /// Returns whether the voters that are active in `membership`, reachable and recovered are a majority. A step that
+    /// Returns whether the voters that are active in `membership` and can acknowledge are a majority. A step that
     /// needed the failed voter itself would stop the group.
     fn can_commit_by_majority(&self, shared: &SharedGroupState, membership: &Membership) -> bool {
-        let is_trusted = |voter: NodeId| {
-            membership.is_active_voter(voter) && self.get_voter_state(shared, voter) == Some(ReplicaState::Recovered)
-        };
+        let is_trusted = |voter: NodeId| membership.is_active_voter(voter) && self.can_acknowledge(shared, voter);
         membership.voters.iter().filter(|&&voter| is_trusted(voter)).count() > membership.voters.len() / 2
     }
 }

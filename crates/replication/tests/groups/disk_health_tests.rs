@@ -98,7 +98,9 @@ fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
         }
         cluster.get_node(B).is_paused = true;
         cluster.advance_time(2000);
-        assert_eq!(has_capacity(&cluster), node == B, "an unreachable follower stops no move");
+        assert!(!has_capacity(&cluster), "a short pause admits no move");
+        cluster.advance_time(6000);
+        assert_eq!(has_capacity(&cluster), node == B, "a suspended follower stops no move");
     }
 }
 

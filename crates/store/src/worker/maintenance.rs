@@ -2,6 +2,7 @@
 
 use super::StoreWorker;
 use crate::handover::{Condition, WARM_UP_TIMEOUT};
+use crate::placement_client::WorkerCondition;
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_protocol::placement::DiskProblem;
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// A ready worker stays ready through a shorter catch-up, as after a burst of writes.
+const MAX_READY_CATCH_UP: Duration = Duration::from_secs(3);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(WARM_UP_TIMEOUT);
 /// Stopping while another voter recovers would stop their shards, and stopping while it rejects leadership would put
 /// all leaders on the third. So a shutdown first waits this long for it.
@@ -70,9 +73,12 @@ impl StoreWorker {
                 context,
                 host,
                 &mut self.leaders,
-                condition == Condition::Stopping,
-                disk_problem,
-                now - self.start_time,
+                &self.rebuild_coordinator,
+                WorkerCondition {
+                    is_stopping: condition == Condition::Stopping,
+                    disk_problem,
+                    uptime: now - self.start_time,
+                },
             );
         }
         self.leaders.retry_held_requests(context, host);
@@ -133,6 +139,10 @@ impl StoreWorker {
                 .is_recovering(now)
                 .then(|| "the store is copying the session registry from other stores".into())
         });
+        let catch_up_duration = self.host.replication.get_catch_up_duration();
+        let is_behind = catch_up_duration
+            .is_some_and(|duration| self.status != WorkerStatus::Ready || duration >= MAX_READY_CATCH_UP);
+        let reason = reason.or_else(|| is_behind.then(|| "the replicas are catching up with their leaders".into()));
         let Some(reason) = reason.or_else(|| self.explain_disk_problem()) else {
             (self.status, self.last_status_log_time) = (WorkerStatus::Ready, now);
             return;

@@ -1,0 +1,10 @@
+# A follower's short pause admitted the moves that waited for its disk
+
+- **Found by:** a run of `scripts/test` on 20 cores, in which `test_moves_wait_for_space_on_the_smallest_disk` failed.
+- **Symptom:** All moves had finished where they should wait for space. A pause of 2.5 s gives the same failure on 0.4.0.
+- **Cause:** The product was wrong, not the test. A follower that had reported low space stopped counting after 750 ms of silence, which a
+  lack of CPU time can cause, and 36 MB move in less than that.
+- **Fix:** Its report holds until it is suspended. **Open:** a follower that falls silent before it reports low space, or for over 6 s, can
+  still be filled.
+- **Test:** That test with a pause. `test_moves_onto_paused_follower` stays an expected failure.
+- **Cost:** Moves and restores wait up to 6 s longer after the failure of a nearly full store.
