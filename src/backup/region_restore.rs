@@ -95,9 +95,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         "there is no region {target_region:?}; the regions are {}, and --to-region selects one",
         region_names.join(", ")
     );
-    let location = (url.clone(), options.region.to_owned());
-    let reader =
-        run_blocking(move || RegionReader::open(&ObjectStorage::default(), &location.0, &location.1, master_key));
+    let (location, now_ms) = ((url.clone(), options.region.to_owned()), bson::DateTime::now().timestamp_millis());
+    let reader = run_blocking(move || {
+        RegionReader::open(&ObjectStorage::default(), &location.0, &location.1, master_key, now_ms)
+    });
     let reader = Arc::new(reader.await?);
     let catalogs = run_blocking({
         let reader = reader.clone();

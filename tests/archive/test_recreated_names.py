@@ -20,7 +20,6 @@ from scenarios.archived_regions import HOME, SMALL_CLUSTER, UPLOAD_DELAY_S, Arch
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One wrong clock makes a region restore omit recreated databases")
 @with_trigger
 def test_region_restore_has_the_databases_recreated_beside_a_wrong_clock(tmp_path: Path, is_triggered: bool) -> None:
     """One store's clock is 9 s ahead. Each name is created, dropped and created again. Needs `cc` on PATH."""

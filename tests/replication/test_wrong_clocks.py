@@ -239,7 +239,6 @@ def configure_archive(cluster: Cluster, region: str, directory: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A restore after a move to an unarchived region lacks commits")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "100-100"))
 @with_trigger
 def test_restore_after_a_move_to_an_unarchived_region(
@@ -263,7 +262,6 @@ def test_restore_after_a_move_to_an_unarchived_region(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An archive that is enabled during a move cannot restore that database")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "300-300"))
 @with_trigger
 def test_restore_after_enabling_the_archive_during_moves(

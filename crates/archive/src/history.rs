@@ -7,9 +7,12 @@ use crate::layout::{
     build_log_path,
 };
 use crate::object_store::{ArchiveSettings, Bucket, PutMode};
+use crate::stream_order::sort_streams;
+use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::{ArchiveQuery, LogId, RegionArchive, RestorePlan, RestorePoint};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Covers the delay between the end of a move at its source and at its target, and the lag of the target's archive.
 const MOVE_MARGIN_MS: u64 = 10_000;
@@ -66,6 +69,19 @@ impl Stream {
             })
         });
         Ok(streams.collect())
+    }
+
+    /// Returns the latest time at which the archive knows that the copy has served.
+    pub fn get_last_time(&self) -> CommitTime {
+        let watermark = self.head.map(|head| head.watermark);
+        self.end.map(|(time, _)| time).or(watermark).unwrap_or_default().max(self.descriptor.start)
+    }
+
+    /// Iterates over the parts of its log's `periods` in which the copy may have served.
+    pub fn iterate_undated(&self, periods: &UndatedPeriods) -> impl Iterator<Item = Range<CommitTime>> {
+        let periods = periods.get(&self.path.log).into_iter().flatten();
+        let periods = periods.filter(|period| self.descriptor.start < period.end);
+        periods.map(|period| period.start..period.end.min(self.get_last_time())).filter(|period| !period.is_empty())
     }
 
     /// Returns the least and the greatest cutoff that the archive has the data for.
@@ -140,33 +156,49 @@ pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, cu
 
 pub(crate) struct History {
     name: String,
-    /// In the order of their starts.
+    /// In the order in which they have served the name.
     streams: Vec<Stream>,
+    /// Those in which one of `streams` may have served.
+    undated_periods: Vec<Range<CommitTime>>,
     /// Why the streams of another archive are unknown.
     read_error: Option<ArchiveError>,
 }
 
 impl History {
-    pub fn new(name: String, mut streams: Vec<Stream>) -> Self {
-        streams.sort_by_key(|stream| stream.descriptor.start);
-        Self { name, streams, read_error: None }
+    pub fn new(name: String, streams: Vec<Stream>, periods: &UndatedPeriods) -> Self {
+        let undated_periods = streams.iter().flat_map(|stream| stream.iterate_undated(periods)).collect();
+        Self { name, streams: sort_streams(streams, periods), undated_periods, read_error: None }
     }
 
-    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery) -> Self {
-        let (mut streams, mut read_error) = (Vec::new(), None);
+    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery, now_ms: i64) -> Self {
+        let (mut streams, mut periods, mut read_error) = (Vec::new(), UndatedPeriods::new(), None);
         for archive in &query.archives {
             let bucket = Bucket::open(settings, archive, query.master_key);
-            match bucket.and_then(|bucket| read_streams(&bucket, archive, &query.name)) {
-                Ok(found) => streams.extend(found),
-                Err(error) => read_error = read_error.or(Some(error)),
-            }
+            let result = bucket.and_then(|bucket| {
+                let found = read_streams(&bucket, archive, &query.name)?;
+                let heads = found.iter().filter_map(|stream| Some((stream.path.log, stream.head?)));
+                periods.extend(read_undated_periods(&bucket, heads, now_ms)?);
+                streams.extend(found);
+                Ok(())
+            });
+            read_error = read_error.or(result.err());
         }
-        Self { read_error, ..Self::new(query.name.clone(), streams) }
+        Self { read_error, ..Self::new(query.name.clone(), streams, &periods) }
+    }
+
+    /// Returns the period that makes it unknown which commits precede `cutoff`.
+    fn find_undated_period(&self, cutoff: CommitTime) -> Option<&Range<CommitTime>> {
+        let periods = self.undated_periods.iter().filter(|period| period.start < cutoff && cutoff <= period.end);
+        periods.min_by_key(|period| period.start)
     }
 
     /// Returns the earliest and the latest restorable Unix time. There can be gaps between them.
     pub fn find_window(&self, now_ms: i64) -> Result<Option<(i64, i64)>> {
         let ranges = self.streams.iter().filter_map(|stream| stream.find_cutoff_range(now_ms));
+        let ranges = ranges.map(|(first, last)| {
+            let first = self.find_undated_period(first).map_or(first, |period| period.end.get_successor());
+            (first, self.find_undated_period(last).map_or(last, |period| period.start))
+        });
         let windows = ranges.map(|(first, last)| (first.to_unix_ms(), convert_to_last_ms(last)));
         match windows
             .filter(|(first, last)| first <= last)
@@ -256,7 +288,18 @@ impl History {
 
     fn select_stream_at(&self, time_ms: i64) -> Result<(&Stream, CommitTime)> {
         let cutoff = CommitTime::from_unix_ms(time_ms.saturating_add(1));
-        let started_count = self.streams.partition_point(|stream| stream.descriptor.start < cutoff);
+        if let Some(period) = self.find_undated_period(cutoff) {
+            return Err(ArchiveError::NotCovered(format!(
+                "database '{}' cannot be restored to {}: a wrong clock has advanced its shard's commit times, so its \
+                 commits from {} to {} have no valid time",
+                self.name,
+                format_time(time_ms),
+                format_time(period.start.to_unix_ms()),
+                format_time(period.end.to_unix_ms())
+            )));
+        }
+        let last_index = self.streams.iter().rposition(|stream| stream.descriptor.start < cutoff);
+        let started_count = last_index.map_or(0, |index| index + 1);
         let (stream, next) = (self.streams[..started_count].last(), self.streams.get(started_count));
         let describe_absence = |detail: &str| {
             let message = format!("database '{}' {detail} at {}", self.name, format_time(time_ms));
@@ -340,14 +383,15 @@ mod tests {
             || build_stream(1, Origin::Created, 1000, Some(1000), Some((99_000, EndReason::MovedWithinRegion)));
         let build_target = |base_ms| build_stream(2, Origin::Moved, 99_100, base_ms, None);
         for streams in [vec![build_source()], vec![build_source(), build_target(None)]] {
-            let history = History::new("a".into(), streams);
+            let history = History::new("a".into(), streams, &UndatedPeriods::new());
             let plan = history.build_plan(RestorePoint::Latest, 0).unwrap();
             assert_eq!((plan.stream.epoch, plan.cutoff.to_unix_ms()), (1, 99_000));
             assert!(!history.has_stale_move(&plan, WATERMARK_MS));
             assert!(history.has_stale_move(&plan, 2 * WATERMARK_MS));
             assert!(matches!(history.build_plan(RestorePoint::Time(99_500), 0), Err(ArchiveError::NotCovered(_))));
         }
-        let history = History::new("a".into(), vec![build_source(), build_target(Some(99_100))]);
+        let history =
+            History::new("a".into(), vec![build_source(), build_target(Some(99_100))], &UndatedPeriods::new());
         let plan = history.build_plan(RestorePoint::Latest, 0).unwrap();
         assert_eq!((plan.stream.epoch, plan.cutoff.to_unix_ms()), (2, WATERMARK_MS));
         assert!(!history.has_stale_move(&plan, 2 * WATERMARK_MS));
@@ -355,7 +399,11 @@ mod tests {
 
     #[test]
     fn reject_the_times_at_which_a_staged_database_may_have_had_its_name() {
-        let history = History::new("a".into(), vec![build_stream(1, Origin::Switched, 50_000, Some(2000), None)]);
+        let history = History::new(
+            "a".into(),
+            vec![build_stream(1, Origin::Switched, 50_000, Some(2000), None)],
+            &UndatedPeriods::new(),
+        );
         assert!(matches!(history.build_plan(RestorePoint::Time(1000), 0), Err(ArchiveError::NotFound(_))));
         assert!(matches!(history.build_plan(RestorePoint::Time(3000), 0), Err(ArchiveError::NotCovered(_))));
         assert!(history.build_plan(RestorePoint::Time(50_000), 0).is_ok());

@@ -4,6 +4,7 @@
 //! manifest                                 empty; proves the master key
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
+//! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure

@@ -29,6 +29,8 @@ mod restore;
 mod retention;
 mod segment;
 mod state;
+mod stream_order;
+mod undated;
 mod upload;
 
 pub use archiver::{Archiver, CopyChange, CopyChangeRows, CopyPage, ListedCopy, ShardClock, ShardFormat};

@@ -6,6 +6,7 @@ use crate::history::{History, Stream, read_heads};
 use crate::layout::{LogHead, PARTITION_COUNT, StreamObjects, build_log_path, build_partition_path};
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::retention::{list_logs, select_closed_logs};
+use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,19 +22,27 @@ pub struct RegionReader {
     archive: RegionArchive,
     heads: BTreeMap<LogId, LogHead>,
     closed_logs: BTreeSet<LogId>,
+    undated_periods: UndatedPeriods,
 }
 
 impl RegionReader {
     pub const PARTITION_COUNT: u64 = PARTITION_COUNT;
 
-    pub fn open(factory: &dyn ObjectStoreFactory, url: &str, region: &str, master_key: SecretKey) -> Result<Self> {
+    pub fn open(
+        factory: &dyn ObjectStoreFactory,
+        url: &str,
+        region: &str,
+        master_key: SecretKey,
+        now_ms: i64,
+    ) -> Result<Self> {
         // Whatever has not been deleted can be restored.
         let archive = RegionArchive { region: region.to_owned(), url: url.to_owned(), retention_seconds: u64::MAX };
         let bucket = Bucket::with_factory(factory, &archive, master_key)?;
         bucket.verify_manifest()?;
         let logs = list_logs(&bucket)?;
         let (closed_logs, heads) = (select_closed_logs(&bucket, &logs)?, read_heads(&bucket, logs)?);
-        Ok(Self { bucket, archive, heads, closed_logs })
+        let undated_periods = read_undated_periods(&bucket, heads.clone(), now_ms)?;
+        Ok(Self { bucket, archive, heads, closed_logs, undated_periods })
     }
 
     /// Returns false if a shard has databases that the archive does not know yet.
@@ -78,7 +87,7 @@ impl RegionReader {
         while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
-            let history = History::new(name.clone(), streams.split_off(other_count));
+            let history = History::new(name.clone(), streams.split_off(other_count), &self.undated_periods);
             match history.build_plan(point, 0) {
                 Err(ArchiveError::NotFound(_)) if !history.was_moving(time_ms) => {}
                 Ok(plan) if matches!(point, RestorePoint::Latest) && self.closed_logs.contains(&plan.log) => {

@@ -144,6 +144,26 @@ fn read_headers(bucket: &Bucket, log: LogId, objects: &[(usize, u64)]) -> Result
     bucket.read_required(&requests)?.into_iter().zip(requests).zip(objects).map(decode_index).collect()
 }
 
+/// Returns the latest watermark up to `max_time` among the segments in `sequences`.
+pub(crate) fn find_last_watermark(
+    bucket: &Bucket,
+    log: LogId,
+    mut sequences: Range<u64>,
+    max_time: CommitTime,
+) -> Result<Option<CommitTime>> {
+    let mut last_watermark = None;
+    while !sequences.is_empty() {
+        let middle = sequences.start.midpoint(sequences.end);
+        let watermark = read_headers(bucket, log, &[(0, middle)])?[0].header.watermark;
+        if watermark <= max_time {
+            (last_watermark, sequences.start) = (Some(watermark), middle + 1);
+        } else {
+            sequences.end = middle;
+        }
+    }
+    Ok(last_watermark)
+}
+
 /// Returns the entries of the blocks that `select_blocks` chooses in each index.
 fn read_blocks(
     bucket: &Bucket,

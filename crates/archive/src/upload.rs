@@ -14,6 +14,7 @@ use crate::state::{
     END_TAG, LARGE_CHANGE_PERIOD, Log, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG, build_queue_key, build_stream_key,
     decode_stream_id, decode_value, encode_value, get_key_stream, read_value, visit_rows,
 };
+use crate::undated::store_undated_period;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
 use hearthdb_storage::{ReadMode, Snapshot};
@@ -67,6 +68,8 @@ pub(crate) struct Upload {
     pub spools: Vec<Arc<dyn Snapshot>>,
     /// The later spools have no commit before this time.
     pub watermark: CommitTime,
+    /// The shard's time at the start of the upload, unless its voters' clocks disagree.
+    pub now_ms: Option<i64>,
     /// The streams whose names the directory has confirmed.
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
@@ -102,6 +105,9 @@ impl Upload {
         });
         bucket.store.put_objects(ends.collect(), PutMode::Create)?;
         let head = self.log.build_head(self.watermark, next_sequence, self.has_all_databases);
+        if let Some(now_ms) = self.now_ms {
+            store_undated_period(bucket, &mut self.nonces, (id, &head), now_ms)?;
+        }
         let head = bucket.seal_value(&mut self.nonces, build_log_path(id, "head"), &head);
         bucket.store.put_objects(vec![head], PutMode::Overwrite)?;
 
@@ -118,13 +124,13 @@ impl Upload {
         let (rows, mut ends) = (self.rows.clone(), Vec::new());
         visit_rows(&*rows, &[END_TAG], &[END_TAG + 1], |key, value| {
             let (stream, (time, reason)) = (get_key_stream(&key), decode_value::<(CommitTime, EndReason)>(&value)?);
-            if time >= self.watermark {
+            let descriptor = read_value::<Descriptor>(&*rows, &build_stream_key(STREAM_TAG, stream))?;
+            // A move's end precedes its record, so this round's scan may have read the copy, and start its stream.
+            if time >= self.watermark || (descriptor.is_none() && self.log.scan_position.is_some()) {
                 return Ok(());
             }
             self.writes.extend([END_TAG, STREAM_TAG, UNPUBLISHED_TAG].map(|tag| (build_stream_key(tag, stream), None)));
-            let Some(descriptor) = read_value::<Descriptor>(&*rows, &build_stream_key(STREAM_TAG, stream))? else {
-                return Ok(());
-            };
+            let Some(descriptor) = descriptor else { return Ok(()) };
             let is_published = rows.get(&build_stream_key(UNPUBLISHED_TAG, stream), ReadMode::Blocking)?.is_none()
                 || self.descriptors.iter().any(|(confirmed, _)| *confirmed == stream);
             // A former leader may have published the others, so they get an end too.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_base::{NodeId, ShardId};
+use hearthdb_base::{CommitTime, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -218,6 +218,13 @@ pub struct ShardTime {
 impl ShardTime {
     /// A message's delay can make its sender's clock seem behind, but never ahead, so this tolerance can be small.
     pub const MAX_LAG_MS: i64 = 50;
+    /// No commit time leads the real time by more while most clocks are right. A leader of release 0.4.0 was allowed 10 s.
+    pub const MAX_COMMIT_LEAD_MS: i64 = 11_000;
+
+    /// Returns by how much `time` leads `unix_time_ms`, if that exceeds `MAX_COMMIT_LEAD_MS`.
+    pub fn find_excessive_lead_ms(time: CommitTime, unix_time_ms: i64) -> Option<i64> {
+        Some(time.to_unix_ms().saturating_sub(unix_time_ms)).filter(|lead_ms| *lead_ms > Self::MAX_COMMIT_LEAD_MS)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

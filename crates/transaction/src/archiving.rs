@@ -119,14 +119,17 @@ impl Shard<'_> {
         }
     }
 
-    /// Returns the rows for the proposal of `record`, which has the latest time of the clock.
+    /// Returns the rows for the proposal of `record`, which has the latest time of the clock. A copy that has moved ends
+    /// at `seal_time`, because its target may use every later time.
     pub fn archive_record_change(
         &mut self,
         previous: &DatabaseRecord,
         record: &DatabaseRecord,
         is_staged: bool,
+        seal_time: Option<CommitTime>,
     ) -> CopyChangeRows {
-        let time = self.state.commit_clock.get_latest_time();
+        let seal_time = seal_time.filter(|_| matches!(record.ownership_state, OwnershipState::Moved(_)));
+        let time = seal_time.unwrap_or(self.state.commit_clock.get_latest_time());
         let archiver = self.state.get_recording_archiver();
         let Some(archiver) = archiver.filter(|_| previous.get_serving_copy() != record.get_serving_copy()) else {
             return CopyChangeRows::default();

@@ -98,7 +98,8 @@ impl Database {
         let unix_time_ms = shard.context.get_unix_time_ms();
         shard.state.commit_clock.allocate_commit_time(unix_time_ms);
         let feed_writes = FeedRecorder::record_ownership_state(shard, &previous, &self.record);
-        let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged);
+        let seal_time = self.copy.as_ref().and_then(|copy| copy.get_seal_time());
+        let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged, seal_time);
         self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch, _| {
             feed_writes.write_rows(batch);
             archive_rows.write_rows(batch);

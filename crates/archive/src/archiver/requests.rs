@@ -26,10 +26,10 @@ fn run_request(
             ArchiveResponse::Done
         }
         ArchiveRequest::Describe(query) => {
-            ArchiveResponse::Window(History::read_history(settings, &query).find_window(now_ms)?)
+            ArchiveResponse::Window(History::read_history(settings, &query, now_ms).find_window(now_ms)?)
         }
         ArchiveRequest::Locate(query, point) => {
-            let plan = History::read_history(settings, &query).build_plan(point, now_ms)?;
+            let plan = History::read_history(settings, &query, now_ms).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
         }
         ArchiveRequest::Erase { query, current_logs } => {

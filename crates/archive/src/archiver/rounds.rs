@@ -15,10 +15,12 @@ use crate::state::{
     Checkpoint, END_TAG, STREAM_TAG, UNPUBLISHED_TAG, build_stream_key, get_key_stream, read_value, scan_page,
 };
 use crate::upload::{ChangeTracker, RowWrite, Upload};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{ArchiveResponse, ArchiveStatus, LogId, StreamId};
 use hearthdb_protocol::catalog::{DirectoryResponse, Entry, EntryKey};
 use hearthdb_protocol::message::{CallId, Response};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_storage::{ReadMode, Snapshot};
 use metrics::{Gauge, counter, gauge};
@@ -131,6 +133,13 @@ impl Rounds {
     pub fn build_status(&self, context: &dyn LeaderContext, spool: &Spool, has_first_bases: bool) -> ArchiveStatus {
         let Some(log) = spool.get_log() else { return ArchiveStatus::default() };
         let archived_time_ms = log.watermark.to_unix_ms() - 1;
+        let clock_error = ShardTime::find_excessive_lead_ms(log.watermark, context.get_unix_time_ms()).map(|lead_ms| {
+            format!(
+                "a wrong clock has advanced the shard's commit times, which lead by {} s; its commits are uploaded, \
+                 but no time can be restored until that lead has passed",
+                lead_ms / 1000
+            )
+        });
         ArchiveStatus {
             log: Some((log.id, log.archive.clone())),
             archived_time_ms,
@@ -138,7 +147,7 @@ impl Rounds {
             spool_bytes: spool.compute_size_bytes(),
             has_gap: !log.is_recording,
             is_initializing: log.scan_position.is_some() || self.has_scanned_streams || has_first_bases,
-            error: self.error.as_ref().map(ToString::to_string),
+            error: self.error.as_ref().map(ToString::to_string).or(clock_error),
         }
     }
 
@@ -336,6 +345,7 @@ impl Rounds {
             rows: context.get_snapshot(log.rows),
             spools: spools.map(|spool| context.get_snapshot(spool.keyspace)).collect(),
             watermark: round.watermark,
+            now_ms: Some(context.get_unix_time_ms()).filter(|_| is_version_5_active()),
             descriptors,
             has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,

@@ -31,7 +31,7 @@ const DEFAULT_UPLOAD_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A change of the copy that serves a database.
 pub struct CopyChange {
-    /// That of the proposal.
+    /// That of the proposal, or of the seal if the copy has moved away.
     pub time: CommitTime,
     pub ended: Option<(StreamId, EndReason)>,
     pub started: Option<ListedCopy>,

@@ -336,6 +336,7 @@ impl Attempt {
         part.seal =
             Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time, source: shard.context.get_shard() }));
         copy.freeze_writes();
+        copy.set_seal_time(time);
         self.phase = Phase::Frozen { deadline: shard.now + FREEZE_TIMEOUT };
         self.add_part(shard, change_bytes, part);
     }

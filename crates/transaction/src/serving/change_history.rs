@@ -42,11 +42,13 @@ pub(super) struct ChangeHistory {
     /// The latest recorded commit since the activation. No transaction's snapshot precedes that, so either this
     /// or the head in that snapshot is the newest one, and no commit has to read it.
     head: Option<Box<HistoryHead>>,
+    /// That of the latest move attempt that has frozen writes.
+    seal_time: CommitTime,
 }
 
 impl ChangeHistory {
     pub fn new(commit_time: CommitTime) -> Self {
-        Self { commit_time, head: None }
+        Self { commit_time, head: None, seal_time: CommitTime::default() }
     }
 
     pub fn get_commit_time(&self) -> CommitTime {
@@ -97,6 +99,15 @@ impl CommitStamp {
 }
 
 impl ServingCopy {
+    pub fn set_seal_time(&mut self, time: CommitTime) {
+        self.change_history.seal_time = time;
+    }
+
+    /// Returns the time above which the target of the move continues, while writes are frozen.
+    pub fn get_seal_time(&self) -> Option<CommitTime> {
+        self.is_frozen.then_some(self.change_history.seal_time)
+    }
+
     /// Returns whether the statements of `writes` must run again for the feed. A commit whose parts are in the log cannot.
     pub(super) fn must_capture_again(&self, shard: &Shard<'_>, writes: &WriteSet) -> bool {
         shard.state.feed.lacks_events(self.get_name(), &writes.feed_events)
