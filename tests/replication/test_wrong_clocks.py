@@ -87,7 +87,6 @@ def count_restored_entries(database: Database) -> int | None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("After one wrong clock, restores lack all later commits")
 @pytest.mark.cluster_settings(arguments=("--archive",))
 @with_trigger
 def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -108,7 +107,6 @@ def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: b
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move spreads a wrong commit time to the target's shard")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--archive", "--rtt-ms", "2-4"))
 @with_trigger
 def test_restore_in_another_region_after_a_move(small_cluster: Cluster, is_triggered: bool) -> None:
