@@ -87,7 +87,6 @@ def count_restored_entries(database: Database) -> int | None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("After one wrong clock, restores lack all later commits")
 @pytest.mark.cluster_settings(arguments=("--archive",))
 @with_trigger
 def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -108,7 +107,6 @@ def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: b
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move spreads a wrong commit time to the target's shard")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--archive", "--rtt-ms", "2-4"))
 @with_trigger
 def test_restore_in_another_region_after_a_move(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -239,7 +237,6 @@ def configure_archive(cluster: Cluster, region: str, directory: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A restore after a move to an unarchived region lacks commits")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "100-100"))
 @with_trigger
 def test_restore_after_a_move_to_an_unarchived_region(
@@ -263,7 +260,6 @@ def test_restore_after_a_move_to_an_unarchived_region(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An archive that is enabled during a move cannot restore that database")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "300-300"))
 @with_trigger
 def test_restore_after_enabling_the_archive_during_moves(
