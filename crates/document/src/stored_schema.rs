@@ -2,25 +2,31 @@
 //!
 //! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
 //! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index
-//! that names no collation.
+//! that names no collation. It is also written once a version has removed or changed a TTL index.
 //!
 //! ```text
-//! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]}}
+//! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]},
+//!  retiredTtls: [{collection: <name>, index: <its last declaration>, version: <the first one without it>}]}
 //! ```
 //!
 //! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a rule
 //! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL. No
-//! collection's name contains `$`.
+//! collection's name contains `$`. The optional `retiredTtls`, newest first, tells it which of its own TTL indexes a
+//! skipped version would have taken over. Releases up to 0.4.0 ignore that field.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::declared_collation::{
     check_omitted_collations, find_inheriting_index, has_collation, iter_declared_indexes,
 };
-use crate::{Document, ExpiryScope, MAX_COMMAND_DEPTH, Result, Value, Writer, validate_bson};
+use crate::{
+    Document, ExpiryScope, MAX_COMMAND_DEPTH, OwnedValue, Result, Value, Writer, build_document, validate_bson,
+};
 
 const FORMAT_FIELD: &str = "$format";
 const FORMAT_VERSION: i32 = 2;
+/// Beyond this size, which is that of about 2,000 indexes, `retiredTtls` loses its oldest entries.
+const MAX_RETIRED_TTL_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct StoredSchema<'a> {
@@ -28,6 +34,15 @@ pub struct StoredSchema<'a> {
     pub collections: &'a [u8],
     /// For each index of a collection, the version that added its rule. 0 or absent if none is known.
     pub rule_versions: Document<'a>,
+    retired_ttls: Document<'a>,
+}
+
+/// The declaration of a TTL index that `version` has removed or changed.
+#[derive(Clone, Copy)]
+pub struct RetiredTtl<'a> {
+    pub collection_name: &'a str,
+    pub index: Document<'a>,
+    pub version: i64,
 }
 
 /// The catalog treats a definition that is not BSON as opaque.
@@ -58,10 +73,52 @@ impl<'a> StoredSchema<'a> {
             (format, Value::Document(collections), Value::Document(rule_versions))
                 if format == FORMAT_VERSION.into() =>
             {
-                Self { collections: collections.as_bytes(), rule_versions }
+                let retired_ttls = fields.get("retiredTtls").as_array().unwrap_or_default();
+                Self { collections: collections.as_bytes(), rule_versions, retired_ttls }
             }
-            _ => Self { collections: bytes, rule_versions: Document::EMPTY },
+            _ => Self { collections: bytes, rule_versions: Document::EMPTY, retired_ttls: Document::EMPTY },
         }
+    }
+
+    pub fn iter_retired_ttls(self) -> impl Iterator<Item = RetiredTtl<'a>> {
+        self.retired_ttls.iter_values().filter_map(|entry| {
+            let entry = entry.as_document()?;
+            let (collection_name, index) = (entry.get("collection").as_str()?, entry.get("index").as_document()?);
+            Some(RetiredTtl { collection_name, index, version: entry.get("version").as_integer()? })
+        })
+    }
+
+    /// Returns the entries of `retiredTtls` after `collections` has replaced this definition as `version`.
+    fn list_retired_ttls(self, collections: &[u8], version: u64) -> Vec<OwnedValue> {
+        let get_identity = |name, index: Document<'a>| (name, index.as_bytes());
+        let declarations = parse_document(collections).iter_named();
+        let declared: BTreeSet<_> = declarations
+            .flat_map(|(name, declaration)| {
+                iter_declared_indexes(declaration).map(move |index| (name, index.as_bytes()))
+            })
+            .collect();
+        let previous = parse_document(self.collections).iter_named().flat_map(|(collection_name, declaration)| {
+            iter_declared_indexes(declaration).map(move |index| RetiredTtl {
+                collection_name,
+                index,
+                version: version as i64,
+            })
+        });
+        let removed = previous.filter(|ttl| {
+            ExpiryRule::from_index(ttl.index).is_some()
+                && !declared.contains(&(ttl.collection_name, ttl.index.as_bytes()))
+        });
+        let (mut identities, mut size_bytes) = (BTreeSet::new(), 0);
+        let entries = removed.chain(self.iter_retired_ttls());
+        let entries =
+            entries.filter(|ttl| identities.insert(get_identity(ttl.collection_name, ttl.index))).map(|ttl| {
+                build_document! { "collection" => ttl.collection_name, "index" => ttl.index, "version" => ttl.version }
+            });
+        let has_capacity = |entry: &OwnedValue| {
+            size_bytes += entry.as_document().as_bytes().len();
+            size_bytes <= MAX_RETIRED_TTL_BYTES
+        };
+        entries.take_while(has_capacity).collect()
     }
 
     /// Fails unless `collections` may replace this definition.
@@ -96,13 +153,17 @@ impl<'a> StoredSchema<'a> {
             }
         }
         let rule_versions = rule_versions.into_value();
-        if rule_versions.as_document().is_empty() {
+        let retired_ttls = self.list_retired_ttls(collections, version);
+        if rule_versions.as_document().is_empty() && retired_ttls.is_empty() {
             return collections.to_vec();
         }
         let mut stored = Writer::default();
         stored.append(FORMAT_FIELD, FORMAT_VERSION);
         stored.append("collections", Document::new(collections));
         stored.append("ttlVersions", rule_versions.as_value());
+        if !retired_ttls.is_empty() {
+            stored.append_array("retiredTtls", retired_ttls.iter().map(OwnedValue::as_value));
+        }
         stored.into_bytes()
     }
 }

@@ -40,9 +40,28 @@ pub(crate) fn check_index_count(record: &CollectionRecord) -> Result<()> {
     Ok(())
 }
 
+/// Fails if one of `others` has the name or the signature of `index`.
+pub(crate) fn check_index_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
+    let same_name = others.iter().find(|other| other.get_name() == index.get_name());
+    let Some(other) = same_name.or_else(|| others.iter().find(|other| other.has_same_signature(index))) else {
+        return Ok(());
+    };
+    let (requested, existing) = (Document::new(&index.specification), Document::new(&other.specification));
+    if other.has_same_signature(index) {
+        fail!(
+            IndexOptionsConflict,
+            "an equivalent index exists with a different name or options: requested {requested:?}, existing {existing:?}"
+        );
+    }
+    fail!(
+        IndexKeySpecsConflict,
+        "a different index exists with the same name: requested {requested:?}, existing {existing:?}"
+    );
+}
+
 impl Statement<'_> {
-    /// Creates or replaces the definition of `record.name`. Drops the indexes that it no longer has, and builds those
-    /// without an id.
+    /// Creates or replaces the definition of `record.name`. Drops the indexes that it no longer has, publishes those
+    /// whose builds have finished, and builds those without an id.
     pub fn define_collection(&self, mut record: CollectionRecord) -> Result<()> {
         let metadata = self.get_metadata();
         check_index_count(&record)?;
@@ -67,6 +86,7 @@ impl Statement<'_> {
         self.change_definitions(|definitions| {
             definitions.collections.retain(|other| other.name != name);
             definitions.collections.push(record);
+            definitions.progress.index_builds.retain(|build| !built_ids.contains(&build.index.id));
         })?;
         let current_metadata = self.get_metadata();
         let collection = current_metadata.require_collection(&name)?;

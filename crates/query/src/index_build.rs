@@ -103,24 +103,12 @@ impl Statement<'_> {
             }
             unfinished => return unfinished,
         }
-        // The indexes join their collections at once, so that `assign_ids` cannot reuse the id of one whose record is
-        // defined after another's.
-        self.change_definitions(|definitions| {
-            for build in definitions.progress.index_builds.extract_if(.., |build| ids.contains(&build.index.id)) {
-                let indexes = records.iter_mut().flat_map(|record| &mut record.indexes);
-                for index in indexes.filter(|index| index.id == build.index.id) {
-                    index.multikey_fields = build.index.multikey_fields;
-                }
-                let owners = definitions.collections.iter_mut().filter(|record| record.id == build.collection_id);
-                owners.for_each(|record| record.indexes.push(build.index.clone()));
+        // The builds stay until `define_collection` publishes them, so that `assign_ids` cannot reuse their ids.
+        for build in &self.get_metadata().get_progress().index_builds {
+            let indexes = records.iter_mut().flat_map(|record| &mut record.indexes);
+            for index in indexes.filter(|index| index.id == build.index.id) {
+                index.multikey_fields = build.index.multikey_fields;
             }
-        })?;
-        let metadata = self.get_metadata();
-        for record in records.iter().filter(|record| record.indexes.iter().any(|index| ids.contains(&index.id))) {
-            self.capture_definition(
-                initial_metadata.find_collection(&record.name),
-                metadata.require_collection(&record.name)?,
-            )?;
         }
         Ok(BuildStatus::Finished)
     }

@@ -1,6 +1,6 @@
 //! Work that statements request and no client waits for: deleting expired documents and the rows of dropped
-//! collections and indexes, dropping abandoned index builds, updating statistics, and checking the
-//! indexes of an earlier release.
+//! collections and indexes, dropping abandoned index builds, updating statistics, and checking and
+//! repairing the indexes of an earlier release.
 //!
 //! Every statement sees in the definitions whether work remains, so work that a failover or a move has interrupted
 //! continues with the database's next statement.
@@ -11,7 +11,7 @@ use hearthdb_document::{Document, Result, Writer};
 use crate::commands::parse_collection_name;
 use crate::index_check::IndexCheck;
 use crate::keyspace::StepBudget;
-use crate::metadata::{END_POSITION, IndexBuild, Progress};
+use crate::metadata::{END_POSITION, IndexBuild};
 use crate::statement::Statement;
 use crate::{ExpiryForecast, Maintenance, MaintenanceReport, StatementOutput, get_command_properties};
 
@@ -28,8 +28,11 @@ impl Statement<'_> {
     }
 
     #[inline]
-    pub fn has_unfinished_maintenance(&self, progress: &Progress) -> bool {
-        !progress.dropped_ids.is_empty()
+    pub fn has_unfinished_maintenance(&self) -> bool {
+        let metadata = self.borrow_metadata();
+        let progress = metadata.get_progress();
+        metadata.has_superseded_index()
+            || !progress.dropped_ids.is_empty()
             || progress.index_builds.iter().any(|build| self.has_timed_out(build))
             || progress.statistics.as_ref().is_some_and(|state| state.position != END_POSITION)
     }
@@ -104,6 +107,10 @@ impl Statement<'_> {
     fn delete_obsolete_rows(&self) -> Result<ExpiryForecast> {
         let step_bytes = self.context.limits.max_step_bytes;
         self.drop_index_builds(|build| self.has_timed_out(build))?;
+        // The TTL of a superseded index must delete nothing.
+        for collection in self.get_metadata().get_collections().iter().filter(|other| other.has_superseded_index()) {
+            self.define_collection(collection.record.merge_equivalent_indexes())?;
+        }
         self.delete_expired_documents(&StepBudget::new(step_bytes))?;
         if let Some((id, position)) = self.get_metadata().get_progress().dropped_ids.last() {
             self.delete_dropped_rows(*id, position, step_bytes)?;

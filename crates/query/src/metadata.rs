@@ -3,6 +3,7 @@
 //! Nothing in the definitions is specific to one database, so those with equal definitions share one cache entry.
 
 mod collection;
+mod equivalence;
 mod index;
 mod progress;
 mod stored;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 pub(crate) use collection::{
     Collection, VALIDATION_OPTIONS, check_validation_options, merge_options, select_collation,
 };
+pub(crate) use equivalence::is_superseded;
 use hearthdb_document::{Document, Environment, Result};
 pub(crate) use index::{Index, check_index_options, normalize_index_specification};
 pub use progress::is_unaffected_by_progress;
@@ -85,14 +87,17 @@ pub(crate) struct Definitions {
     pub history_state: HistoryState,
 }
 
-type Collections<'a> = Vec<Collection<'a>>;
+pub(crate) struct ParsedDefinitions<'a> {
+    collections: Vec<Collection<'a>>,
+    has_superseded_index: bool,
+}
 
 self_cell::self_cell! {
     /// The records together with the parsed collections that borrow from them.
     pub(crate) struct Metadata {
         owner: Definitions,
         #[covariant]
-        dependent: Collections,
+        dependent: ParsedDefinitions,
     }
 }
 
@@ -131,7 +136,12 @@ impl Metadata {
     }
 
     pub fn get_collections(&self) -> &[Collection<'_>] {
-        self.borrow_dependent()
+        &self.borrow_dependent().collections
+    }
+
+    #[inline]
+    pub fn has_superseded_index(&self) -> bool {
+        self.borrow_dependent().has_superseded_index
     }
 
     #[inline]
@@ -187,10 +197,11 @@ impl MetadataCache {
         let metadata = Arc::new(Metadata::try_new(
             Definitions::decode(encoded)?,
             |Definitions { collections, progress, .. }| {
-                collections
-                    .iter()
-                    .map(|record| Collection::parse(record, &progress.index_builds, environment))
-                    .collect()
+                let parse = |record| Collection::parse(record, &progress.index_builds, environment);
+                collections.iter().map(parse).collect::<Result<Vec<_>>>().map(|collections| {
+                    let has_superseded_index = collections.iter().any(Collection::has_superseded_index);
+                    ParsedDefinitions { collections, has_superseded_index }
+                })
             },
         )?);
         let size_bytes = environment.get_used_memory_bytes() - previous_bytes;

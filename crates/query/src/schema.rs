@@ -1,19 +1,21 @@
 //! Named schemas: the validators and indexes that `applySchema` declares for many databases.
 
+mod indexes;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearthdb_document::{
-    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, UNLIMITED_TTL_SECONDS, Value, Writer,
-    resolve_declared_collation, validate_bson,
+    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, Value, Writer, validate_bson,
 };
+use indexes::IndexDeclaration;
 
 use crate::StatementOutput;
 use crate::change_stream::{STREAM_OPTIONS, check_stream_options};
 use crate::definition::{check_index_count, check_new_collection_name};
 use crate::metadata::{
-    Collection, CollectionRecord, Definitions, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS, check_index_options,
-    merge_options, normalize_index_specification,
+    Collection, CollectionRecord, Definitions, IndexBuild, IndexRecord, UNASSIGNED_ID, VALIDATION_OPTIONS,
+    check_index_options, merge_options,
 };
 use crate::statement::Statement;
 
@@ -36,9 +38,6 @@ enum Step {
     Validators,
     Everything,
 }
-
-/// Tells whether a version since the adopted one is known to have added the index at a position of a declaration, or set its TTL.
-type NewRules<'a> = &'a dyn Fn(usize) -> bool;
 
 /// What the caller knows about the database's schema.
 #[derive(Clone, Copy, Debug, Default)]
@@ -101,6 +100,7 @@ fn check_schema(collections: &[u8], is_restored: bool) -> Result<()> {
         let record = indexes
             .filter(|_| !is_restored)
             .try_for_each(check_index_options)
+            .and_then(|()| IndexDeclaration::new(declaration, &|_| true).check_indexes(name, is_restored))
             .and_then(|()| apply_declaration(CollectionRecord::new(name), Some(declaration), &|_| true))
             .and_then(|record| {
                 let parse = || Collection::parse(&record, &[], &environment).map(drop);
@@ -121,17 +121,29 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     let (metadata, collections) = (statement.get_metadata(), Document::new(schema.collections));
     let declarations: BTreeMap<_, _> = collections.iter_named().collect();
     let rule_versions: BTreeMap<_, _> = schema.rule_versions.iter_named().collect();
-    let apply = |record: CollectionRecord, declaration, step| {
+    let mut retired_ttls = BTreeMap::<_, Vec<_>>::new();
+    schema.iter_retired_ttls().for_each(|ttl| retired_ttls.entry(ttl.collection_name).or_default().push(ttl));
+    let apply = |record: CollectionRecord, declaration: Option<Document<'_>>, step| {
         let versions = rule_versions.get(record.name.as_str()).and_then(|versions| versions.as_array());
         let get_rule_version = |position| versions?.iter_values().nth(position)?.as_integer();
         let base_version =
             metadata.find_restored_version(record.id).unwrap_or(statement.context.schema.adopted_version);
         // Before the first adoption, only a restore can have given the database an index of the schema.
-        let is_new_rule = &|position| base_version > 0 && get_rule_version(position) > Some(base_version as i64);
+        let is_new_version = |version| base_version > 0 && version > base_version as i64;
+        let retired_ttls = retired_ttls.get(record.name.as_str()).into_iter().flatten();
+        let retired_ttls: Vec<_> =
+            retired_ttls.filter(|ttl| is_new_version(ttl.version)).map(|ttl| ttl.index).collect();
+        let indexes = IndexDeclaration {
+            fields: declaration.unwrap_or_default(),
+            is_new_rule: &|position| get_rule_version(position).is_some_and(is_new_version),
+            retired_ttls: &retired_ttls,
+        };
         match step {
-            Step::LongerTtls => extend_ttls(record, declaration, is_new_rule),
-            Step::Validators => apply_validator(extend_ttls(record, declaration, is_new_rule)?, declaration),
-            Step::Everything => apply_declaration(record, declaration, is_new_rule),
+            Step::LongerTtls => indexes.extend_ttls(record),
+            // A view stores no document, so it needs no validator. It fails only the whole adoption.
+            Step::Validators if record.get_view_source().is_some() => Ok(record),
+            Step::Validators => apply_validator(indexes.extend_ttls(record)?, declaration),
+            Step::Everything => indexes.replace_indexes(apply_options(record, declaration)?),
         }
     };
     let step = if wrapped_schema.is_some() { Step::Validators } else { Step::Everything };
@@ -145,12 +157,18 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         records.push(apply(metadata.copy_record(name), Some(declaration.require_document(name)?), step)?);
     }
     records.retain(|record| record.id != UNASSIGNED_ID || record.schema_options.is_some());
+    // An index must not refuse documents during the builds of a version that cannot be adopted.
+    for record in records.iter().filter(|record| record.schema_options.is_some()) {
+        check_index_count(record).and_then(|()| statement.check_view_definition(record))?;
+    }
     if probed_schema.is_some() {
         let get_key = |value| if let Value::Binary(_, key) = value { Some(key) } else { None };
         let keys: Vec<_> = input.get(DOCUMENT_KEYS_FIELD).iter_flattened().filter_map(get_key).collect();
         statement.probe_index_builds(&mut records, &keys)?;
         return Ok(StatementOutput { is_unfinished: true, ..StatementOutput::default() });
     }
+    // The builds of a failed or superseded version would refuse documents until their timeout.
+    statement.drop_index_builds(|build| build.index.is_from_schema && !is_build_required(build, &records))?;
     let mut violating_keys = Vec::new();
     let result = statement.advance_schema_builds(&mut records, &mut violating_keys);
     if let Some(mut output) = result.unwrap_or_else(|error| Some(StatementOutput::from_error(&error))) {
@@ -174,64 +192,12 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     Ok(StatementOutput::from_reply(Writer::default()))
 }
 
-/// Lengthens or removes the TTLs of the previous version, so that they delete nothing that `declaration` keeps.
-fn extend_ttls(
-    mut record: CollectionRecord,
-    declaration: Option<Document<'_>>,
-    is_new_rule: NewRules<'_>,
-) -> Result<CollectionRecord> {
-    let has_ttl = |index: &IndexRecord| index.get_ttl_seconds().is_some_and(|seconds| seconds < UNLIMITED_TTL_SECONDS);
-    if !record.indexes.iter().any(has_ttl) {
-        return Ok(record);
-    }
-    let declared = parse_declared_indexes(&record, declaration.unwrap_or_default(), is_new_rule)?;
-    for index in record.indexes.iter_mut().filter(|index| has_ttl(index)) {
-        let declared = declared.iter().map(|(_, other)| other);
-        let is_replacement = |other: &IndexRecord| {
-            other.get_name() == index.get_name() && (index.is_from_schema || other.has_same_signature(index))
-        };
-        if index.is_from_command && !declared.clone().any(is_replacement) {
-            continue;
-        }
-        let seconds = index.find_scope_ttl(declared);
-        if seconds.is_none() || seconds > index.get_ttl_seconds() {
-            index.set_ttl_seconds(seconds)?;
-        }
-    }
-    Ok(record)
+fn is_build_required(build: &IndexBuild, records: &[CollectionRecord]) -> bool {
+    let is_built = |index: &IndexRecord| index.id == UNASSIGNED_ID && index.has_same_specification(&build.index);
+    records.iter().any(|record| record.id == build.collection_id && record.indexes.iter().any(is_built))
 }
 
-/// Returns the secondary indexes of `declaration`, each with its position in the `indexes` array.
-fn parse_declared_indexes(
-    record: &CollectionRecord,
-    declaration: Document<'_>,
-    is_new_rule: NewRules<'_>,
-) -> Result<Vec<(usize, IndexRecord)>> {
-    let specifications = declaration.get("indexes").replace_missing(Value::Array(Document::EMPTY));
-    let (mut declared, mut positions) = (CollectionRecord::new(&record.name), Vec::new());
-    for (position, specification) in specifications.require_array("indexes")?.iter_values().enumerate() {
-        let specification = specification.require_document("indexes")?;
-        // The database may have skipped the version that removed an older rule, or its collation.
-        let existing = record.indexes.iter().filter(|index| index.is_from_schema && !is_new_rule(position));
-        let existing = existing.map(|index| Document::new(&index.specification));
-        let collation =
-            resolve_declared_collation(declaration, specification, Document::new(&record.options), existing);
-        let inherited = build_document! { "collation" => collation };
-        // The index on `_id` must have the collation of the collection, also if the declaration names one.
-        let options = match specification.get("collation") {
-            Value::Missing => inherited.as_document(),
-            _ => Document::new(&record.options),
-        };
-        if let Some(normalized) = normalize_index_specification(specification, options, false)? {
-            declared.indexes.push(IndexRecord::new(normalized, true));
-            positions.push(position);
-            check_index_count(&declared)?;
-        }
-    }
-    Ok(positions.into_iter().zip(declared.indexes).collect())
-}
-
-/// Like `apply_declaration`, but leaves the indexes as they are.
+/// Like `apply_options`, for a collection that keeps its indexes.
 fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
     // The collection stays declared as long as it has indexes of the previous version.
     let has_declared_index = record.indexes.iter().any(|index| index.is_from_schema);
@@ -243,12 +209,18 @@ fn apply_validator(record: CollectionRecord, declaration: Option<Document<'_>>) 
     Ok(CollectionRecord { schema_options, ..record })
 }
 
-/// Replaces what the previous schema version declared for a collection.
-fn apply_declaration(
-    mut record: CollectionRecord,
+/// Replaces what the previous schema version declared for a collection that has skipped no version with a TTL.
+pub(crate) fn apply_declaration(
+    record: CollectionRecord,
     declaration: Option<Document<'_>>,
-    is_new_rule: NewRules<'_>,
+    is_new_rule: &dyn Fn(usize) -> bool,
 ) -> Result<CollectionRecord> {
+    IndexDeclaration::new(declaration.unwrap_or_default(), is_new_rule)
+        .replace_indexes(apply_options(record, declaration)?)
+}
+
+/// Replaces the options that the previous schema version declared for a collection.
+fn apply_options(mut record: CollectionRecord, declaration: Option<Document<'_>>) -> Result<CollectionRecord> {
     let fields = declaration.unwrap_or_default();
     let option_names = [&VALIDATION_OPTIONS[..], &STREAM_OPTIONS].concat();
     if let Some((name, _)) = fields.iter_named().find(|(name, _)| *name != "indexes" && !option_names.contains(name)) {
@@ -256,57 +228,5 @@ fn apply_declaration(
     }
     check_stream_options(fields)?;
     record.schema_options = declaration.map(|options| merge_options(Document::EMPTY, options)).transpose()?;
-    let mut declared = parse_declared_indexes(&record, fields, is_new_rule)?;
-    // Earlier releases let `collMod` lengthen the TTL of a schema's index, and a restore can carry such a TTL over.
-    let previous = record.indexes.iter().filter(|other| other.is_from_schema);
-    let has_successor = |other: &IndexRecord| other.find_scope_ttl(declared.iter().map(|(_, index)| index)).is_some();
-    let unmatched: Vec<_> =
-        previous.clone().filter(|other| other.get_ttl_seconds().is_some() && !has_successor(other)).collect();
-    for (_, index) in declared.iter_mut().filter(|(position, _)| !is_new_rule(*position)) {
-        // A declaration that names another collation changes the scope, which release 6d89d5c did not record.
-        let related = unmatched.iter().filter(|other| index.is_related_ttl(other));
-        let previous_seconds = index
-            .find_scope_ttl(previous.clone())
-            .or_else(|| related.filter_map(|other| other.get_ttl_seconds()).max());
-        if index.get_ttl_seconds().is_some() && previous_seconds > index.get_ttl_seconds() {
-            index.set_ttl_seconds(previous_seconds)?;
-        }
-    }
-    for index in record.indexes.iter_mut().filter(|index| index.get_ttl_seconds().is_some()) {
-        // A version that the database has skipped may have declared this index before a later one lengthened its TTL.
-        index.is_from_schema |= declared.iter().any(|(_, other)| {
-            let is_longer = other.get_ttl_seconds().is_none() || other.get_ttl_seconds() > index.get_ttl_seconds();
-            is_longer && other.get_name() == index.get_name() && other.has_same_signature(index)
-        });
-    }
-    for index in record.indexes.iter_mut().filter(|index| index.is_from_schema) {
-        // The schema changes an index that it declares, also if `createIndexes` has made the same one.
-        let is_changed =
-            |other: &IndexRecord| other.get_name() == index.get_name() && !other.has_same_specification(index);
-        index.is_from_command &= !declared.iter().any(|(_, other)| is_changed(other));
-        index.is_from_schema = false;
-    }
-    for (_, index) in declared {
-        let is_kept = |other: &IndexRecord| other.is_from_schema || other.is_from_command;
-        let has_name = |other: &IndexRecord| is_kept(other) && other.get_name() == index.get_name();
-        if record.indexes.iter().any(|other| has_name(other) && !other.has_same_specification(&index)) {
-            fail!(
-                IndexKeySpecsConflict,
-                "collection {:?} already has a different index named {:?}",
-                record.name,
-                index.get_name()
-            );
-        }
-        // An index whose name or TTL has changed keeps its entries.
-        let is_reusable = |other: &IndexRecord| !is_kept(other) && other.has_same_signature(&index);
-        match record.indexes.iter().position(has_name).or_else(|| record.indexes.iter().position(is_reusable)) {
-            Some(position) => {
-                let existing = &mut record.indexes[position];
-                (existing.specification, existing.is_from_schema) = (index.specification, true);
-            }
-            None => record.indexes.push(index),
-        }
-    }
-    record.indexes.retain(|index| index.is_from_schema || index.is_from_command);
     Ok(record)
 }

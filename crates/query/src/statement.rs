@@ -82,7 +82,7 @@ impl Statement<'_> {
             let mut output = function(statement)?;
             output.reads_clock = statement.environment.take_clock_dependency();
             statement.store_statistics_changes()?;
-            let should_continue = statement.has_unfinished_maintenance(statement.borrow_metadata().get_progress());
+            let should_continue = statement.has_unfinished_maintenance();
             output.maintenance = statement.maintenance.get().or(should_continue.then_some(Maintenance::Continue));
             Ok(output)
         });

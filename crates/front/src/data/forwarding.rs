@@ -184,9 +184,6 @@ impl FrontWorker {
 
     /// Gives new work its schema version and passes it through overload control.
     pub(super) fn admit_operation(&mut self, context: &mut dyn Context, mut operation: Box<Operation>, route: Route) {
-        if operation.is_dump_write && route.schema.is_some() {
-            return super::dump_writes::reject_dump_write(self, operation, route);
-        }
         let needs_definition = operation.delivery.needs_schema_definition;
         let Some(hint) = operation.get_schema_hint() else { return self.send_operation(context, operation, route) };
         *hint = SchemaHint::default();
@@ -207,6 +204,9 @@ impl FrontWorker {
                 collections: needs_definition.then(|| schema.collections.clone()),
                 confirmation: SchemaConfirmation::Unrequested,
             };
+            if operation.dump_write.as_ref().is_some_and(|write| write.is_refused_by(&schema.collections)) {
+                return super::dump_writes::reject_dump_write(self, operation, route);
+            }
         }
         self.send_when_admitted(context, operation, route);
     }

@@ -69,8 +69,7 @@ pub struct Operation {
     /// The cursor of a `getMore`.
     pub continued_cursor_id: Option<i64>,
     pub adds_data: bool,
-    /// A write of `mongorestore`.
-    pub is_dump_write: bool,
+    pub dump_write: Option<Box<super::dump_writes::DumpWrite>>,
     /// A missing database is an error even for a user with `autoCreateRegion`.
     pub requires_database: bool,
     /// A `Recover` on behalf of `abortTransaction`.
@@ -106,7 +105,7 @@ impl Operation {
             checks: CheckState::default(),
             continued_cursor_id: None,
             adds_data: false,
-            is_dump_write: false,
+            dump_write: None,
             requires_database: false,
             is_abort: false,
             may_lack_outcome_record: false,

@@ -191,7 +191,7 @@ impl FrontWorker {
         });
         let origin = origin.map(|origin| origin.encode()).unwrap_or_default();
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
-        let is_dump_write = super::dump_writes::is_dump_write(application_name, class);
+        let dump_write = super::dump_writes::DumpWrite::from_command(application_name, class, &statement.command);
         statement.needs_early_conflicts = request.driver.needs_early_conflicts;
         statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
         // A send queue or a wait can hold the command after its request has timed out.
@@ -232,7 +232,7 @@ impl FrontWorker {
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
         operation.requires_database = name == "getLatestTimestamp";
-        operation.is_dump_write = is_dump_write;
+        operation.dump_write = dump_write;
         operation.adds_data = class != CommandClass::Read && (adds_data(name) || name == "aggregate");
         match route {
             Some(route) => self.advance_operation(context, operation.with_stage(Stage::Send(route))),

@@ -5,7 +5,7 @@ use hearthdb_document::{Document, Result, Value, Writer};
 use super::read::open_list_cursor;
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
-use crate::definition::check_index_count;
+use crate::definition::{check_index_conflicts, check_index_count};
 use crate::metadata::{Collection, Index, IndexRecord, check_index_options, normalize_index_specification};
 use crate::statement::Statement;
 use crate::view::build_view_error;
@@ -19,7 +19,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         fail!(BadValue, "'indexes' must specify at least one index");
     }
     let ignores_unknown_options = parse_flag(command, "ignoreUnknownIndexOptions")?;
-    let mut record = metadata.copy_record(name);
+    let mut record = metadata.copy_record(name).merge_equivalent_indexes();
     let previous_count = record.indexes.len();
     let mut requested = Vec::new();
     for specification in specifications.iter_values() {
@@ -38,7 +38,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
             // A TTL index stays the schema's alone, so that a version without it ends the deletions.
             existing.is_from_command |= existing.get_ttl_seconds().is_none();
         } else {
-            check_conflicts(&index, &record.indexes)?;
+            check_index_conflicts(&index, &record.indexes)?;
             record.indexes.push(index);
         }
         check_index_count(&record)?;
@@ -59,24 +59,6 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
     Ok(StatementOutput::from_reply(reply))
 }
 
-fn check_conflicts(index: &IndexRecord, others: &[IndexRecord]) -> Result<()> {
-    let same_name = others.iter().find(|other| other.get_name() == index.get_name());
-    let Some(other) = same_name.or_else(|| others.iter().find(|other| other.has_same_signature(index))) else {
-        return Ok(());
-    };
-    let (requested, existing) = (Document::new(&index.specification), Document::new(&other.specification));
-    if other.has_same_signature(index) {
-        fail!(
-            IndexOptionsConflict,
-            "an equivalent index exists with a different name or options: requested {requested:?}, existing {existing:?}"
-        );
-    }
-    fail!(
-        IndexKeySpecsConflict,
-        "a different index exists with the same name: requested {requested:?}, existing {existing:?}"
-    );
-}
-
 /// Finds an index by its name or key pattern.
 pub(super) fn require_secondary_index<'a>(
     collection: &'a Collection<'a>,
@@ -94,11 +76,12 @@ pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
     check_option_names(command, &["index"])?;
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
-    let mut record = collection.record.clone();
+    let mut record = collection.record.merge_equivalent_indexes();
     for reference in command.get("index").iter_flattened() {
         statement.environment.charge_work(500)?;
         if reference == "*".into() {
             record.indexes.retain(|index| index.is_from_schema);
+            record.indexes.iter_mut().for_each(|index| index.is_from_command = false);
             continue;
         }
         let id = require_secondary_index(collection, reference)?.id;
@@ -117,9 +100,9 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
     if collection.is_view {
         return Err(build_view_error(name));
     }
-    let is_only_from_schema =
-        |id| collection.record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
-    let indexes = collection.indexes.iter().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
+    let record = collection.record.merge_equivalent_indexes();
+    let is_only_from_schema = |id| record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
+    let indexes = collection.iter_listed_indexes().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
     let marks_schema = parse_flag(command, "markSchema")?;
     let build_listing = |index: &Index<'_>| {
         let mut listing = Writer::default();

@@ -7,7 +7,7 @@ use hearthdb_document::{
     Collation, CommandError, Document, Environment, ErrorCode, Filter, Result, Scope, Value, Writer, to_text,
 };
 
-use super::{CollectionRecord, Index, IndexBuild};
+use super::{CollectionRecord, Index, IndexBuild, is_superseded};
 use crate::change_stream::{check_stream_options, merge_stream_options};
 
 pub(crate) const VALIDATION_OPTIONS: [&str; 3] = ["validator", "validationLevel", "validationAction"];
@@ -88,14 +88,16 @@ impl<'a> Collection<'a> {
     ) -> Result<Self> {
         let index_count = 1 + record.indexes.len();
         environment.retain_memory(size_of::<Self>() + 2 * index_count * size_of::<Index<'_>>())?;
-        environment.charge_work(1000 * index_count + builds.len())?;
+        environment.charge_work((1000 + 50 * index_count) * index_count + builds.len())?;
         let collation =
             Document::new(&record.options).get("collation").as_document().map_or(Ok(None), Collation::parse_stored)?;
         let scope = Scope::new(environment, collation.as_deref(), &[]);
         let (validator, level, action) = parse_validation_options(get_validation_options(record), &scope)?;
         let mut indexes = vec![Index::create_primary(record.id, collation.clone())];
-        for index in &record.indexes {
-            indexes.push(Index::parse(index, collation.as_deref(), environment)?);
+        for (position, index) in record.indexes.iter().enumerate() {
+            let mut index = Index::parse(index, collation.as_deref(), environment)?;
+            index.is_superseded = is_superseded(&record.indexes, position);
+            indexes.push(index);
         }
         let mut unfinished_indexes = Vec::new();
         for build in builds.iter().filter(|build| build.collection_id == record.id) {
@@ -130,6 +132,15 @@ impl<'a> Collection<'a> {
         self.indexes.iter().chain(&self.unfinished_indexes)
     }
 
+    /// Returns the indexes that clients see.
+    pub fn iter_listed_indexes(&self) -> impl Iterator<Item = &Index<'a>> {
+        self.indexes.iter().filter(|index| !index.is_superseded)
+    }
+
+    pub fn has_superseded_index(&self) -> bool {
+        self.indexes.iter().any(|index| index.is_superseded)
+    }
+
     pub fn find_index_of_key(&self, key: &[u8]) -> Option<&Index<'a>> {
         self.iter_written_indexes().find(|index| key.starts_with(&index.prefix))
     }
@@ -137,7 +148,7 @@ impl<'a> Collection<'a> {
     /// Returns the indexes that a name or a key pattern refers to.
     pub fn find_indexes(&self, reference: Value<'_>) -> Vec<&Index<'a>> {
         let has_key = |index: &Index<'_>| hearthdb_document::compare_values(index.key.into(), reference, None).is_eq();
-        self.indexes.iter().filter(|index| reference.as_str() == Some(index.name) || has_key(index)).collect()
+        self.iter_listed_indexes().filter(|index| reference.as_str() == Some(index.name) || has_key(index)).collect()
     }
 
     /// Returns the options in effect, including those from the schema.

@@ -91,13 +91,17 @@ impl Definitions {
         encoded.map_err(|error| build_error!(InternalError, "cannot encode the collection definitions: {error}"))
     }
 
-    pub(super) fn decode(encoded: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(encoded: &[u8]) -> Result<Self> {
         let Some((&version, values)) = encoded.split_first() else { return Ok(Self::default()) };
         if !(1..=FORMAT_VERSION).contains(&version) {
             fail!(InternalError, "the collection definitions have format version {version}, not 1 to {FORMAT_VERSION}");
         }
         let mut reader = Reader(values);
         let mut collections: Vec<CollectionRecord> = reader.read_value()?;
+        // Releases up to 0.4.0 could give a TTL index both owners, so that it outlasted its declaration.
+        for index in collections.iter_mut().flat_map(|record| &mut record.indexes) {
+            index.is_from_command &= !index.is_from_schema || index.get_ttl_seconds().is_none();
+        }
         if version == FORMAT_VERSION {
             let (progress, restored_versions, index_check) = reader.read_optional_value()?;
             let history_state = reader.read_optional_value()?;

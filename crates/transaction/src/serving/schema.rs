@@ -41,12 +41,21 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const MISSING_VALIDATORS_PREFIX: &str = "its validators cannot be stored: ";
 /// Starts the stored message of a failure that lasts only while the disk is full.
 const FULL_DISK_PREFIX: &str = "its indexes need disk space: ";
-/// Precedes the values in the message of `DuplicateKey`. No other failure of an adoption quotes a document.
+/// The message of `DuplicateKey` names only the collection and the index between these two.
+const DUPLICATE_KEY_PREFIX: &str = "E11000 duplicate key error";
 const DUPLICATE_VALUES_MARKER: &str = " dup key:";
+const REDACTED_MESSAGE: &str = "an erasure has removed the reason, and the next attempt names it again";
 
-/// Removes the values of documents from the `message` of a failure. Returns whether it had any.
+/// Keeps of the `message` of a failure only what is known to quote no document. Returns whether it has changed.
 fn redact_message(message: &mut String) -> bool {
-    message.find(DUPLICATE_VALUES_MARKER).inspect(|offset| message.truncate(*offset)).is_some()
+    let redacted = match message.split(DUPLICATE_VALUES_MARKER).next() {
+        // Neither step reads a document.
+        _ if message.starts_with(MISSING_VALIDATORS_PREFIX) || message.starts_with(FULL_DISK_PREFIX) => message,
+        Some(index) if index.starts_with(DUPLICATE_KEY_PREFIX) => index,
+        _ => REDACTED_MESSAGE,
+    };
+    let redacted = redacted.to_owned();
+    std::mem::replace(message, redacted) != *message
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -192,7 +201,7 @@ impl SchemaAdoption {
     }
 
     /// If `writes` purge the database, removes the values of documents from the stored failure, and from one that is not
-    /// stored yet. The next attempt stores those that are still duplicates. The caller must have run `load_schema_state`,
+    /// stored yet. The next attempt stores those that still fail it. The caller must have run `load_schema_state`,
     /// and must propose `writes` unless they stay empty.
     pub fn redact_failure(&mut self, writes: &mut WriteSet) {
         if !writes.should_purge {
@@ -274,11 +283,16 @@ impl ServingCopy {
         let state = self.load_schema_state(shard)?;
         let (version, failed_version) = (state.version, state.get_failed_version());
         let was_out_of_space = state.has_full_disk_failure();
+        // Without its validators the database refuses writes, so they wait for an attempt that may store them.
+        let lacks_validators = state.build_validator_error().is_some();
         let elapsed = self.schema.started_at.map_or(Duration::MAX, |started_at| shard.now - started_at);
         // Writes resume with the space, so they must wait for the indexes as at the first attempt.
         let has_failed = hint.version <= failed_version && (!was_out_of_space || is_disk_full(shard));
-        // The first version is always awaited, so that a new database never serves without its schema.
-        let wait_from = |start| if version == 0 { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
+        let should_wait = !has_failed || lacks_validators;
+        // The first attempt is always awaited, so that a new database never serves without its schema.
+        let is_first_attempt = version == 0 && (failed_version == 0 || was_out_of_space);
+        let wait_from =
+            |start| if is_first_attempt { Blocked::Wait } else { Blocked::WaitUntil(start + ADOPTION_TIMEOUT) };
         match (&self.schema.stage, &hint.collections) {
             (Stage::Proposed(_), _) => Err(Blocked::Wait),
             _ if hint.version <= version => Ok(false),
@@ -287,9 +301,9 @@ impl ServingCopy {
             (Stage::Idle, Some(collections)) => {
                 self.schema.stage = Stage::Requested { version: hint.version, collections: collections.clone() };
                 self.schema.started_at = Some(shard.now);
-                if has_failed { Ok(false) } else { Err(wait_from(shard.now)) }
+                if should_wait { Err(wait_from(shard.now)) } else { Ok(false) }
             }
-            _ if !has_failed && (version == 0 || elapsed < ADOPTION_TIMEOUT) => {
+            _ if should_wait && (is_first_attempt || elapsed < ADOPTION_TIMEOUT) => {
                 Err(wait_from(self.schema.started_at.unwrap_or(shard.now)))
             }
             _ => Ok(false),

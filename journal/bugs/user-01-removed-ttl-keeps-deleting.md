@@ -1,0 +1,18 @@
+# A TTL that the schema had removed kept deleting
+
+- **Found by:** A model-run test from the view of an application team.
+- **Symptom:** The application repeated a new TTL index while its database was still on the previous version, during a slow or failed
+  adoption. The next version removed the TTL, and the database kept the index.
+- **Cause:** `createIndexes` recognizes a repetition only among the adopted indexes, so the index became the database's own. An adoption
+  kept that owner.
+- **Fix:** A version that declares an own TTL index takes it over, from the first step of its adoption. That alone misses a database that
+  never runs a step of that version after the repetition, so the stored schema also lists its removed and changed TTL indexes with their
+  versions. Comparing `createIndexes` with the pending version was rejected: a leader does not keep that definition, and an index that
+  predates a skipped version would still stay. Decoding gives a TTL index with both owners to the schema. An index that 0.4.0 has already
+  left after the removal cannot be recognized: the database and the catalog have the same bytes as after a deliberate `createIndexes` under
+  the removing version, and stopping every own TTL would break correct programs. The upgrade steps have the two versions that remove it from
+  every database.
+- **Test:** `test_removed_ttl_stops_after_its_repetition`, `test_removed_ttl_stops_after_a_slow_adoption`, and the seeded
+  `crates/query/tests/schema_histories.rs`.
+- **Cost:** The stored schema has an optional field of at most 256 KiB, which 0.4.0 ignores. An own TTL index ends with its declaration,
+  also if it was created first.
