@@ -52,7 +52,6 @@ def wait_for_adoption_attempt(database: Database, version: int) -> Document:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("compact keeps a value that has failed a geospatial index")
 @pytest.mark.cluster_settings(arguments=("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}"))
 @pytest.mark.parametrize("is_geospatial", [True, False], ids=CASE_IDS)
 def test_erasure_after_failed_geospatial_adoption(small_cluster: Cluster, is_geospatial: bool) -> None:
@@ -83,7 +82,6 @@ def test_erasure_after_failed_geospatial_adoption(small_cluster: Cluster, is_geo
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A view with a declared name stops all writes of its database")
 @pytest.mark.parametrize("has_validator", [True, False], ids=CASE_IDS)
 def test_writes_while_a_view_has_a_declared_name(small_cluster: Cluster, has_validator: bool) -> None:
     """A database whose view has the name of a newly declared collection still accepts writes to other collections.
@@ -105,7 +103,6 @@ def test_writes_while_a_view_has_a_declared_name(small_cluster: Cluster, has_val
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The unique index of a failed version refuses inserts")
 @pytest.mark.parametrize("document_count", [MULTI_STEP_DOCUMENT_COUNT, 100], ids=CASE_IDS)
 def test_unique_index_of_a_failed_version(small_cluster: Cluster, document_count: int) -> None:
     """The unique index of a version that has failed, and that a later version has withdrawn, refuses no duplicate.
@@ -131,7 +128,6 @@ def test_unique_index_of_a_failed_version(small_cluster: Cluster, document_count
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A changed index emits createIndexes before dropIndexes")
 @pytest.mark.parametrize("has_documents", [True, False], ids=CASE_IDS)
 def test_index_events_of_a_changed_index(small_cluster: Cluster, has_documents: bool) -> None:
     """Replaying the index events of a version that changes an index gives the indexes that the collection has.
@@ -156,7 +152,6 @@ def test_index_events_of_a_changed_index(small_cluster: Cluster, has_documents: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Declaring an existing index under another name breaks hints")
 @pytest.mark.parametrize("declared_name", ["by_day", "day_1"], ids=CASE_IDS)
 def test_hint_after_declaring_an_existing_index(small_cluster: Cluster, declared_name: str) -> None:
     """A query that hints a key pattern still works after a version declares that index under another name.
@@ -176,7 +171,6 @@ def test_hint_after_declaring_an_existing_index(small_cluster: Cluster, declared
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A restored database that violates its schema blocks requests during its next adoption")
 @pytest.mark.parametrize("is_restored", [True, False], ids=CASE_IDS)
 def test_adoption_wait_after_restoring_a_failed_version(small_cluster: Cluster, is_restored: bool) -> None:
     """A read waits about 1 s for a new version, also in a database that was restored while it violated its schema.

@@ -50,7 +50,6 @@ def insert_expired_entry(database: Database) -> bool:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("mongoimport --drop loses documents under a schema")
 @with_trigger
 def test_import_with_drop_keeps_the_exported_documents(cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
     """`mongoimport --drop` of a collection's own export loses nothing. MongoDB 7.0 has all 10 documents afterwards.
@@ -73,7 +72,6 @@ def test_import_with_drop_keeps_the_exported_documents(cluster: Cluster, tmp_pat
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A TTL that the schema has removed goes on deleting after a failed adoption")
 @with_trigger
 def test_removed_ttl_stops_after_its_repetition(cluster: Cluster, is_triggered: bool) -> None:
     """A repetition of a schema's TTL index does not survive a version without it, also after a failed adoption."""
@@ -91,7 +89,6 @@ def test_removed_ttl_stops_after_its_repetition(cluster: Cluster, is_triggered: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A TTL that the schema has removed goes on deleting after a slow adoption")
 @with_trigger
 def test_removed_ttl_stops_after_a_slow_adoption(cluster: Cluster, is_triggered: bool) -> None:
     """The same holds for a repetition during an adoption of over 1 s. Only the trigger has 13 MB of text to index."""
@@ -110,7 +107,6 @@ def test_removed_ttl_stops_after_a_slow_adoption(cluster: Cluster, is_triggered:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An equivalent index overrides the schema's longer TTL")
 @with_trigger
 def test_longer_ttl_replaces_an_equivalent_index(cluster: Cluster, is_triggered: bool) -> None:
     """A schema's longer TTL on the key of an existing TTL index takes effect, or the database reports the conflict.
@@ -129,7 +125,6 @@ def test_longer_ttl_replaces_an_equivalent_index(cluster: Cluster, is_triggered:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("An adoption creates a second, equivalent index")
 @with_trigger
 def test_dump_restores_after_a_schema_renames_an_index(cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
     """A database's dump restores with its unique index, as every dump of MongoDB 7.0 with these indexes does."""
@@ -151,7 +146,6 @@ def test_dump_restores_after_a_schema_renames_an_index(cluster: Cluster, tmp_pat
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A changed text index blocks the adoption in a database that has repeated it")
 @with_trigger
 def test_schema_adds_a_field_to_a_repeated_text_index(cluster: Cluster, is_triggered: bool) -> None:
     """A new version changes the text index, at the latest after `dropIndexes` of the old one, as on MongoDB 7.0."""
