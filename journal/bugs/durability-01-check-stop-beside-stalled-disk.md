@@ -4,7 +4,7 @@
 - **Symptom:** With one store's syncs blocked, the restart of a second was approved, and no insert succeeded for 30 s after it was back.
 - **Cause:** A stalled voter answers heartbeats, so it was `healthy` and was never suspended. The restarted store then needed all three
   voters.
-- **Fix:** A voter is `healthy` only if it receives entries as they are written, has disk space and is not damaged. Otherwise it is
+- **Fix:** A voter is `healthy` only if it receives entries as they are written, can grow its log and is not damaged. Otherwise it is
   `blocked`. A log write that stalls for 6 s suspends the voter, as silence does. Reporting it as `recovering` was rejected: placement would
   stop rebalancing, which is what relieves a full store.
 - **Test:** `tests/cli/test_stalled_disk_restarts.py`.

@@ -6,5 +6,7 @@
   lack of CPU time can cause, and 36 MB move in less than that.
 - **Fix:** Its report holds until it is suspended. **Open:** a follower that falls silent before it reports low space, or for over 6 s, can
   still be filled.
-- **Test:** That test with a pause. `test_moves_onto_paused_follower` stays an expected failure.
+- **Test:** `stop_moves_before_they_use_the_measured_space_of_any_replica`. On real processes, the test with the pause passed once and
+  failed once with the fix, at a load of 60 on 32 cores. A new leader does not know the report either. `test_moves_onto_paused_follower`
+  stays an expected failure.
 - **Cost:** Moves and restores wait up to 6 s longer after the failure of a nearly full store.

@@ -28,8 +28,10 @@ pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> a
 fn list_shards_losing_quorum(cluster: &Document, node: &str) -> anyhow::Result<Vec<[String; 2]>> {
     let catalog = cluster.get_document("catalog")?;
     let regions = || list_documents(cluster, "regions");
+    let wait_reasons = catalog.get_str("waitingFor").unwrap_or_default();
+    let is_awaited = |name: &str| wait_reasons.split(", ").any(|reason| reason.starts_with(&format!("{name} to ")));
     let mut shards =
-        Vec::from_iter(explain_quorum_loss(catalog, node, |_| false).map(|reason| ["catalog".to_owned(), reason]));
+        Vec::from_iter(explain_quorum_loss(catalog, node, is_awaited).map(|reason| ["catalog".to_owned(), reason]));
     let (mut is_active, mut is_decommissioned) = (find_node(catalog, "replicas", node).is_some(), false);
     // A decommissioned store stays listed, and another region may have reused its name.
     for region in regions() {
@@ -38,11 +40,11 @@ fn list_shards_losing_quorum(cluster: &Document, node: &str) -> anyhow::Result<V
             Ok("decommissioned") => is_decommissioned = true,
             _ => is_active = true,
         }
-        // Release 0.4.0 reports the replicas of a stopping store, and those on a full or stalled disk, as healthy.
+        // A replica on a disk that has only its reserve counts toward a majority, but that majority refuses writes.
         let has_failed = |name: &str| {
-            find_node(region, "stores", name).is_some_and(|store| match store.get_str("state") {
-                Ok("up") => store.get_str("waitingFor").is_ok(),
-                state => matches!(state, Ok("down" | "dead")),
+            find_node(region, "stores", name).is_some_and(|store| {
+                matches!(store.get_str("state"), Ok("down" | "dead"))
+                    || store.get_str("waitingFor").is_ok_and(|reason| reason.contains("disk"))
             })
         };
         let check_shard =

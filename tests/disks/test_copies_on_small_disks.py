@@ -1,16 +1,12 @@
 """Moves and restores leave the last free space of a disk to the clients' writes."""
 
 import contextlib
-import os
 import random
 import shutil
-import signal
 import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
-
-import pytest
 
 from harness import BINARY_PATH, Cluster, Database, run_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
@@ -56,8 +52,7 @@ def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
     (disk / "ballast").unlink()
 
 
-@pytest.mark.parametrize("is_paused", [False, True], ids=["running", "paused"])
-def test_moves_wait_for_space_on_the_smallest_disk(tmp_path: Path, is_paused: bool) -> None:
+def test_moves_wait_for_space_on_the_smallest_disk(tmp_path: Path) -> None:
     arguments = ["--fronts", 1, "--rtt-ms", "2-4", *(f"--set={value}" for value in SETTINGS)]
     with mount_small_disk(tmp_path) as disk, run_cluster([REGION, OTHER_REGION], arguments) as cluster:
         admin, databases = cluster.connect_client().admin, fill_databases(cluster, OTHER_REGION)
@@ -66,11 +61,6 @@ def test_moves_wait_for_space_on_the_smallest_disk(tmp_path: Path, is_paused: bo
             run_hearthdb("move-database", *names, "--to-region", REGION, "--no-wait", "--uri", cluster.get_uri())
             wait_until(lambda: shutil.disk_usage(disk).free < FREE_BYTES - (4 << 20), "the moves have started")
             time.sleep(3)
-            if is_paused:
-                store = cluster.list_nodes("store", REGION)[0]
-                os.kill(store.pid, signal.SIGSTOP)
-                time.sleep(2.5)
-                os.kill(store.pid, signal.SIGCONT)
             assert admin.command("listMoves")["moves"]
         wait_until(lambda: not admin.command("listMoves")["moves"], "the moves have finished")
         assert {admin.command("describeDatabase", name)["region"] for name in names} == {REGION}

@@ -46,13 +46,17 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
         None if liveness.is_dead(store.node.get_id()) => StoreState::Dead,
         None => StoreState::Down,
     };
-    let waiting_for = if matches!(state, StoreState::Dead | StoreState::Decommissioning) && replica_count > 0 {
-        Some(format!("other stores to take over {replica_count} replicas"))
-    } else {
-        liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
-            DiskProblem::Full => "free disk space".to_owned(),
-            DiskProblem::Stalled => "its disk to complete a write".to_owned(),
-        })
+    let disk_reason = liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
+        DiskProblem::Full => "free disk space".to_owned(),
+        DiskProblem::Stalled => "its disk to complete a write".to_owned(),
+    });
+    let waiting_for = match state {
+        // `check-stop` reads the disk problem of a store that still votes.
+        StoreState::Decommissioning if disk_reason.is_some() => disk_reason,
+        StoreState::Dead | StoreState::Decommissioning if replica_count > 0 => {
+            Some(format!("other stores to take over {replica_count} replicas"))
+        }
+        _ => disk_reason,
     };
     let (node, zone) = (store.node.name.clone(), store.node.zone.clone());
     StoreStatus { node, zone, state, replica_count, leader_count, waiting_for }

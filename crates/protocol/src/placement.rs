@@ -134,7 +134,7 @@ pub enum ReplicaState {
     /// Receives the shard's data and does not vote.
     Learner,
     Down,
-    /// A recovered voter that cannot replace another one now: its disk is full or stalled, its data is damaged, or it
+    /// A recovered voter that cannot replace another one now: its log is full or stalled, its data is damaged, or it
     /// is far behind. Needs cluster version 5.
     Blocked,
 }

@@ -25,13 +25,16 @@ pub(crate) fn create_shard_report(
 ) -> Option<ShardReport> {
     let status = host.replication.get_status(shard).filter(|_| host.is_leader(shard))?;
     let is_stable = status.is_membership_committed && status.membership.learners.is_empty();
+    let own_disk = host.replication.get_disk_health();
     let is_blocked = |node| match status.followers.iter().find(|follower| follower.node == node) {
         Some(follower) => {
             !follower.is_caught_up
-                || follower.disk.space >= DiskSpace::Reserve
+                || follower.disk.space == DiskSpace::Exhausted
                 || rebuilds.is_replica_corrupt(shard, node)
         }
-        None => host.find_disk_problem().is_some() || host.is_corrupt(shard),
+        None => {
+            own_disk.space == DiskSpace::Exhausted || own_disk.latency == DiskLatency::Stalled || host.is_corrupt(shard)
+        }
     };
     Some(ShardReport {
         shard,
@@ -85,8 +88,25 @@ pub(crate) fn describe_catalog_group(
         }
     }
     let has_former_member = nodes.len() > replica_count as usize;
-    let unfit_node = nodes.iter().find(|(id, _)| handover.is_persistently_unfit(*id));
-    let unfit_reason = unfit_node.map(|(_, name)| format!("{name} to be able to lead; see its /ready"));
+    let followers = host.replication.get_status(ShardId::CATALOG)?.followers;
+    let explain_wait = |(id, name): &(NodeId, String)| {
+        let (disk, is_unfit) = match followers.iter().find(|follower| follower.node == *id) {
+            Some(follower) => (follower.state.map(|_| follower.disk)?, handover.is_persistently_unfit(*id)),
+            None if *id == host.address.node => (host.replication.get_disk_health(), context.is_unreachable()),
+            None => return None,
+        };
+        let action = match (disk.space, disk.latency) {
+            (DiskSpace::Reserve | DiskSpace::Exhausted, _) => "have free disk space",
+            (_, DiskLatency::Stalled) => "complete a log write",
+            _ if is_unfit => "be able to lead (see its /ready)",
+            _ => return None,
+        };
+        Some(format!("{name} to {action}"))
+    };
+    // `check-stop` does not count the nodes that this names.
+    let mut wait_reasons = Vec::from_iter(nodes.iter().filter_map(explain_wait));
+    wait_reasons.extend(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
+    let waiting_for = (!wait_reasons.is_empty()).then(|| wait_reasons.join(", "));
     let replicas = Vec::from_iter(nodes.into_iter().map(|(id, node)| {
         let replica = report.replicas.iter().find(|replica| replica.node == id);
         let (state, lag_entries) = (replica.filter(|_| !handover.is_peer_stopping(id)))
@@ -94,22 +114,6 @@ pub(crate) fn describe_catalog_group(
         ReplicaStatus { node, state, lag_entries, is_suspended: replica.is_some_and(|replica| replica.is_suspended) }
     }));
     let ShardReport { shard: id, size_bytes, live_bytes, requests_per_second, .. } = report;
-    let followers = host.replication.get_status(id)?.followers.into_iter().filter(|follower| follower.state.is_some());
-    let own_disk = (host.address.node, host.replication.get_disk_health());
-    let waiting_for =
-        followers.map(|follower| (follower.node, follower.disk)).chain([own_disk]).find_map(|(node, disk)| {
-            let action = match (disk.space, disk.latency) {
-                (DiskSpace::Available | DiskSpace::Low, DiskLatency::Stalled) => "complete a log write",
-                (DiskSpace::Available | DiskSpace::Low, _) => return None,
-                _ => "have free disk space",
-            };
-            Some(format!("{} to {action}", host.get_node_name(node)))
-        });
-    let unreachable_reason = context.is_unreachable().then(|| format!("a connection to {}", host.settings.node.name));
-    let waiting_for = waiting_for
-        .or(unreachable_reason)
-        .or(unfit_reason)
-        .or(has_former_member.then(|| "a former catalog node to leave the group".to_owned()));
     let shard = ShardStatus { id, leader, replicas, size_bytes, live_bytes, requests_per_second, waiting_for };
     Some(RegionStatus {
         replica_count,
