@@ -25,8 +25,6 @@ MAX_CONNECTIONS = 128
 BULK_WRITE_COUNT = 20
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A Rust transaction commits after TransientTransactionError")
 @with_trigger
 def test_rust_statement_on_another_front(small_cluster: Cluster, is_triggered: bool) -> None:
     """With the Rust driver's handshake, nothing commits after a statement got TransientTransactionError.
@@ -63,8 +61,6 @@ def fill_connection_share(cluster: Cluster, port: int) -> None:
     require_condition(False, f"the front refuses a login within {MAX_CONNECTIONS=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("An applied commit is reported as error 146")
 @with_trigger
 @pytest.mark.cluster_settings(arguments=["--set", f"front.max_connections={MAX_CONNECTIONS}"])
 def test_commit_retry_at_connection_limit(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -113,8 +109,6 @@ def test_commit_retry_at_connection_limit(small_cluster: Cluster, is_triggered: 
     assert_promise(is_truthful, f"the applied commit was reported as {str(error)[:100]!r}, without a label")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("ping as a first statement makes withTransaction loop")
 @with_trigger
 def test_ping_as_first_statement(small_cluster: Cluster, is_triggered: bool) -> None:
     """A callback that starts with `ping` commits or fails within 5 s. The control starts with `find`."""
@@ -132,8 +126,6 @@ def test_ping_as_first_statement(small_cluster: Cluster, is_triggered: bool) -> 
     assert database.entries.count_documents({}) == (status == "ok"), status
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Node.js keeps selecting a stopped front")
 @with_trigger
 def test_node_transactions_after_front_stop(small_cluster: Cluster, is_triggered: bool) -> None:
     """A Node.js client's transactions commit after one of its two fronts has stopped gracefully between them.
@@ -155,8 +147,6 @@ def test_node_transactions_after_front_stop(small_cluster: Cluster, is_triggered
     assert_promise(not errors, f"{len(errors)} of {len(statuses)} transactions failed with {set(errors)}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Node.js does not wait for a restarting front in replica set mode")
 @with_trigger
 @pytest.mark.cluster_settings(arguments=["--set", "front.replica_set=rs"])
 def test_node_waits_for_replica_set_front(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -181,8 +171,6 @@ def test_node_waits_for_replica_set_front(small_cluster: Cluster, is_triggered: 
     assert_promise(status == "ok", f"the insert did not wait for the front: {status=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("PyMongo's bulk writes lose updates after a front's stop")
 @with_trigger
 def test_bulk_writes_after_front_stop(small_cluster: Cluster, is_triggered: bool) -> None:
     """Acknowledged bulk writes are complete, although one of the client's two fronts stopped 500 ms before the first.

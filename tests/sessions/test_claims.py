@@ -1,5 +1,6 @@
 """What the claims of transactions cost, and that they outlast a region's growth."""
 
+import time
 from contextlib import suppress
 
 import pytest
@@ -39,9 +40,10 @@ def count_front_messages(cluster: Cluster, database: Database, driver_name: str,
 def test_only_a_transaction_sends_one_claim_to_each_voter(is_transaction: bool, claim_count: int) -> None:
     with run_region() as cluster:
         database = cluster.create_database()
-        # The Rust driver's transactions are not claimed. Any further request would add 3 messages.
+        # The transactions of the project's own client are not claimed.
+        # Any further request would add 3 messages.
         unclaimed_count, claimed_count = (
-            count_front_messages(cluster, database, name, is_transaction) for name in ("mongo-rust-driver", "nodejs")
+            count_front_messages(cluster, database, name, is_transaction) for name in ("hearthdb-client", "nodejs")
         )
         assert round((claimed_count - unclaimed_count) / 3) == claim_count
 
@@ -90,3 +92,28 @@ def test_transaction_does_not_commit_after_a_cut_off_front_has_failed_a_statemen
             commit_transaction(first.client, fields)
         if document_ids := first.entries.distinct("_id"):
             raise BrokenPromiseError(f"a transaction with a failed statement has stored {document_ids=}")
+
+
+def test_front_without_its_stores_starts_no_part_of_another_fronts_transaction() -> None:
+    """Each front gets a first statement for another database. No error is caught."""
+    with run_cluster([REGION, "eu-west", "ap-south"], ["--fronts", 2]) as cluster:
+        names = [cluster.create_database(region).name for region in (REGION, "eu-west")]
+        local, remote = (
+            connect_named_driver(cluster, "nodejs", front_index=index)[name] for index, name in enumerate(names)
+        )
+        fields = generate_transaction_fields()
+        remote.entries.find_one()
+        # Only a session's first transaction notifies the other regions.
+        send_command(local, {"find": "entries"} | fields | FIRST)
+        time.sleep(1)
+        fields["txnNumber"] = Int64(2)
+        send_command(local, build_insert(1) | fields | FIRST)
+        stores = [store.name for store in cluster.list_nodes("store", REGION)]
+        for store in stores:
+            cluster.pause_node(store)
+        try:
+            with pytest.raises(OperationFailure):
+                send_command(remote, build_insert(2) | fields | FIRST | {"maxTimeMS": 3000})
+        finally:
+            for store in stores:
+                cluster.resume_node(store)

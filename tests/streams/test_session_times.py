@@ -17,7 +17,6 @@ def cluster() -> Iterator[Cluster]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Closing a cursor advances the session's operationTime")
 @pytest.mark.parametrize("is_closed_early", [True, False], ids=["trigger", "control"])
 def test_closing_a_cursor_keeps_the_time_of_its_session(cluster: Cluster, is_closed_early: bool) -> None:
     """A stream from the `operation_time` of a session has every commit that the session's read has missed."""

@@ -12,6 +12,7 @@
 pub mod dispatch;
 pub mod eviction;
 pub mod handshake;
+pub mod hello_stream;
 pub mod input_buffer;
 pub mod reply;
 pub mod reply_memory;
@@ -20,9 +21,10 @@ mod session_time;
 pub mod wire;
 
 use crate::commands::control::RequestOrigin;
-use crate::commands::parser::find_transaction_role;
+use crate::commands::parser::{TransactionRole, find_transaction_role};
 use crate::compatibility::driver::DriverProperties;
 use crate::compatibility::rerun_guard::{ConnectionUse, SessionRequest};
+use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::{Charge, FairPool};
 use crate::quota::Reservation;
 use crate::session::coordinator::CheckState;
@@ -152,6 +154,12 @@ fn may_be_statement(prefix: &[u8]) -> bool {
     let Some([0, body @ ..]) = prefix.get(HEADER_BYTES + size_of::<u32>()..) else { return true };
     split_length_prefixed(body).is_err()
         || find_transaction_role(&[prefix]).is_none_or(|role| role.get_transaction().is_some())
+}
+
+/// Returns whether the message that starts with `prefix` is a `commitTransaction`.
+fn is_commit(prefix: &[u8]) -> bool {
+    // The flags, the section's kind, the document's length and the element's type precede the name.
+    prefix.get(HEADER_BYTES + 10..).is_some_and(|name| name.starts_with(b"commitTransaction\0"))
 }
 
 impl FrontWorker {
@@ -302,10 +310,18 @@ impl FrontWorker {
             let may_be_statement = error.code == ErrorCode::ExceededMemoryLimit
                 && connection.get_session_user().is_some()
                 && may_be_statement(blocks[0]);
-            if let Some(role) = find_transaction_role(&blocks).filter(|role| role.get_transaction().is_some()) {
+            let role = find_transaction_role(&blocks).unwrap_or_default();
+            // A commit or a write may repeat one that has been applied. Without a reply, a commit's outcome is unknown.
+            if role != TransactionRole::None && !is_commit(blocks[0]) {
+                let (kind, failure) = match role {
+                    TransactionRole::RetryableWrite(_) => {
+                        (RequestKind::RetryableWrite, Failure::from(error.clone()).mark_as_unwritten())
+                    }
+                    _ => (RequestKind::Read, error.clone().into()),
+                };
                 let input = std::mem::take(&mut connection.input);
                 if let Some(request) = self.register_request(context, id, input.get_first_block(), None) {
-                    self.send_failure(context, &ClientRequest { role, ..request }, error.clone().into());
+                    self.send_failure(context, &ClientRequest { role, kind, ..request }, failure);
                 }
             } else if !may_be_statement {
                 self.reply_encoder.send_document(context, id, header, &error.build_reply(&[]), |_| {});

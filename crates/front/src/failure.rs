@@ -89,7 +89,8 @@ impl Failure {
     pub fn replace_temporary_rejection(self) -> Self {
         let is_temporary = matches!(
             self.error.code,
-            ErrorCode::FailedToSatisfyReadPreference
+            ErrorCode::ExceededMemoryLimit
+                | ErrorCode::FailedToSatisfyReadPreference
                 | ErrorCode::IngressRequestRateLimitExceeded
                 | ErrorCode::Interrupted
                 | ErrorCode::OutOfDiskSpace

@@ -10,6 +10,7 @@ use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
 use crate::connection::Connection;
+use crate::connection::hello_stream::HelloStream;
 use crate::connection::reply::ReplyEncoder;
 use crate::connection::wire::MAX_MESSAGE_BYTES;
 use crate::data::change_stream::StreamRequest;
@@ -27,6 +28,7 @@ use crate::session::lease_revocations::LeaseRevocations;
 use crate::session::table::{SessionMap, SessionTable};
 use crate::settings::FrontSettings;
 use crate::slow_log::SlowLogLimiter;
+use bson::oid::ObjectId;
 use continuation::{Continuation, Continuations};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_base::{DatabaseId, Instant};
@@ -44,7 +46,7 @@ use std::sync::atomic::AtomicI32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The `share_factor` of the memory pools: one account gets about half, which leaves space for others' large messages.
 const MEMORY_SHARE_FACTOR: usize = 1;
 /// The `share_factor` for connections and cursors: one account gets about four fifths.
@@ -127,6 +129,9 @@ pub struct FrontWorker {
     /// The idle sessions under which writes without a `txnNumber` are sent.
     pub(crate) internal_sessions: Vec<TransactionId>,
     pub(crate) connections: FxHashMap<ConnectionId, Box<Connection>>,
+    pub(crate) hello_streams: FxHashMap<ConnectionId, HelloStream>,
+    /// `TopologyVersion::process_id`.
+    pub(crate) process_id: ObjectId,
     /// Connections that have had buffered input since the last maintenance.
     pub(crate) buffering_connections: FxHashSet<ConnectionId>,
     /// Connections that have buffered input and no request in progress.
@@ -165,6 +170,8 @@ impl FrontWorker {
             copy_tokens: FxHashMap::default(),
             internal_sessions: Vec::new(),
             connections: FxHashMap::default(),
+            hello_streams: FxHashMap::default(),
+            process_id: ObjectId::from_bytes(std::array::from_fn(|index| front_id.to_le_bytes()[index % 4])),
             buffering_connections: FxHashSet::default(),
             resumable_connections: Vec::new(),
             memory_waiters: Vec::new(),
@@ -278,6 +285,7 @@ impl FrontWorker {
         ) {
             self.close_connection(context, id, reason);
         }
+        self.advance_hello_streams();
         self.shared.quarantine.sweep_candidates(now);
         self.shared.feed_pacer.sweep_users(now);
         self.cancel_abandoned_operations();

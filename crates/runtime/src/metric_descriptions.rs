@@ -8,7 +8,6 @@ const RARE_COUNTERS: &[&str] = &[
     "directory_snapshot_rows_total",
     "dropped_log_lines_total",
     "elections_won_total",
-    "front_unverified_commits_total",
     "front_withheld_requests_total",
     "log_corruptions_total",
     "log_write_errors_total",
@@ -80,10 +79,6 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("front_slow_requests_total", "Requests that took at least front.slow_request_threshold_ms."),
     ("front_stream_events_total", "Change events in the batches that this front has received for its clients."),
     ("front_streams_opened_total", "Change streams that were opened or resumed."),
-    (
-        "front_unverified_commits_total",
-        "Commits that proceeded while the voters of the session's partition were silent.",
-    ),
     (
         "front_withheld_requests_total",
         "Statements that were not sent again, because they may have taken down a leader.",

@@ -51,7 +51,7 @@ pub struct SessionRegistry {
     /// The partitions of which this worker is a voter, by shard index.
     partitions: BTreeMap<u32, OwnPartition>,
     former_partitions: BTreeMap<u32, FormerPartition>,
-    /// The sessions of other partitions, for which a front lets this store substitute.
+    /// The sessions of other partitions, from a front whose map differs or that is looking for a newer one.
     substitute_table: SessionTable,
     exports: Exports,
     relay: Relay,

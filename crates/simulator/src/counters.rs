@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 const DIVERGENCES: &str = "hearthdb_replica_divergences_total";
 const MISSING_SEGMENTS: &str = "hearthdb_storage_missing_segments_total";
-const UNVERIFIED_COMMITS: &str = "hearthdb_front_unverified_commits_total";
 /// A set of seeds that leaves one of these at zero has missed a code path.
 pub const COVERAGE_COUNTERS: &[&str] = &[
     "hearthdb_background_statements_total",
@@ -27,7 +26,6 @@ pub struct Counters {
     divergence_count: Arc<AtomicU64>,
     missing_segment_count: Arc<AtomicU64>,
     segment_step_counts: [Arc<AtomicU64>; SEGMENT_STEP_COUNTERS.len()],
-    unverified_commit_count: Arc<AtomicU64>,
     coverage_counts: [Arc<AtomicU64>; COVERAGE_COUNTERS.len()],
 }
 
@@ -42,11 +40,6 @@ impl Counters {
         let take_count =
             |count: &Arc<AtomicU64>| count.load(Ordering::Relaxed) > 0 && count.swap(0, Ordering::Relaxed) > 0;
         (self.segment_step_counts.each_ref().map(take_count), take_count(&self.missing_segment_count))
-    }
-
-    /// Returns the number of commits without a verified claim since the last call.
-    pub fn take_unverified_commit_count(&self) -> u64 {
-        self.unverified_commit_count.swap(0, Ordering::Relaxed)
     }
 
     pub fn list_values(&self) -> impl Iterator<Item = (String, u64)> {
@@ -64,7 +57,6 @@ impl Recorder for Counters {
             Some(index) => Counter::from_arc(self.coverage_counts[index].clone()),
             None if key.name() == DIVERGENCES => Counter::from_arc(self.divergence_count.clone()),
             None if key.name() == MISSING_SEGMENTS => Counter::from_arc(self.missing_segment_count.clone()),
-            None if key.name() == UNVERIFIED_COMMITS => Counter::from_arc(self.unverified_commit_count.clone()),
             None => Counter::noop(),
         }
     }

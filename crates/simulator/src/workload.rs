@@ -246,15 +246,8 @@ impl Client {
         self.is_commit_read_only = !operations.iter().any(|operation| matches!(operation, Operation::Append(..)));
         let is_split = simulation.draw_bool(SPLIT_PROBABILITY) && self.divert_statement(self.draw_key()).await;
         let command = doc! {"commitTransaction": 1};
-        // Only the front of the statements verifies their claim.
-        let front = self.driver.get_front();
-        let count_unverified_commits = || simulation.get_world().unverified_commit_counts.get(&front?).copied();
-        let previous_count = count_unverified_commits();
         let outcome = self.send_until_decided(&command).await.0;
-        if is_split && outcome == Outcome::Committed && count_unverified_commits() > previous_count {
-            // A known issue: a front that cannot reach the session's voters cannot learn of the other front's claim.
-            simulation.count_event("UnverifiedSplitCommit");
-        } else if is_split {
+        if is_split {
             simulation.count_event("SplitTransaction");
             assert_ne!(
                 outcome,

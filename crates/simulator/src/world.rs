@@ -39,8 +39,6 @@ pub struct World {
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub segment_crash: Option<SegmentCrash>,
     pub counters: Counters,
-    /// By front, the commits that have proceeded without a verified claim.
-    pub unverified_commit_counts: BTreeMap<NodeIndex, u64>,
     node_indexes: FxHashMap<NodeId, NodeIndex>,
     last_connection_id: u64,
 }
@@ -62,7 +60,6 @@ impl World {
             connections: BTreeMap::new(),
             last_connection_id: 0,
             segment_crash: None,
-            unverified_commit_counts: BTreeMap::new(),
             counters,
             layout,
             nodes,
@@ -215,9 +212,6 @@ impl World {
                 self.deliver_event(node, start_count, worker, event);
                 self.check_divergence(node);
                 self.check_segment_steps(node);
-                if let count @ 1.. = self.counters.take_unverified_commit_count() {
-                    *self.unverified_commit_counts.entry(node).or_default() += count;
-                }
             }
             SimulationEvent::Restart(node) => self.start_process(node),
             SimulationEvent::PollTask(task) => return Some(task),

@@ -2,9 +2,6 @@
 
 use bson::raw::RawDocument;
 
-/// The clients whose API borrows a session exclusively for each request.
-const SEQUENTIAL_DRIVER_NAMES: [&str; 2] = ["hearthdb-client", "mongo-rust-driver"];
-
 /// For each driver, the version from which it handles `NoWritesPerformed` correctly. Earlier ones ignore the label, except
 /// that most versions of the Go driver from 1.11 report success if a first attempt's error has it. No version of
 /// the Perl or Ruby driver qualifies: Ruby discards the first attempt's error when it retries during an overload.
@@ -85,7 +82,7 @@ impl ObjectMapper {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DriverProperties {
-    /// A session never has two requests in flight, so a transaction's first statement has no siblings.
+    /// A session never has two requests in flight, and sends no commit after a failed statement, so it needs no claim.
     pub is_sequential: bool,
     /// Only one statement of a transaction has `startTransaction`, although a load balancer may divert later ones.
     pub has_single_first_statement: bool,
@@ -114,8 +111,9 @@ impl DriverProperties {
         let mapper = ObjectMapper::from_driver_name(name);
         Some(Self {
             resends_after_reauthentication: has_min_version(name, version, &MIN_RESENDING_VERSIONS) == Some(true),
-            is_sequential: SEQUENTIAL_DRIVER_NAMES.contains(&name),
-            has_single_first_statement: name.split('|').next() == Some("PyMongo") && !reuses_numbers,
+            is_sequential: name == "hearthdb-client",
+            has_single_first_statement: matches!(name.split('|').next(), Some("PyMongo" | "mongo-rust-driver"))
+                && !reuses_numbers,
             reuses_numbers,
             increments_for_each_write: name.split('|').next() == Some("nodejs"),
             mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),

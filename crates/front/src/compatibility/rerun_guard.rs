@@ -55,8 +55,8 @@ pub struct SessionRequest {
     collection_hash: u64,
     /// The time of the request's commit or snapshot, if a store has reported it. It has no mark.
     pub store_time: Option<Timestamp>,
-    /// The request is a data command, whose time must not exceed that of a commit which it has made or missed.
-    pub uses_database: bool,
+    /// The request is `hello` or `ping`. Any other one could raise the session's time above a commit that it has missed.
+    pub requests_clock_time: bool,
 }
 
 /// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
@@ -169,13 +169,12 @@ impl SessionRequest {
             return MIN_TIME;
         }
         let clock_time = Timestamp { time: (unix_time_ms / 1000) as u32, increment: 1 };
-        let session_time = self.session_time.unwrap_or(MIN_TIME);
         match self.store_time {
             // A later statement may reveal a mapper, whose guard then starts at the clock's time.
             Some(time) if role.get_transaction().is_some() => time.min(clock_time).max(MIN_TIME),
             Some(time) => time.max(MIN_TIME),
-            None if self.uses_database => session_time,
-            None => Timestamp { time: past_time_s, increment: 1 }.max(session_time),
+            None if self.requests_clock_time => Timestamp { time: past_time_s, increment: 1 },
+            None => self.session_time.unwrap_or(MIN_TIME),
         }
     }
 

@@ -48,6 +48,7 @@ enum Handler {
     /// Needs no authentication, and gets a response at once.
     Public(PublicHandler),
     SaslStart,
+    SaslContinue,
     Authenticated(AuthenticatedHandler),
 }
 
@@ -78,7 +79,7 @@ fn find_handler(command: &Command<'_>, enable_test_commands: bool) -> Option<Han
     Some(match command.name {
         "hello" | "isMaster" | "ismaster" => Handler::Public(FrontWorker::run_hello),
         "saslStart" => Handler::SaslStart,
-        "saslContinue" => Handler::Public(FrontWorker::run_sasl_continue),
+        "saslContinue" => Handler::SaslContinue,
         "logout" => Handler::Public(FrontWorker::run_logout),
         "ping" => Handler::Public(|_, _, _, _| Ok(RawDocumentBuf::new())),
         "buildInfo" | "buildinfo" => Handler::Public(FrontWorker::run_build_info),
@@ -320,7 +321,23 @@ impl FrontWorker {
             return Ok(());
         }
         match handler {
+            // As in MongoDB, such a command may run inside a transaction. It starts none.
+            Handler::Public(_) | Handler::SaslStart | Handler::SaslContinue
+                if matches!(command.role, TransactionRole::First(_)) =>
+            {
+                let message = format!("Cannot run '{name}' as the first statement of a multi-document transaction.");
+                Err(Failure::new(ErrorCode::OperationNotSupportedInTransaction, message))
+            }
             Handler::Public(run_command) => {
+                if is_hello(name) && self.start_hello_stream(context, request, &command)? {
+                    return Ok(());
+                }
+                if (is_hello(name) || name == "ping")
+                    && let Some(active) =
+                        self.find_connection(request).and_then(|connection| connection.request.as_mut())
+                {
+                    active.session_request.requests_clock_time = true;
+                }
                 let fields = run_command(self, context, request, &command)?;
                 let lacks_proof = request.serial > 1 && !self.directory.has_revocation_proof(self.now);
                 if is_hello(name) && (lacks_proof || self.isolation.is_isolated()) {
@@ -334,6 +351,9 @@ impl FrontWorker {
                 Ok(())
             }
             Handler::SaslStart => self.run_sasl_start(context, *request, &command),
+            Handler::SaslContinue => {
+                self.run_sasl_continue(request, &command).map(|fields| self.send_success(context, request, fields))
+            }
             Handler::Authenticated(handler) => self.run_authenticated_command(context, request, command, handler),
         }
     }
@@ -372,8 +392,7 @@ impl FrontWorker {
             return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
         }
         check_transaction_role(&command, handler)?;
-        let uses_database = matches!(handler, AuthenticatedHandler::Statement(_));
-        self.admit_session_request(context, request, &command, (classify_action(handler, &command), uses_database))?;
+        self.admit_session_request(context, request, &command, classify_action(handler, &command))?;
         self.apply_generic_fields(*request, &command)?;
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);

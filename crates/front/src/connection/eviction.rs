@@ -13,7 +13,7 @@ use std::time::Duration;
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same while only accounts above their shares wait.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Applies while connections are scarce. Drivers' monitoring connections never authenticate, and poll every 10 s.
+/// Applies while connections are scarce. Drivers' monitoring connections never authenticate, and get a reply every 10 s.
 const UNAUTHENTICATED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// While connections are exhausted, a new one has this long to send its first request, and to log in.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(250);

@@ -2,6 +2,7 @@
 
 use super::Login;
 use super::dispatch::ReplyFields;
+use super::hello_stream::TopologyVersion;
 use super::reply::{ClientRequest, build_binary};
 use super::scram::{Challenge, ClientFirstMessage, MECHANISM};
 use super::wire::MAX_MESSAGE_BYTES;
@@ -59,18 +60,24 @@ fn build_authentication_error() -> CommandError {
     CommandError::new(ErrorCode::AuthenticationFailed, "Authentication failed.")
 }
 
+/// The driver reports this error as that of its request, which may be the retry of an applied write or commit.
+fn build_temporary_login_failure(cause: &str) -> Failure {
+    Failure::for_lost_reply(RequestKind::RetryableWrite, cause)
+}
+
 fn build_sasl_reply(payload: &str, is_done: bool) -> RawDocumentBuf {
     rawdoc! { "conversationId": 1, "done": is_done, "payload": build_binary(payload) }
 }
 
 impl FrontWorker {
-    pub(crate) fn run_hello(
-        &mut self,
-        context: &mut dyn Context,
-        request: &ClientRequest,
-        command: &Command<'_>,
-    ) -> ReplyFields {
-        let connection_id = self.find_connection(request).map_or(0, |connection| connection.number);
+    /// Returns the fields that every reply to `hello` has.
+    pub(super) fn build_hello_fields(
+        &self,
+        context: &dyn Context,
+        connection_id: i32,
+        is_legacy_command: bool,
+        version: Option<TopologyVersion>,
+    ) -> RawDocumentBuf {
         let mut reply = rawdoc! {
             "helloOk": true,
             "maxBsonObjectSize": self.get_max_document_bytes(),
@@ -93,7 +100,22 @@ impl FrontWorker {
                 member.iter().flatten().for_each(|(name, value)| reply.append(name, value));
             }
         }
-        reply.append(if command.name == "hello" { cstr!("isWritablePrimary") } else { cstr!("ismaster") }, true);
+        reply.append(if is_legacy_command { cstr!("ismaster") } else { cstr!("isWritablePrimary") }, true);
+        if let Some(version) = version {
+            reply.append(cstr!("topologyVersion"), version.build_document());
+        }
+        reply
+    }
+
+    pub(crate) fn run_hello(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        command: &Command<'_>,
+    ) -> ReplyFields {
+        let connection_id = self.find_connection(request).map_or(0, |connection| connection.number);
+        let mut reply =
+            self.build_hello_fields(context, connection_id, command.name != "hello", self.find_topology_version());
         if command.body.get_str("saslSupportedMechs").is_ok() {
             reply.append(cstr!("saslSupportedMechs"), RawArrayBuf::from_iter([MECHANISM]));
         }
@@ -138,9 +160,8 @@ impl FrontWorker {
                 let failure = Failure::from(build_authentication_error());
                 worker.send_failure(context, &request, failure)
             }
-            // The driver reports this error as that of its request, which may be the retry of an applied write.
             Err(CommandError { message, .. }) => {
-                worker.send_failure(context, &request, Failure::for_lost_reply(RequestKind::RetryableWrite, &message));
+                worker.send_failure(context, &request, build_temporary_login_failure(&message))
             }
         };
         match self.directory.get_cached_user(&user_name) {
@@ -171,10 +192,9 @@ impl FrontWorker {
     /// access to nothing until the proof returns.
     pub(crate) fn run_sasl_continue(
         &mut self,
-        _: &mut dyn Context,
         request: &ClientRequest,
         command: &Command<'_>,
-    ) -> ReplyFields {
+    ) -> Result<RawDocumentBuf, Failure> {
         let (now, login_pool) = (self.now, self.logins.clone());
         let has_proof = self.directory.has_revocation_proof(now);
         let connection = self.find_connection(request).ok_or_else(build_authentication_error)?;
@@ -184,9 +204,9 @@ impl FrontWorker {
             let response = Arguments(&command.body).get_required("payload")?;
             payload =
                 challenge.verify_response(&conversation.user.verifier, response).ok_or_else(|| match has_proof {
-                    true => build_authentication_error(),
-                    // The password may have changed. 133 would deny the effects of a write that the driver is retrying.
-                    false => CommandError::new(ErrorCode::HostUnreachable, crate::worker::MISSING_PROOF_CAUSE),
+                    true => build_authentication_error().into(),
+                    // The password may have changed.
+                    false => build_temporary_login_failure(crate::worker::MISSING_PROOF_CAUSE),
                 })?;
             if !conversation.skips_empty_exchange {
                 connection.conversation = Some(conversation);
@@ -196,7 +216,7 @@ impl FrontWorker {
         (connection.login, connection.login_charge) = (Login::None, None);
         let charge = login_pool.try_reserve(now, Account::User(conversation.user.id), 1).ok_or_else(|| {
             let message = format!("the user has reached its share of max_connections of {}", login_pool.get_limit());
-            CommandError::new(ErrorCode::ExceededMemoryLimit, message)
+            build_temporary_login_failure(&message)
         })?;
         (connection.login, connection.login_charge) = (Login::Active(conversation.user), Some(charge));
         Ok(build_sasl_reply(&payload, true))

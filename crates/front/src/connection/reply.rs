@@ -221,6 +221,20 @@ impl FrontWorker {
         self.finish_request(request.connection);
     }
 
+    /// Sends `document` on a connection that has no request in progress.
+    pub(super) fn send_unrequested_reply(
+        &mut self,
+        context: &mut dyn Context,
+        id: ConnectionId,
+        header: ReplyHeader,
+        document: &[u8],
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.last_progress_time = self.now;
+        self.reply_encoder.update_catalog_position(&self.directory, connection.origin.client_time_s);
+        self.reply_encoder.send_document(context, id, header, document, |_| {});
+    }
+
     /// Sends `fields` and `ok: 1` without checking the credential.
     pub(crate) fn send_success(
         &mut self,

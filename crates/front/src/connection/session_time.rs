@@ -29,13 +29,12 @@ impl FrontWorker {
         context: &dyn Context,
         request: &ClientRequest,
         command: &Command<'_>,
-        (action, uses_database): (Action, bool),
+        action: Action,
     ) -> Result<(), Failure> {
         let connection = self.connections.get_mut(&request.connection);
         let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return Ok(()) };
         let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
         *session_request = SessionRequest::new(action, request.role, request.driver, command.generic.read_concern);
-        session_request.uses_database = uses_database;
         let Some(mapper) = session_request.find_mapper(request.driver) else {
             // A later statement may reveal a mapper, whose marks must exceed the session's time.
             if let Some((user, number)) = request.transaction

@@ -21,6 +21,7 @@ const OP_MSG: i32 = 2013;
 
 const CHECKSUM_PRESENT: u32 = 1;
 const MORE_TO_COME: u32 = 2;
+const EXHAUST_ALLOWED: u32 = 1 << 16;
 /// A receiver must reject a message that sets one of these flags unless it understands the flag.
 const REQUIRED_FLAGS: u32 = 0xffff;
 
@@ -37,20 +38,29 @@ pub enum ReplyFormat {
 pub struct ReplyHeader {
     request_id: u32,
     pub format: ReplyFormat,
+    is_exhaust_allowed: bool,
+    has_more_to_come: bool,
 }
 
 impl ReplyHeader {
     /// Reads the start of a request, of at least `HEADER_BYTES`. Returns `None` for an unsupported opcode.
     pub fn from_request(message: &[u8]) -> Option<Self> {
+        let flags = read_u32(&message[HEADER_BYTES..]).unwrap_or(0);
         let format = match read_u32(&message[12..])? as i32 {
-            OP_MSG if read_u32(&message[HEADER_BYTES..]).is_some_and(|flags| flags & MORE_TO_COME != 0) => {
-                ReplyFormat::Suppressed
-            }
+            OP_MSG if flags & MORE_TO_COME != 0 => ReplyFormat::Suppressed,
             OP_MSG => ReplyFormat::OpMsg,
             OP_QUERY => ReplyFormat::OpReply,
             _ => return None,
         };
-        Some(Self { request_id: read_u32(&message[4..])?, format })
+        let is_exhaust_allowed = format == ReplyFormat::OpMsg && flags & EXHAUST_ALLOWED != 0;
+        Some(Self { request_id: read_u32(&message[4..])?, format, is_exhaust_allowed, has_more_to_come: false })
+    }
+
+    /// Returns the header of a reply that announces another one, and the header of that one. Returns `None` unless the
+    /// request has set `exhaustAllowed`.
+    pub fn announce_next_reply(self) -> Option<(Self, Self)> {
+        // The next reply responds to this one, whose own request id is 0.
+        self.is_exhaust_allowed.then_some((Self { has_more_to_come: true, ..self }, Self { request_id: 0, ..self }))
     }
 
     /// Replaces `output` with a message that holds `document`, extended by the elements that `append_elements` writes.
@@ -89,8 +99,8 @@ impl ReplyHeader {
             output.extend_from_slice(&1_i32.to_le_bytes());
         } else {
             output.extend_from_slice(&OP_MSG.to_le_bytes());
-            // No flags, a section of kind 0.
-            output.extend_from_slice(&[0; 5]);
+            // The flags, and a section of kind 0.
+            output.extend_from_slice(&[if self.has_more_to_come { MORE_TO_COME as u8 } else { 0 }, 0, 0, 0, 0]);
         }
     }
 }

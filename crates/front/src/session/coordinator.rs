@@ -8,9 +8,10 @@
 //! Each check returns a `Decision`. After `Wait`, the caller suspends the request and repeats the check when it resumes.
 //!
 //! # Invariants
-//! - A transaction does not commit on a request that was sent after another front had responded to one of its
-//!   statements, unless one of the fronts could not reach the voters of the session's partition. If such a front's
-//!   abort or first statement has bypassed them, its error says so.
+//! - A first statement succeeds, and a commit is sent, only with a majority of the voters of the session's partition, or
+//!   with their lease.
+//! - A transaction does not commit on a request that was sent after another front of its region had responded to one of its
+//!   statements, unless that response is an error which says that the voters have not registered the abort.
 //! - A claim awaits its own region, its database's home, and the region that has last used its session. A session that
 //!   stays in one region depends on no other; the others are notified in the background.
 //! - A retryable write awaits no message here unless its outcome record names another attempt, or it is slow.
@@ -80,7 +81,7 @@ pub enum Decision<T = ()> {
 }
 
 pub enum SessionFailure {
-    /// No majority of a region's stores has responded.
+    /// No majority of the voters of the session's partition has responded.
     Unavailable,
     Rejected(Failure),
 }
@@ -190,8 +191,7 @@ impl<T> SessionCoordinator<T> {
                     environment.find_connection(&request).map(|connection| now - connection.last_reply_time);
                 claim.required_history = may_have_sibling
                     .then(|| idle_duration.unwrap_or_default().min(MAX_STATEMENT_DELAY) + MAX_START_REPLY_DELAY);
-                operation.checks.registration =
-                    Some(self.registry.start_registration(environment.context, environment.router, claim));
+                operation.checks.registration = Some(self.registry.start_registration(environment.router, claim));
                 if let Some(active) =
                     environment.find_connection(&request).and_then(|connection| connection.request.as_mut())
                 {
@@ -237,7 +237,7 @@ impl<T> SessionCoordinator<T> {
         let (own_region, now) = (self.region, environment.now);
         if let Some(id) = operation.checks.registration {
             let set_home = |claim: &mut Registration| claim.set_home(home, own_region, now);
-            self.registry.update_registration(environment.context, environment.router, id, now, set_home);
+            self.registry.update_registration(environment.router, id, now, set_home);
         }
         let Some((id, attempt)) = operation.find_write_attempt() else { return Decision::Proceed(()) };
         if home.region != own_region {
@@ -314,14 +314,9 @@ impl<T> SessionCoordinator<T> {
     ) -> Decision {
         let id = *state.registration.get_or_insert_with(|| {
             let verification = self.build_verification(claim, environment.now, deadline);
-            self.registry.start_registration(environment.context, environment.router, verification)
+            self.registry.start_registration(environment.router, verification)
         });
-        let is_confirmed = self.registry.find_registration(id).is_some_and(Registration::is_confirmed_everywhere);
-        let decision = self.poll_claim(environment, id, transaction, false);
-        if matches!(decision, Decision::Proceed(())) && !is_confirmed {
-            metrics::counter!("hearthdb_front_unverified_commits_total").increment(1);
-        }
-        decision
+        self.poll_claim(environment, id, transaction, false)
     }
 
     /// Called before the client learns that a statement of the transaction `number` has failed. `state` starts as that
@@ -337,7 +332,7 @@ impl<T> SessionCoordinator<T> {
         let (now, pending) = (environment.now, state.registration);
         let action = pending.and_then(|id| self.registry.find_registration(id)).map(|registration| registration.action);
         if let (Some(id), Some(SessionAction::Claim { .. } | SessionAction::Verify)) = (pending, action) {
-            self.registry.update_registration(environment.context, environment.router, id, now, |claim| {
+            self.registry.update_registration(environment.router, id, now, |claim| {
                 claim.rounds.iter_mut().for_each(|round| round.is_required = false);
             });
             let claim = self.registry.find_registration(id);
@@ -356,7 +351,7 @@ impl<T> SessionCoordinator<T> {
             let (id, deadline) = (derive_transaction_id(&user.name, number), now + ROUND_TIMEOUT);
             let mut abort = Registration::new(id, self.create_owner(), SessionAction::Abort, now, deadline);
             environment.router.get_topology().regions.iter().for_each(|region| abort.add_region(region.id, false, now));
-            state.registration = Some(self.registry.start_registration(environment.context, environment.router, abort));
+            state.registration = Some(self.registry.start_registration(environment.router, abort));
         }
         let own_region = self.region;
         self.poll_registration(*state, now, |abort| match abort.split_count {
@@ -378,7 +373,7 @@ impl<T> SessionCoordinator<T> {
         if state.registration.is_none() {
             let mut query = Registration::new(id, self.last_owner, SessionAction::FindCommit, now, now + ROUND_TIMEOUT);
             query.add_region(region, false, now);
-            state.registration = Some(self.registry.start_registration(environment.context, environment.router, query));
+            state.registration = Some(self.registry.start_registration(environment.router, query));
         }
         self.poll_registration(*state, now, |query| {
             Decision::Proceed(match query.has_other_owner && query.is_confirmed_everywhere() {
@@ -391,7 +386,7 @@ impl<T> SessionCoordinator<T> {
 
     /// Lets other fronts find the commit of a transaction without writes.
     pub fn record_commit(&mut self, environment: &mut Environment<'_>, id: TransactionId) {
-        self.registry.record_commit(environment.context, environment.router, (id, self.last_owner), environment.now);
+        self.registry.record_commit(environment.router, (id, self.last_owner), environment.now);
     }
 
     /// Called for each statement after the first.
@@ -448,7 +443,7 @@ impl<T> SessionCoordinator<T> {
 
     /// Handles timeouts. `poll_resumed_waiter` and `flush_messages` must follow.
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
-        self.registry.handle_tick(environment.context, environment.router, environment.now);
+        self.registry.handle_tick(environment.router, environment.now);
         self.inquiries.retain(|_, inquiry| !inquiry.is_abandoned(environment.now));
         let due_inquiries =
             self.inquiries.iter().filter(|(_, inquiry)| inquiry.get_next_poll_time() <= environment.now);
@@ -528,8 +523,15 @@ impl<T> SessionCoordinator<T> {
                 return Decision::Fail(failure);
             }
         }
+        // `check_failure` makes the rounds optional, for a transaction that has already been aborted.
+        debug_assert!(
+            registration.is_confirmed_by_voters(self.region)
+                || registration.rounds.iter().any(|round| !round.is_required),
+            "a claim has succeeded without its voters: id={:?}",
+            registration.id
+        );
         let &Registration { owner, action, home, start_time, deadline, is_new_in_region, .. } = registration;
-        // The notice of another region's start may still be on its way, and substitutes form no single majority.
+        // The notice of another region's start may still be on its way.
         let has_lease = !is_new_in_region && registration.is_confirmed_everywhere();
         let lease_end_time = start_time + if has_lease { LEASE_DURATION } else { Duration::ZERO };
         // A claim that requires no history is that of a driver which sends nothing else before the reply.
@@ -540,7 +542,7 @@ impl<T> SessionCoordinator<T> {
         }
         if needs_recent_claim && action != SessionAction::Verify && now - start_time > LEASE_DURATION {
             let verification = self.build_verification(&claim, now, deadline);
-            self.registry.update_registration(environment.context, environment.router, id, now, |registration| {
+            self.registry.update_registration(environment.router, id, now, |registration| {
                 let previous_epoch = std::mem::replace(registration, verification).epoch;
                 registration.epoch = previous_epoch.wrapping_add(1);
             });
@@ -557,7 +559,7 @@ impl<T> SessionCoordinator<T> {
         for region in environment.router.get_topology().regions.iter().filter(|region| region.id != self.region) {
             notice.add_region(region.id, false, now);
         }
-        let id = self.registry.start_registration(environment.context, environment.router, notice);
+        let id = self.registry.start_registration(environment.router, notice);
         self.registry.await_registration(id);
         self.notices.insert(id, (claim.id, claim.owner));
     }

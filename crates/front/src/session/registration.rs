@@ -1,13 +1,11 @@
 //! Counts the responses to one request to the session registries of one or more regions. Performs no I/O.
 //!
-//! A region confirms a request with a majority of the voters of the session's partition. While those are unresponsive,
-//! a majority of the region's stores or of the database's shard substitutes for them. That majority need not overlap
-//! the voters that respond to another front, so it keeps the region available but excludes no split.
+//! A region confirms a request with a majority of the voters of the session's partition. No other stores can replace them,
+//! because only such a majority overlaps every one that responds to another front.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
 use hearthdb_base::{Instant, NodeId, RegionId, ShardId};
 use hearthdb_protocol::data::TransactionId;
-use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{ClaimOwner, ClaimStatus, SessionAction, SessionResult};
 use hearthdb_session_registry::Partition;
 use smallvec::SmallVec;
@@ -17,8 +15,6 @@ use std::time::Duration;
 pub const LEASE_DURATION: Duration = Duration::from_millis(250);
 /// Every lease that has begun is over after this time, on a clock that may be 10% faster.
 const LEASE_EXPIRY_DELAY: Duration = Duration::from_millis(275);
-/// Other stores substitute for a partition that has no responsive majority after this time.
-pub const SUBSTITUTION_DELAY: Duration = Duration::from_millis(400);
 /// Ends the wait for an optional region, and for a majority of stores that have lost no record. An asynchronous driver sends a
 /// statement outside its transaction if that fails while the statement waits for a connection, so this is not shorter.
 pub const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,7 +36,6 @@ pub enum RoundState {
     Running,
     /// A majority of the partition's voters has confirmed the request.
     Confirmed,
-    Substituted,
     Skipped,
     Failed(RegistryError),
 }
@@ -58,6 +53,8 @@ pub struct Round {
     incomplete_responders: Vec<NodeId>,
     /// The voters whose last response may still change, as `RECOVERY_TIMEOUT` describes.
     recovering_voters: Vec<NodeId>,
+    /// When a store outside the partition first responded.
+    non_voter_response_time: Option<Instant>,
 }
 
 impl Round {
@@ -71,6 +68,7 @@ impl Round {
             responders: SmallVec::new(),
             incomplete_responders: Vec::new(),
             recovering_voters: Vec::new(),
+            non_voter_response_time: None,
         }
     }
 
@@ -87,11 +85,10 @@ impl Round {
         if self.recovering_voters.is_empty() { ROUND_TIMEOUT } else { RECOVERY_TIMEOUT }
     }
 
-    /// A voter that may have lost a record is not unresponsive, so nothing substitutes for it.
-    pub fn has_substitute_majority(&self, partition: Option<&Partition>, groups: &[NodeList]) -> bool {
-        let has_responded = |node: NodeId| self.responders.iter().any(|(responder, _)| *responder == node);
-        partition.is_none_or(|partition| partition.voters.iter().all(|node| !self.incomplete_responders.contains(node)))
-            && groups.iter().any(|group| is_majority(group, has_responded))
+    /// Returns whether the voters are unresponsive although other stores respond. During a stall or an outage of the whole
+    /// region the round waits as long as a statement does.
+    pub fn has_partition_outage(&self, now: Instant) -> bool {
+        self.non_voter_response_time.is_some_and(|time| now - time >= self.get_incomplete_timeout())
     }
 }
 
@@ -209,6 +206,9 @@ impl Registration {
         }) {
             round.recovering_voters.push(node);
         }
+        if partition.is_some_and(|partition| !partition.voters.contains(&node)) {
+            round.non_voter_response_time.get_or_insert(now);
+        }
         let coverage = Duration::from_millis(result.coverage_ms.into());
         let required_coverage = self.required_history.filter(|_| round.is_required);
         if required_coverage.is_some_and(|history| coverage < history + (now - self.start_time))
@@ -226,12 +226,18 @@ impl Registration {
 
     /// Returns whether the round of `region` has ended without the partition's voters, so that another front can miss it.
     pub fn has_bypassed_voters(&self, region: RegionId) -> bool {
-        let is_bypassed = |round: &Round| matches!(round.state, RoundState::Skipped | RoundState::Substituted);
-        self.rounds.iter().any(|round| round.region == region && is_bypassed(round))
+        self.rounds.iter().any(|round| round.region == region && round.state == RoundState::Skipped)
     }
 
     pub fn is_confirmed_everywhere(&self) -> bool {
         self.rounds.iter().all(|round| round.state == RoundState::Confirmed)
+    }
+
+    /// Returns whether the voters of the front's own region, and of the database's, have confirmed the request.
+    pub fn is_confirmed_by_voters(&self, own_region: RegionId) -> bool {
+        let is_confirmed =
+            |region| self.rounds.iter().any(|round| round.region == region && round.state == RoundState::Confirmed);
+        is_confirmed(own_region) && self.home.is_none_or(|home| is_confirmed(home.region))
     }
 
     /// Returns `None` while the registration must be awaited.
@@ -262,10 +268,10 @@ mod tests {
             (TransactionId { session: SessionKey([0; 16]), number: 1 }, ClaimOwner { front: 1, serial: 1 });
         let mut abort = Registration::new(id, owner, SessionAction::Abort, now, now + ROUND_TIMEOUT);
         abort.add_region(region, false, now);
-        let results = [RoundState::Confirmed, RoundState::Substituted, RoundState::Skipped].map(|state| {
+        let results = [RoundState::Confirmed, RoundState::Skipped].map(|state| {
             abort.rounds[0].state = state;
             abort.has_bypassed_voters(region)
         });
-        assert_eq!(results, [false, true, true]);
+        assert_eq!(results, [false, true]);
     }
 }

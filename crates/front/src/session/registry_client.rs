@@ -3,12 +3,11 @@
 //! A request costs one slot of a slab, and a share of one message to each voter per iteration. It has no timer: a
 //! periodic tick visits the slots, and most requests end before the first tick.
 
-use super::registration::{ROUND_TIMEOUT, Registration, RegistryError, RoundState, SUBSTITUTION_DELAY};
+use super::registration::{ROUND_TIMEOUT, Registration, RegistryError, RoundState};
 use crate::worker::CallOwner;
-use hearthdb_base::{Address, Instant, NodeId, RegionId, ShardId};
+use hearthdb_base::{Address, Instant, NodeId, RegionId};
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::message::Message;
-use hearthdb_protocol::region_map::NodeList;
 use hearthdb_protocol::session_registry::{
     ClaimOwner, RequestBatch, ResultBatch, SessionAction, SessionMessage, SessionRequest,
 };
@@ -21,6 +20,8 @@ use std::time::Duration;
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const MIN_LOCAL_RESEND_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(400);
+/// The map may name former voters, so a request that is this old goes to all stores, whose results correct the map.
+const BROADCAST_DELAY: Duration = Duration::from_millis(400);
 /// A slot whose operation has ended without removing it is freed this long after its deadline.
 const ABANDONMENT_DELAY: Duration = Duration::from_secs(2);
 /// Only a result corrects the map, so a commit's record requests one if the region has sent none for this long.
@@ -80,75 +81,43 @@ fn update_partition_map<'a>(
     map
 }
 
-/// Returns the groups of stores of which a majority can substitute for a partition of `region`.
-fn list_substitutes(
-    context: &mut dyn Context,
-    router: &mut Router<CallOwner>,
-    region: RegionId,
-    home: Option<ShardId>,
-) -> [NodeList; 2] {
-    let shard = home.filter(|home| home.region == region).unwrap_or(ShardId::for_directory(region));
-    let stores = router.get_topology().get_region(region).into_iter().flat_map(|region| &region.stores);
-    [stores.map(|store| store.get_id()).collect(), router.list_voters(context, shard)]
-}
-
 impl Outbox {
     /// Ends the rounds of `slot` that have timed out, and queues the requests that are due.
-    fn advance_rounds(
-        &mut self,
-        context: &mut dyn Context,
-        router: &mut Router<CallOwner>,
-        slot: &mut Slot,
-        now: Instant,
-    ) {
+    fn advance_rounds(&mut self, router: &Router<CallOwner>, slot: &mut Slot, now: Instant) {
         let Registration { id, owner, action, home, deadline, epoch, ref mut rounds, .. } = slot.registration;
         let request = SessionRequest { token: Some(slot.id.encode_token(epoch)), id, owner, action };
-        let has_remote_home = home.is_some_and(|home| home.region != self.own_region);
-        let mut is_own_region_skipped = false;
         for round in rounds.iter_mut().filter(|round| round.state == RoundState::Running) {
             let (region, age, is_local) = (round.region, now - round.start_time, round.region == self.own_region);
             let partition = update_partition_map(&mut self.maps, router, region).find_partition(id.session);
-            let uses_substitutes = age >= SUBSTITUTION_DELAY;
-            let substitutes =
-                (uses_substitutes || partition.is_none()).then(|| list_substitutes(context, router, region, home));
             if round.resend_time <= now {
                 let min_delay = if is_local { MIN_LOCAL_RESEND_DELAY } else { MAX_RESEND_DELAY };
                 round.resend_time = now + age.clamp(min_delay, MAX_RESEND_DELAY);
-                if !uses_substitutes {
-                    round.resend_time = round.resend_time.min(round.start_time + SUBSTITUTION_DELAY);
+                if age < BROADCAST_DELAY {
+                    round.resend_time = round.resend_time.min(round.start_time + BROADCAST_DELAY);
                 }
                 let mut nodes = partition.map(|partition| partition.voters.clone()).unwrap_or_default();
-                for &node in substitutes.iter().flatten().flatten() {
-                    nodes.extend((!nodes.contains(&node)).then_some(node));
+                if age >= BROADCAST_DELAY || partition.is_none() {
+                    let stores = router.get_topology().get_region(region).into_iter().flat_map(|region| &region.stores);
+                    for node in stores.map(|store| store.get_id()) {
+                        nodes.extend((!nodes.contains(&node)).then_some(node));
+                    }
                 }
                 nodes.retain(|node| partition.is_none_or(|partition| !round.has_vote(*node, partition)));
                 let worker = partition.map_or(0, |partition| partition.shard.worker);
                 self.requests.extend(nodes.into_iter().map(|node| (Address { node, worker }, region, request)));
             }
             // The front's own region becomes unresponsive through a restart more often than through a partition.
-            let is_unreachable = !router.is_region_reachable(region)
-                && (!is_local || (home.is_some() && !has_remote_home && !router.may_region_be_restarting(region)));
-            let is_incomplete = round.has_incomplete_responder();
-            round.state = match substitutes {
-                Some(groups) if uses_substitutes && round.has_substitute_majority(partition, &groups) => {
-                    RoundState::Substituted
-                }
-                // A front whose own stores are down still serves the databases of other regions.
-                _ if is_local && has_remote_home && uses_substitutes && !is_incomplete => RoundState::Skipped,
-                _ if !round.is_required && (is_unreachable || age >= ROUND_TIMEOUT) => RoundState::Skipped,
-                _ if is_incomplete && (age >= round.get_incomplete_timeout() || now >= deadline) => {
-                    RoundState::Failed(RegistryError::Incomplete)
-                }
-                _ if is_unreachable || now >= deadline => RoundState::Failed(RegistryError::Unresponsive),
-                _ => RoundState::Running,
+            let is_unreachable = (!router.is_region_reachable(region) || round.has_partition_outage(now))
+                && (!is_local || (home.is_some() && !router.may_region_be_restarting(region)));
+            round.state = if !round.is_required && (is_unreachable || age >= ROUND_TIMEOUT) {
+                RoundState::Skipped
+            } else if round.has_incomplete_responder() && (age >= round.get_incomplete_timeout() || now >= deadline) {
+                RoundState::Failed(RegistryError::Incomplete)
+            } else if is_unreachable || now >= deadline {
+                RoundState::Failed(RegistryError::Unresponsive)
+            } else {
+                RoundState::Running
             };
-            is_own_region_skipped |= is_local && round.state == RoundState::Skipped;
-        }
-        // Another front of this region can have started the transaction on a database of any other.
-        if is_own_region_skipped && has_remote_home && action == (SessionAction::Claim { tracks_region: true }) {
-            for region in &router.get_topology().regions {
-                slot.registration.add_region(region.id, false, now);
-            }
         }
     }
 
@@ -198,12 +167,7 @@ impl RegistryClient {
         }
     }
 
-    pub fn start_registration(
-        &mut self,
-        context: &mut dyn Context,
-        router: &mut Router<CallOwner>,
-        registration: Registration,
-    ) -> RegistrationId {
+    pub fn start_registration(&mut self, router: &Router<CallOwner>, registration: Registration) -> RegistrationId {
         let now = registration.start_time;
         if self.is_idle() {
             self.next_tick_time = now + TICK_INTERVAL;
@@ -215,22 +179,21 @@ impl RegistryClient {
         self.last_generation = self.last_generation.wrapping_add(1);
         let id = RegistrationId { slot_index, generation: self.last_generation };
         let slot = self.slots[slot_index as usize].insert(Slot { id, registration, is_awaited: false });
-        self.outbox.advance_rounds(context, router, slot, now);
+        self.outbox.advance_rounds(router, slot, now);
         id
     }
 
     /// Sends the requests of the rounds that `update` adds or restarts.
     pub fn update_registration(
         &mut self,
-        context: &mut dyn Context,
-        router: &mut Router<CallOwner>,
+        router: &Router<CallOwner>,
         id: RegistrationId,
         now: Instant,
         update: impl FnOnce(&mut Registration),
     ) {
         if let Some(slot) = find_slot(&mut self.slots, id) {
             update(&mut slot.registration);
-            self.outbox.advance_rounds(context, router, slot, now);
+            self.outbox.advance_rounds(router, slot, now);
         }
     }
 
@@ -273,8 +236,7 @@ impl RegistryClient {
     /// Sends `RecordCommit` to the front's own region. No operation awaits the result.
     pub fn record_commit(
         &mut self,
-        context: &mut dyn Context,
-        router: &mut Router<CallOwner>,
+        router: &Router<CallOwner>,
         (id, owner): (TransactionId, ClaimOwner),
         now: Instant,
     ) {
@@ -284,7 +246,7 @@ impl RegistryClient {
         }
         let mut registration = Registration::new(id, owner, action, now, now + ROUND_TIMEOUT);
         registration.add_region(region, false, now);
-        self.start_registration(context, router, registration);
+        self.start_registration(router, registration);
     }
 
     pub fn handle_results(
@@ -312,7 +274,7 @@ impl RegistryClient {
                 // Another responder may have restarted after its response, and copied this store before the request
                 // came.
                 registration.advance_epoch(now);
-                self.outbox.advance_rounds(context, router, slot, now);
+                self.outbox.advance_rounds(router, slot, now);
                 continue;
             }
             let partition =
@@ -326,13 +288,13 @@ impl RegistryClient {
                 registration.rounds.iter_mut().for_each(|round| round.resend_time = now);
             }
             if has_new_map || registration.rounds.len() > round_count {
-                self.outbox.advance_rounds(context, router, slot, now);
+                self.outbox.advance_rounds(router, slot, now);
             }
             slot.report_outcome(&mut self.finished_ids, now);
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut dyn Context, router: &mut Router<CallOwner>, now: Instant) {
+    pub fn handle_tick(&mut self, router: &Router<CallOwner>, now: Instant) {
         if self.is_idle() || now < self.next_tick_time {
             return;
         }
@@ -341,7 +303,7 @@ impl RegistryClient {
             let Some(slot) = &mut self.slots[index] else { continue };
             // An outcome that has not been collected may still change with the transaction's home.
             if slot.registration.poll_outcome(now).is_none() {
-                self.outbox.advance_rounds(context, router, slot, now);
+                self.outbox.advance_rounds(router, slot, now);
             }
             let is_abandoned = !slot.is_awaited && now > slot.registration.deadline + ABANDONMENT_DELAY;
             slot.report_outcome(&mut self.finished_ids, now);

@@ -1,6 +1,6 @@
 //! Moves drivers away from a front that reaches no region.
 //!
-//! A driver does not retry error 133, and checks its fronts only every 10 s. The front cannot distinguish its own
+//! A driver does not retry error 133, and measures its fronts only every 10 s. The front cannot distinguish its own
 //! isolation from an outage of all stores, and does not know whether a driver has another front. So it lets the driver
 //! retry once, in a way that still ends with 133 if that returns to this front:
 //!
@@ -31,6 +31,8 @@ const MAX_RESET_AGE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Redirection {
     worker_count: usize,
+    /// The earlier periods in which `worker_count` was above 0.
+    ended_count: i64,
     /// A connection that was opened later may carry a retry.
     start_time: Instant,
     /// The writes that were redirected instead of held. Grows only while the region may be restarting.
@@ -84,10 +86,18 @@ impl IsolationMonitor {
             match (was_redirecting, redirection.worker_count) {
                 (false, 0) => (redirection.worker_count, redirection.start_time) = (1, now),
                 (false, _) => redirection.worker_count += 1,
-                (true, 1) => *redirection = Redirection::default(),
+                (true, 1) => {
+                    *redirection = Redirection { ended_count: redirection.ended_count + 1, ..Redirection::default() }
+                }
                 (true, _) => redirection.worker_count -= 1,
             }
         }
+    }
+
+    /// Returns `None` while any worker of the front redirects.
+    pub fn count_ended_redirections(&self) -> Option<i64> {
+        let redirection = self.redirection.lock();
+        (redirection.worker_count == 0).then_some(redirection.ended_count)
     }
 
     pub fn is_isolated(&self) -> bool {

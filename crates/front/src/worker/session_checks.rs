@@ -50,7 +50,8 @@ impl FrontWorker {
         match failure {
             SessionFailure::Rejected(failure) => self.fail_operation(context, &operation, failure),
             SessionFailure::Unavailable => {
-                let cause = "no majority of a region's stores has registered the session";
+                let cause =
+                    "most of the stores that keep this session's claims do not respond; a new session may use others";
                 self.fail_undelivered_operation(context, &operation, cause);
             }
         }

@@ -143,6 +143,19 @@ fn reject_a_statement_at_the_memory_limit_only_if_its_transaction_is_aborted() {
 }
 
 #[test]
+fn deny_no_earlier_attempt_of_a_commit_or_write_at_the_memory_limit() {
+    for (command, has_reply) in [(build_commit(1), false), (add_transaction_number(build_insert(), 1), true)] {
+        let mut front = Fixture::new(FrontOptions { max_request_memory_bytes: 0, ..FrontOptions::default() });
+        let (connection, mut input) = (front.connect_user("alice"), encode_command(&command));
+        input.resize(110_000_000, 0);
+        front.deliver_event(Event::ClientData { connection, data: &input });
+        let reply = front.poll_reply(connection);
+        assert_eq!((reply.is_some(), front.context.closed_connections.contains(&connection)), (has_reply, true));
+        reply.inspect(|reply| assert_failure(reply, 146, &["NoWritesPerformed"]));
+    }
+}
+
+#[test]
 fn reject_the_rerun_of_a_mapper_after_two_rejected_statements() {
     let (mut front, _) = start_front();
     let mut stopping_front = front.start_other_front();

@@ -181,7 +181,7 @@ fn keep_connections_free_beside_a_flood() {
     front.run_command(monitor, hello.clone());
     let logins: Vec<_> = (0..29).map(|_| front.try_connect_user("alice")).collect();
     assert!(logins[24].is_ok());
-    assert_failure(logins[28].as_ref().unwrap_err(), 146, &[]);
+    assert_failure(logins[28].as_ref().unwrap_err(), 6, &["RetryableWriteError"]);
     for _ in 0..100 {
         front.open_connection();
     }

@@ -6,6 +6,7 @@ mod early_rejections;
 mod equal_writes;
 mod fixture;
 mod fuzz;
+mod hello_streams;
 mod input;
 mod isolation;
 mod other_fronts;

@@ -127,19 +127,47 @@ fn end_the_retries_of_a_transaction_that_always_starts_on_two_fronts() {
 }
 
 #[test]
-fn serve_another_region_while_the_local_stores_are_unresponsive() {
+fn start_no_remote_transaction_while_the_local_stores_are_unresponsive() {
     let (mut front, connection) = start_front();
     front.send_command(connection, build_find());
     front.respond_to_call(DataResponse::Moved(REMOTE_HOME));
     front.respond_to_call(build_closed());
     front.poll_reply(connection);
     front.unreachable_nodes.push("local");
-    for (command, response) in
-        [(begin_transaction(build_insert(), 1), build_open(true)), (build_commit(1), DataResponse::Committed)]
-    {
-        front.send_command(connection, command);
-        assert_success(&await_reply(&mut [&mut front], connection, response));
+    front.send_command(connection, begin_transaction(build_insert(), 1));
+    front.respond_to_call(build_open(true));
+    front.advance_time(15_000);
+    assert_failure(&front.poll_reply(connection).unwrap(), 133, &["NoWritesPerformed"]);
+}
+
+#[test]
+fn grant_a_claim_only_with_most_voters_and_refuse_it_soon_if_other_stores_respond() {
+    const OTHER_NAMES: [&str; 6] = ["second", "third", "fourth", "fifth", "sixth", "seventh"];
+    let voter_names = &OTHER_NAMES[..3];
+    for mask in 0..1_u32 << voter_names.len() {
+        let mut front = Fixture::start_with_stores(&OTHER_NAMES);
+        front.registries.borrow_mut().set_voters(0, voter_names);
+        let connection = front.connect_driver("PyMongo");
+        front.send_command(connection, begin_transaction(build_insert(), 1));
+        assert_success(&await_reply(&mut [&mut front], connection, build_open(true)));
+        front.unreachable_nodes.extend((0..3).filter(|index| mask >> index & 1 == 1).map(|index| voter_names[index]));
+        front.send_command(connection, begin_transaction(build_insert(), 2));
+        match (await_reply(&mut [&mut front], connection, build_open(true)), mask.count_ones()) {
+            (reply, ..2) => assert_success(&reply),
+            (reply, _) => assert_failure(&reply, 133, &["NoWritesPerformed"]),
+        }
     }
+}
+
+#[test]
+fn never_commit_a_rust_transaction_after_another_front_has_failed_a_statement() {
+    let (mut front, connection) = start_replicated_front("mongo-rust-driver");
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_driver("mongo-rust-driver");
+    open_transaction(&mut front, connection, 1);
+    let statement = continue_transaction(build_insert(), 1);
+    assert_failure(&divert_statement(&mut front, (&mut other_front, other_connection), statement), 251, TRANSIENT);
+    assert_rejected_commit(&mut front, connection, 1);
 }
 
 #[test]

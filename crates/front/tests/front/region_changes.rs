@@ -105,7 +105,7 @@ fn record_a_commit_without_writes_through_a_front_whose_map_is_outdated() {
     let other_connection = front.connect_driver("nodejs");
     assert_success(&front.forward_command(other_connection, begin_transaction(build_find(), 1), build_open(false)));
     // This driver's transactions are not claimed, so no other request fetches the new map.
-    let connection = front.connect_driver("mongo-rust-driver");
+    let connection = front.connect_driver("hearthdb-client");
     let reply = front.forward_command(connection, begin_transaction(build_find(), 2), build_open(false));
     set_voters(&front, 0, &STORE_NAMES[3..], &[]);
     front.advance_time(200);
@@ -113,7 +113,7 @@ fn record_a_commit_without_writes_through_a_front_whose_map_is_outdated() {
 
     let mut remote_front = front.start_remote_front();
     remote_front.unreachable_nodes.extend(&STORE_NAMES[..3]);
-    let remote_connection = remote_front.connect_driver("mongo-rust-driver");
+    let remote_connection = remote_front.connect_driver("hearthdb-client");
     let commit = add_fields(build_commit(2), doc! { "recoveryToken": reply.get("recoveryToken") });
     assert_success(&remote_front.run_command(remote_connection, commit));
 }

@@ -1,0 +1,114 @@
+//! The awaitable `hello` of a driver's monitor.
+
+use crate::fixture::*;
+use bson::{Document, doc};
+use hearthdb_protocol::worker::{ConnectionId, Event, Worker, WorkerStatus};
+
+const AWAIT_TIME_MS: u64 = 2100;
+const MORE_TO_COME: u8 = 2;
+
+fn build_hello() -> Document {
+    doc! { "hello": 1, "$db": "admin" }
+}
+
+/// Returns a new connection, and the `topologyVersion` of its handshake.
+fn connect_monitor(front: &mut Fixture) -> (ConnectionId, Option<Document>) {
+    let monitor = front.open_connection();
+    front.send_command(monitor, build_hello());
+    (monitor, await_reply(&mut [front], monitor, build_closed()).get_document("topologyVersion").ok().cloned())
+}
+
+fn send_awaitable_hello(front: &mut Fixture, connection: ConnectionId, version: &Document, is_exhaust_allowed: bool) {
+    let fields = doc! { "topologyVersion": version, "maxAwaitTimeMS": AWAIT_TIME_MS as i64 };
+    let mut message = encode_command(&add_fields(build_hello(), fields));
+    message[18] = is_exhaust_allowed.into();
+    front.deliver_event(Event::ClientData { connection, data: &message });
+}
+
+fn start_stream(front: &mut Fixture) -> ConnectionId {
+    let (monitor, version) = connect_monitor(front);
+    send_awaitable_hello(front, monitor, &version.unwrap(), true);
+    monitor
+}
+
+/// Returns the `responseTo` and the flags of each reply so far, and discards those replies.
+fn take_reply_headers(front: &mut Fixture, connection: ConnectionId) -> Vec<(u8, u8)> {
+    front.context.replies.remove(&connection).into_iter().flatten().map(|reply| (reply[8], reply[16])).collect()
+}
+
+#[test]
+fn reply_after_each_await_time_only_if_exhaust_is_allowed() {
+    for (is_exhaust_allowed, expected_headers) in
+        [(true, vec![(1, MORE_TO_COME), (0, MORE_TO_COME), (0, MORE_TO_COME)]), (false, vec![(1, 0)])]
+    {
+        let (mut front, _) = start_front();
+        let (monitor, version) = connect_monitor(&mut front);
+        send_awaitable_hello(&mut front, monitor, &version.unwrap(), is_exhaust_allowed);
+        front.advance_time(AWAIT_TIME_MS - 1);
+        assert_eq!(front.poll_reply(monitor), None);
+        front.advance_time(2 * AWAIT_TIME_MS + 1);
+        assert_eq!(take_reply_headers(&mut front, monitor), expected_headers);
+    }
+}
+
+#[test]
+fn reply_at_once_only_to_the_version_of_another_process() {
+    let (mut front, _) = start_front();
+    for (mut other_worker, is_other_process) in [(front.start_sibling(), false), (front.start_other_front(), true)] {
+        let (monitor, version) = (front.open_connection(), connect_monitor(&mut other_worker).1.unwrap());
+        send_awaitable_hello(&mut front, monitor, &version, true);
+        assert_eq!(front.poll_reply(monitor).is_some(), is_other_process);
+    }
+}
+
+#[test]
+fn end_a_stream_at_the_next_request_or_the_disconnect() {
+    let (mut front, _) = start_front();
+    let monitors = [(); 2].map(|()| start_stream(&mut front));
+    assert_success(&front.run_command(monitors[0], build_hello()));
+    front.deliver_event(Event::ClientDisconnected(monitors[1]));
+    front.advance_time(2 * AWAIT_TIME_MS);
+    assert_eq!(monitors.map(|monitor| front.poll_reply(monitor)), [None, None]);
+}
+
+#[test]
+fn reject_a_malformed_awaitable_hello() {
+    let (mut front, connection) = start_front();
+    for (fields, expected_code) in [
+        (doc! { "maxAwaitTimeMS": 1 }, 2),
+        (doc! { "topologyVersion": {} }, 2),
+        (doc! { "topologyVersion": {}, "maxAwaitTimeMS": -1 }, 2),
+        (doc! { "topologyVersion": 1, "maxAwaitTimeMS": 1 }, 14),
+    ] {
+        assert_failure(&front.run_command(connection, add_fields(build_hello(), fields)), expected_code, &[]);
+    }
+}
+
+#[test]
+fn stop_without_awaiting_or_failing_a_stream() {
+    let (mut front, _) = start_front();
+    let monitor = start_stream(&mut front);
+    front.deliver_event(Event::ShutdownRequested);
+    front.advance_time(100);
+    assert_eq!((front.worker.get_status(), front.poll_reply(monitor)), (WorkerStatus::Stopped, None));
+}
+
+#[test]
+fn make_monitors_poll_while_the_front_is_isolated() {
+    let (mut front, _) = start_front();
+    let (monitor, version) = connect_monitor(&mut front);
+    let version = version.unwrap();
+    send_awaitable_hello(&mut front, monitor, &version, true);
+    front.unreachable_nodes.extend(["local", "remote", "catalog"]);
+    front.advance_time(5000);
+    let last_reply = std::iter::from_fn(|| front.poll_reply(monitor)).last().unwrap();
+    assert_failure(&last_reply, 91, &[]);
+    assert!(!last_reply.contains_key("topologyVersion"));
+    assert_eq!(connect_monitor(&mut front).1, None);
+    send_awaitable_hello(&mut front, monitor, &version, true);
+    assert_failure(&front.poll_reply(monitor).unwrap(), 91, &[]);
+
+    front.unreachable_nodes.clear();
+    front.advance_time(3000);
+    assert_eq!(connect_monitor(&mut front).1.unwrap().get_i64("counter").ok(), Some(1));
+}
