@@ -31,8 +31,8 @@ class ProofDelayingNetwork(ProxiedNetwork):
             header = await reader.readexactly(8)
             hello = await reader.readexactly(int.from_bytes(header[6:], "little"))
             # A hello starts with the length and the bytes of the initiator's name. It ends with `is_probe`,
-            # and then three bytes of versions unless one is finalized.
-            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-4] == 1
+            # and then three bytes of versions, or four if one is finalized.
+            initiator, is_probe = hello[1 : 1 + hello[0]].decode(), hello[-5 if hello[-1] else -4] == 1
             peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", self.peer_ports[acceptor])
             peer_writer.write(header + hello)
             if (initiator, acceptor) == (FRONT, STORE) and self.claim_proof(is_probe):
