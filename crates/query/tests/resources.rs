@@ -4,16 +4,14 @@
 //! calls of `KeyValueAccess`. `ELEMENT_COUNTS=3000,900000` chooses other sizes.
 
 #![expect(clippy::disallowed_methods, reason = "real time is only printed")]
-#![expect(unsafe_code, reason = "it has a global allocator")]
 
 mod support;
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bson::{Bson, Document, bson, doc};
 use bytes::Bytes;
+use hearthdb_fuzz::allocations::{ALLOCATIONS, Allocations, CountingAllocator, NO_ALLOCATIONS};
 use hearthdb_query::{Interrupt, KeyValueAccess, UNRESERVED_MEMORY_BYTES};
 use support::{Database, MemoryKeyspace, Server, parse_json};
 
@@ -24,49 +22,6 @@ const MAX_REPORTED_NS: u64 = 300_000;
 const MAX_UNREPORTED_BYTES: usize = 4 << 20;
 /// A buffer that grows by doubling is reserved by its length, and its spare capacity is not resident.
 const MAX_CAPACITY_FACTOR: usize = 2;
-
-#[derive(Clone, Copy)]
-struct Allocations {
-    live_bytes: isize,
-    peak_bytes: isize,
-    /// Since the latest report.
-    added_bytes: usize,
-}
-
-const NO_ALLOCATIONS: Allocations = Allocations { live_bytes: 0, peak_bytes: 0, added_bytes: 0 };
-
-thread_local! {
-    static ALLOCATIONS: Cell<Allocations> = const { Cell::new(NO_ALLOCATIONS) };
-}
-
-fn record_allocation(change_bytes: isize) {
-    let Allocations { live_bytes, peak_bytes, added_bytes } = ALLOCATIONS.get();
-    let (live_bytes, added_bytes) = (live_bytes + change_bytes, added_bytes + change_bytes.max(0) as usize);
-    ALLOCATIONS.set(Allocations { live_bytes, peak_bytes: peak_bytes.max(live_bytes), added_bytes });
-}
-
-struct CountingAllocator;
-
-// SAFETY: every call is forwarded unchanged to the system's allocator.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        record_allocation(layout.size() as isize);
-        // SAFETY: as above.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        record_allocation(-(layout.size() as isize));
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-
-    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
-        record_allocation(size_bytes as isize - layout.size() as isize);
-        // SAFETY: as above.
-        unsafe { System.realloc(pointer, layout, size_bytes) }
-    }
-}
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;

@@ -1,28 +1,37 @@
 //! The changes to a shard that no checkpoint holds yet.
 //!
 //! A write is appended to the shard's `arena`, and linked to the previous one of its keyspace. It allocates nothing and
-//! is not indexed: `appended_rows` orders the rows later, for a checkpoint or for a snapshot that reads them.
+//! is not indexed: a checkpoint sorts the rows, and `rows_view` indexes them for the snapshots that read them.
+//! `retained_memory` limits what snapshots keep after the checkpoint.
 
 mod appended_rows;
 mod arena;
+mod layers_view;
+mod retained_memory;
+mod rows_view;
 
 use crate::batch::{Mutation, visit_mutations};
+use crate::error::Result;
 use crate::image::segment::{Segment, SegmentUsage};
-use crate::layer::Layer;
+use crate::layer::{Layer, Layers};
 use crate::multipart::{MultipartRun, PARTS_KEYSPACE, UncommittedParts};
 use crate::row_map::{ROW_OVERHEAD_BYTES, Row, RowMap};
 use crate::table::Table;
 use crate::table::cache::BlockCache;
 use crate::table::chunk::decode_chunk;
 use crate::table::merge::RowSlice;
-use crate::{FormatError, KeyspaceId};
-pub(crate) use appended_rows::{AppendedRows, RowsView};
+use crate::{FormatError, KeyspaceId, ReadMode};
+use appended_rows::AppendedRows;
 use arena::Arena;
 use bytes::Bytes;
+use layers_view::{LayersOwner, LayersView};
+pub(crate) use retained_memory::RetainedMemory;
+pub use retained_memory::RetainedTotal;
+use rows_view::RowsView;
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 /// The slot of a hash table that is about half full.
 const KEYSPACE_OVERHEAD_BYTES: usize = 2 * size_of::<KeyspaceChanges>();
@@ -35,9 +44,56 @@ enum OlderLayer {
     Multipart(Arc<MultipartRun>),
 }
 
+/// What receives the memory of one change set's views.
+#[derive(Default)]
+struct ViewAccounts {
+    /// What they have allocated for indexes since the last `ChangeSet::collect_index_bytes`.
+    index_bytes: AtomicUsize,
+    retained: Arc<RetainedMemory>,
+}
+
+/// A part of the changes that one keyspace had when a snapshot was taken.
+pub(crate) enum ChangesView {
+    Newest(RowsView),
+    Older(LayersView),
+    Parts(RowMap),
+}
+
+impl ChangesView {
+    /// Appends to `layers`, newest first.
+    #[inline]
+    pub fn open_layers(&self, mode: ReadMode, layers: &mut Layers) -> Result<()> {
+        match self {
+            Self::Newest(view) => layers.push(Layer::Rows(view.get_rows(mode)?)),
+            Self::Older(view) => view.open_layers(mode, layers)?,
+            Self::Parts(rows) => layers.push(Layer::Rows(rows.clone())),
+        }
+        Ok(())
+    }
+
+    /// Returns the uncompressed bytes of the changed keys and values, plus `get_table_bytes` of each ingested table.
+    pub fn get_size_bytes(&self, get_table_bytes: fn(&Table) -> u64) -> Result<u64> {
+        match self {
+            Self::Newest(view) => Ok(view.get_size_bytes()),
+            Self::Older(view) => view.get_size_bytes(get_table_bytes),
+            Self::Parts(rows) => Ok(rows.get_size_bytes()),
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        match self {
+            Self::Newest(view) => view.is_revoked(),
+            Self::Older(view) => view.is_revoked(),
+            Self::Parts(_) => false,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct KeyspaceChanges {
     pub newest_rows: AppendedRows,
+    /// Dropped before `older_layers`, which would otherwise copy their rows for its views of them.
+    shared_layers: OnceLock<LayersOwner>,
     /// Oldest first: each multipart commit, and the rows that preceded it.
     older_layers: Vec<OlderLayer>,
     /// Ordered after every stored key, and older than every changed row.
@@ -76,8 +132,7 @@ pub(crate) struct ChangeSet {
     arena: Arena,
     /// The rows of `PARTS_KEYSPACE`, which share their memory with `UncommittedParts`.
     parts_keyspace_rows: RowMap,
-    /// What snapshots have allocated for indexes since the last batch.
-    index_bytes: Arc<AtomicUsize>,
+    accounts: Arc<ViewAccounts>,
     /// How many keyspaces the first batch reserves capacity for, because growing a large map stalls the worker.
     expected_keyspace_count: usize,
     /// An upper estimate: it does not decrease when rows are replaced.
@@ -87,9 +142,27 @@ pub(crate) struct ChangeSet {
 }
 
 impl ChangeSet {
+    pub fn new(retained: &Arc<RetainedMemory>) -> Self {
+        let accounts = Arc::new(ViewAccounts { index_bytes: AtomicUsize::new(0), retained: retained.clone() });
+        Self { accounts, ..Self::default() }
+    }
+
     /// Returns the changes so far, and leaves none.
     pub fn take_changes(&mut self) -> Self {
-        std::mem::replace(self, Self { expected_keyspace_count: self.keyspaces.len() / 4 * 5, ..Self::default() })
+        let expected_keyspace_count = self.keyspaces.len() / 4 * 5;
+        std::mem::replace(self, Self { expected_keyspace_count, ..Self::new(&self.accounts.retained) })
+    }
+
+    /// Returns `memory_bytes`, plus the indexes that it does not include yet.
+    pub fn get_total_bytes(&self) -> usize {
+        self.memory_bytes + self.accounts.index_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Adds the new indexes to `memory_bytes`.
+    pub fn collect_index_bytes(&mut self) {
+        if self.accounts.index_bytes.load(Ordering::Relaxed) > 0 {
+            self.memory_bytes += self.accounts.index_bytes.swap(0, Ordering::Relaxed);
+        }
     }
 
     /// Returns the combined effect of the frozen `sets`, which are ordered oldest first, for one checkpoint to write.
@@ -107,23 +180,43 @@ impl ChangeSet {
 
     /// Returns the bytes of the keys and values that `changes`, which are those of `keyspace`, add to a checkpoint.
     pub fn estimate_row_bytes(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> u64 {
-        let older_bytes: u64 = self.iterate_older_layers(keyspace, changes).map(|layer| layer.get_size_bytes()).sum();
-        changes.newest_rows.get_size_bytes() + older_bytes
-    }
-
-    /// Returns the layer of `changes.newest_rows`.
-    pub fn get_newest_layer(&self, changes: &KeyspaceChanges) -> Option<Layer> {
-        changes.newest_rows.get_view(&self.index_bytes).map(Layer::Appended)
-    }
-
-    /// Returns the layers below `changes.newest_rows`, newest first. `changes` are those of `keyspace`.
-    pub fn iterate_older_layers(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> impl Iterator<Item = Layer> {
-        let parts_layer = (keyspace == PARTS_KEYSPACE).then(|| Layer::Rows(self.parts_keyspace_rows.clone()));
-        let layers = changes.older_layers.iter().rev().filter_map(|layer| match layer {
-            OlderLayer::Appended(rows) => rows.get_view(&self.index_bytes).map(Layer::Appended),
-            OlderLayer::Multipart(run) => Some(Layer::Multipart(run.clone())),
+        let older_bytes = changes.older_layers.iter().map(|layer| match layer {
+            OlderLayer::Appended(rows) => rows.get_size_bytes(),
+            OlderLayer::Multipart(run) => run.raw_bytes,
         });
-        parts_layer.into_iter().chain(layers)
+        let parts_bytes = self.get_parts_rows(keyspace).map_or(0, RowMap::get_size_bytes);
+        changes.newest_rows.get_size_bytes() + older_bytes.sum::<u64>() + parts_bytes
+    }
+
+    fn get_parts_rows(&self, keyspace: KeyspaceId) -> Option<&RowMap> {
+        (keyspace == PARTS_KEYSPACE).then_some(&self.parts_keyspace_rows)
+    }
+
+    /// Appends the views of `changes`, which are those of `keyspace`, newest first.
+    #[inline]
+    pub fn add_views(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges, views: &mut impl Extend<ChangesView>) {
+        if let Some(view) = changes.newest_rows.get_view(keyspace, &self.accounts) {
+            views.extend([ChangesView::Newest(view)]);
+        }
+        if let Some(rows) = self.get_parts_rows(keyspace) {
+            views.extend([ChangesView::Parts(rows.clone())]);
+        }
+        if !changes.older_layers.is_empty() || !changes.ingested_tables.is_empty() {
+            let owner = changes.shared_layers.get_or_init(|| LayersOwner::new(keyspace, &self.accounts));
+            views.extend([ChangesView::Older(owner.add_view(changes))]);
+        }
+    }
+
+    /// Returns the layers below `changes.newest_rows`, newest first. `changes` are those of `keyspace`. Blocks.
+    pub fn open_older_layers(&self, keyspace: KeyspaceId, changes: &KeyspaceChanges) -> Result<Vec<Layer>> {
+        let parts_layer = self.get_parts_rows(keyspace).map(|rows| Ok(Layer::Rows(rows.clone())));
+        let layers = changes.older_layers.iter().rev().filter_map(|layer| match layer {
+            OlderLayer::Appended(rows) => {
+                Some(rows.get_view(keyspace, &self.accounts)?.get_rows(ReadMode::Blocking).map(Layer::Rows))
+            }
+            OlderLayer::Multipart(run) => Some(Ok(Layer::Multipart(run.clone()))),
+        });
+        parts_layer.into_iter().chain(layers).collect()
     }
 
     /// Applies all of `batch` to this and to `parts_state` or, if it is malformed, nothing.
@@ -201,9 +294,7 @@ impl ChangeSet {
         self.write_parts_keyspace_rows(parts_keyspace_rows);
         self.memory_bytes += (self.keyspaces.len() - keyspace_count) * KEYSPACE_OVERHEAD_BYTES;
         self.memory_bytes += self.arena.get_capacity_bytes() - arena_bytes;
-        if self.index_bytes.load(Ordering::Relaxed) > 0 {
-            self.memory_bytes += self.index_bytes.swap(0, Ordering::Relaxed);
-        }
+        self.collect_index_bytes();
         Ok(())
     }
 

@@ -1,28 +1,34 @@
 //! A sorted, immutable set of changed rows in memory, and a cursor over it.
 
-use crate::changes::RowsView;
 use crate::error::Result;
 use crate::multipart::MultipartRun;
 use crate::row_map::{Row, RowCursor, RowMap};
+use crate::table::Table;
 use crate::table::merge::{MergeInput, RowSlice};
 use crate::table::reader::{Reader, RunCursor};
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
+use smallvec::SmallVec;
 use std::sync::Arc;
 
+/// It lasts for one read or one checkpoint, because no account includes what it retains.
 pub(crate) enum Layer {
-    Appended(RowsView),
     Rows(RowMap),
     Multipart(Arc<MultipartRun>),
+    /// Tables, and the length of their prefix that belongs to the layer.
+    Ingested(Arc<Vec<Table>>, usize),
 }
+
+/// Newest first.
+pub(crate) type Layers = SmallVec<[Layer; 2]>;
 
 impl Layer {
     /// Returns the uncompressed bytes of the keys and values.
-    pub fn get_size_bytes(&self) -> u64 {
+    fn get_size_bytes(&self) -> u64 {
         match self {
-            Self::Appended(view) => view.get_size_bytes(),
             Self::Rows(rows) => rows.get_size_bytes(),
             Self::Multipart(run) => run.raw_bytes,
+            Self::Ingested(tables, count) => tables[..*count].iter().map(|table| table.summary.raw_bytes).sum(),
         }
     }
 
@@ -30,35 +36,33 @@ impl Layer {
     #[inline]
     pub fn find_row(&self, key: &[u8], reader: Reader<'_>) -> Result<Option<Option<Bytes>>> {
         match self {
-            Self::Appended(view) => Ok(view.get_rows(reader.mode)?.get(key).map(Row::share_value)),
             Self::Rows(rows) => Ok(rows.get(key).map(Row::share_value)),
             Self::Multipart(run) => reader.find_row([run.get_tables(reader.mode)?], key),
+            Self::Ingested(tables, count) => reader.find_row([&tables[..*count]], key),
         }
     }
 
     /// Returns `None` if `range` holds no row.
     #[inline]
     pub fn open_cursor<'a>(&'a self, range: ScanRange<'a>, reader: Reader<'_>) -> Result<Option<LayerCursor<'a>>> {
-        let open_rows = |rows: &'a RowMap| {
-            let mut cursor = rows.iterate_range(range);
-            cursor.next().map(|row| LayerCursor::Rows(row, cursor))
-        };
-        Ok(match self {
-            Self::Appended(view) => open_rows(view.get_rows(reader.mode)?),
-            Self::Rows(rows) => open_rows(rows),
-            Self::Multipart(run) => {
-                RunCursor::open(reader, run.get_tables(reader.mode)?, &range)?.map(LayerCursor::Run)
+        let tables = match self {
+            Self::Rows(rows) => {
+                let mut cursor = rows.iterate_range(range);
+                return Ok(cursor.next().map(|row| LayerCursor::Rows(row, cursor)));
             }
-        })
+            Self::Multipart(run) => run.get_tables(reader.mode)?,
+            Self::Ingested(tables, count) => &tables[..*count],
+        };
+        Ok(RunCursor::open(reader, tables, &range)?.map(LayerCursor::Run))
     }
 }
 
 /// Returns the rows of each layer from `start` on. Blocks.
 pub(crate) fn open_merge_inputs<'a>(layers: &'a [Layer], start: &[u8]) -> Result<Vec<MergeInput<'a>>> {
     let open_input = |layer: &'a Layer| match layer {
-        Layer::Appended(view) => Ok(MergeInput::from_row_map(view.get_rows(ReadMode::Blocking)?, start)),
         Layer::Rows(rows) => Ok(MergeInput::from_row_map(rows, start)),
         Layer::Multipart(run) => MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, start),
+        Layer::Ingested(tables, count) => MergeInput::from_tables(&tables[..*count], start),
     };
     layers.iter().map(open_input).collect()
 }

@@ -1,46 +1,36 @@
 //! A snapshot of one keyspace: its changes in memory, above its ingested tables and its stored rows.
 
-use crate::changes::ChangeSet;
+use crate::changes::{ChangeSet, ChangesView};
 use crate::error::Result;
 use crate::image::lazy_image::LazyImage;
-use crate::layer::{Layer, LayerCursor, open_merge_inputs};
+use crate::layer::{LayerCursor, Layers, open_merge_inputs};
 use crate::scan_merge::ScanMerge;
 use crate::shard_directory::ShardDirectory;
 use crate::table::Table;
 use crate::table::chunk::encode_chunk;
-use crate::table::merge::MergeInput;
 use crate::{ExportChunk, KeyspaceId, ReadError, ReadMode, RowVisitor, ScanRange, Snapshot};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-/// Freeing more changed rows than this takes over 0.1 ms.
-const MAX_INLINE_FREED_BYTES: u64 = 128 << 10;
-
 pub(crate) struct LayeredSnapshot {
     directory: Arc<ShardDirectory>,
     /// Newest first.
-    layers: SmallVec<[Layer; 2]>,
-    ingested_tables: Vec<Table>,
+    views: SmallVec<[ChangesView; 2]>,
     stored: Option<Arc<LazyImage>>,
     is_dropped: bool,
 }
 
 impl LayeredSnapshot {
     pub fn new(directory: &Arc<ShardDirectory>) -> Self {
-        let directory = directory.clone();
-        Self { directory, layers: SmallVec::new(), ingested_tables: Vec::new(), stored: None, is_dropped: false }
+        Self { directory: directory.clone(), views: SmallVec::new(), stored: None, is_dropped: false }
     }
 
     /// Adds the changes of `keyspace` below those added so far.
     pub fn add_changes(&mut self, change_set: &ChangeSet, keyspace: KeyspaceId) {
         let Some(changes) = change_set.keyspaces.get(&keyspace).filter(|_| !self.is_dropped) else { return };
-        self.layers.extend(change_set.get_newest_layer(changes));
-        self.layers.extend(change_set.iterate_older_layers(keyspace, changes));
-        if !changes.ingested_tables.is_empty() {
-            self.ingested_tables.splice(..0, changes.ingested_tables.iter().cloned());
-        }
+        change_set.add_views(keyspace, changes, &mut self.views);
         self.is_dropped = changes.is_dropped;
     }
 
@@ -83,9 +73,10 @@ impl LayeredSnapshot {
             remaining_count -= 1;
             if visit(cursor) && remaining_count > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
+        let mut layers = Layers::new();
+        self.report_failure(self.open_layers(mode, &mut layers))?;
         let mut merge = ScanMerge::new(self.directory.resources.get_reader(mode), range);
-        let result = merge.add_layers(&self.layers).and_then(|()| merge.add_runs([&self.ingested_tables[..]]));
-        let result = result.and_then(|()| match &self.stored {
+        let result = merge.add_layers(&layers).and_then(|()| match &self.stored {
             Some(stored) => stored.scan(&mut merge, visit_row),
             None => merge.visit_rows(visit_row),
         });
@@ -96,38 +87,48 @@ impl LayeredSnapshot {
         result.map_err(|error| self.directory.report_error(error))
     }
 
-    fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
-        let mut inputs = open_merge_inputs(&self.layers, start)?;
-        inputs.push(MergeInput::from_tables(&self.ingested_tables, start)?);
+    #[inline]
+    fn open_layers(&self, mode: ReadMode, layers: &mut Layers) -> Result<()> {
+        self.views.iter().try_for_each(|view| view.open_layers(mode, layers))
+    }
+
+    fn find_row(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
+        let (reader, mut layers) = (self.directory.resources.get_reader(mode), Layers::new());
+        for view in &self.views {
+            view.open_layers(mode, &mut layers)?;
+            for layer in &layers {
+                if let Some(value) = layer.find_row(key, reader)? {
+                    return Ok(value);
+                }
+            }
+            layers.clear();
+        }
+        self.stored.as_ref().map_or(Ok(None), |stored| stored.get(key, mode))
+    }
+
+    fn add_changed_bytes(
+        &self,
+        stored_bytes: Result<u64>,
+        get_table_bytes: fn(&Table) -> u64,
+    ) -> Result<u64, ReadError> {
+        let changed_bytes = self.views.iter().map(|view| view.get_size_bytes(get_table_bytes));
+        self.report_failure(changed_bytes.chain([stored_bytes]).sum())
+    }
+
+    fn encode_chunk(&self, start: &[u8], target_bytes: usize) -> Result<ExportChunk> {
+        let mut layers = Layers::new();
+        self.open_layers(ReadMode::Blocking, &mut layers)?;
+        let mut inputs = open_merge_inputs(&layers, start)?;
         if let Some(stored) = &self.stored {
             inputs.extend(stored.open_merge_inputs(start)?);
         }
-        Ok(inputs)
-    }
-}
-
-impl Drop for LayeredSnapshot {
-    /// A snapshot that outlived a checkpoint may be the last owner of the rows that the checkpoint stored.
-    fn drop(&mut self) {
-        let is_outdated = self.stored.as_ref().is_some_and(|stored| Arc::strong_count(stored) == 1);
-        if is_outdated && self.layers.iter().map(Layer::get_size_bytes).sum::<u64>() > MAX_INLINE_FREED_BYTES {
-            hearthdb_base::drop_in_background(std::mem::take(&mut self.layers));
-        }
+        encode_chunk(inputs, self.directory.resources.sizes, target_bytes)
     }
 }
 
 impl Snapshot for LayeredSnapshot {
     fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        let reader = self.directory.resources.get_reader(mode);
-        for layer in &self.layers {
-            if let Some(value) = self.report_failure(layer.find_row(key, reader))? {
-                return Ok(value);
-            }
-        }
-        if self.ingested_tables.first().is_some_and(|table| key >= &table.summary.first_key[..]) {
-            return self.report_failure(reader.get([&self.ingested_tables[..]], key));
-        }
-        self.report_failure(self.stored.as_ref().map_or(Ok(None), |stored| stored.get(key, mode)))
+        self.report_failure(self.find_row(key, mode))
     }
 
     fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
@@ -145,27 +146,20 @@ impl Snapshot for LayeredSnapshot {
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
         let stored_bytes = self.stored.as_ref().map_or(Ok(0), |stored| stored.estimate_size_bytes(mode));
-        let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.raw_bytes).sum();
-        let changed_bytes: u64 = self.layers.iter().map(Layer::get_size_bytes).sum();
-        Ok(self.report_failure(stored_bytes)? + ingested_bytes + changed_bytes)
+        self.add_changed_bytes(stored_bytes, |table| table.summary.raw_bytes)
     }
 
     fn estimate_stored_bytes(&self) -> Result<u64, ReadError> {
         let stored_bytes = self.stored.as_ref().map_or(Ok(0), |stored| stored.read_stored_bytes());
-        let ingested_bytes: u64 = self.ingested_tables.iter().map(|table| table.summary.stored_bytes).sum();
-        Ok(self.report_failure(stored_bytes)?
-            + ingested_bytes
-            + self.layers.iter().map(Layer::get_size_bytes).sum::<u64>())
+        self.add_changed_bytes(stored_bytes, |table| table.summary.stored_bytes)
     }
 
     fn is_revoked(&self) -> bool {
-        self.stored.as_ref().is_some_and(|stored| stored.has_revoked_segment())
+        self.views.iter().any(ChangesView::is_revoked)
+            || self.stored.as_ref().is_some_and(|stored| stored.has_revoked_segment())
     }
 
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
-        let inputs = self.open_merge_inputs(&position.unwrap_or_default());
-        self.report_failure(
-            inputs.and_then(|inputs| encode_chunk(inputs, self.directory.resources.sizes, target_bytes)),
-        )
+        self.report_failure(self.encode_chunk(&position.unwrap_or_default(), target_bytes))
     }
 }

@@ -126,6 +126,11 @@ impl LsmEngine {
         self.measured_progress_bytes = self.measured_progress_bytes.min(self.sum_progress_bytes());
     }
 
+    /// Returns the memory of the stored changes that snapshots and exports still read.
+    fn get_retained_bytes(&self) -> usize {
+        self.resources.retained.get_memory_bytes() + self.cleanup.get_exported_bytes()
+    }
+
     /// Unwritten changes take what they need, working sets most of the rest, and the block cache what remains.
     fn divide_memory(&mut self) {
         self.divided_unwritten_bytes = self.unwritten_bytes;
@@ -285,11 +290,12 @@ impl Engine for LsmEngine {
 
     fn get_pressure(&self) -> Pressure {
         let max_unwritten_bytes = self.resources.sizes.max_unwritten_bytes;
+        let memory_bytes = self.unwritten_bytes + self.cleanup.get_unfreed_bytes();
         if self.has_exhausted_disk || self.get_spare_disk_bytes() < 0 {
             Pressure::DiskFull
-        } else if self.unwritten_bytes > max_unwritten_bytes {
+        } else if memory_bytes > max_unwritten_bytes {
             Pressure::Overloaded
-        } else if self.unwritten_bytes > max_unwritten_bytes / 4 * 3 {
+        } else if memory_bytes > max_unwritten_bytes / 4 * 3 {
             Pressure::Elevated
         } else {
             Pressure::None

@@ -20,7 +20,7 @@ use crate::resources::Sizes;
 use crate::row_map::Row;
 use crate::scan_merge::ScanMerge;
 use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
-use crate::table::merge::{MergeInput, MergeOutput, visit_merged_rows};
+use crate::table::merge::{MergeInput, MergeOutput, merge_inputs, visit_merged_rows};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{FormatError, KeyspaceId, ReadMode, ScanRange};
 use bytes::{Buf, Bytes};
@@ -41,17 +41,22 @@ pub fn needs_multipart_commit(row_count: usize, size_bytes: usize) -> bool {
     row_count > MAX_INLINE_ROW_COUNT || size_bytes > MAX_INLINE_BYTES
 }
 
-/// Returns the arguments of `WriteBatch::append_part`. Keys must be ascending and distinct, and a value of `None`
-/// deletes. Call it from a job.
-pub fn encode_commit_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Vec<Bytes> {
-    let mut builder = RunBuilder {
-        buffers: &mut TableBuffers::default(),
+fn create_part_builder(buffers: &mut TableBuffers) -> RunBuilder<'_, PartWriter> {
+    RunBuilder {
+        buffers,
         output: PartWriter::default(),
         sizes: Sizes::for_standard_tables(),
         is_oldest: false,
         should_compress: true,
         remaining_bytes: usize::MAX,
-    };
+    }
+}
+
+/// Returns the arguments of `WriteBatch::append_part`. Keys must be ascending and distinct, and a value of `None`
+/// deletes. Call it from a job.
+pub fn encode_commit_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Vec<Bytes> {
+    let mut buffers = TableBuffers::default();
+    let mut builder = create_part_builder(&mut buffers);
     let mut previous_key = None;
     for (key, value) in rows {
         assert!(previous_key.replace(key) < Some(key), "the keys of staged rows must be ascending");
@@ -62,12 +67,7 @@ pub fn encode_commit_parts<'a>(rows: impl IntoIterator<Item = (&'a [u8], Option<
 
 /// Returns the rows that `encode_commit_parts` has encoded. Call it from a job.
 pub fn decode_commit_parts(parts: Vec<Bytes>) -> Result<Vec<(Bytes, Option<Bytes>)>, crate::ReadError> {
-    let (mut joined, mut rows) = (JoinedParts::default(), Vec::new());
-    for part in parts {
-        let offset = joined.length;
-        joined.length += part.len() as u64;
-        joined.parts.push((offset, part));
-    }
+    let (joined, mut rows) = (JoinedParts::from_parts(parts), Vec::new());
     let decode_rows = || -> Result<_> {
         let run = MultipartRun::open(joined, 0)?;
         visit_merged_rows(vec![MergeInput::from_tables(run.get_tables(ReadMode::Blocking)?, &[])?], |key, value| {
@@ -104,7 +104,7 @@ impl PartWriter {
         let mut trailer = std::mem::take(&mut self.summaries);
         trailer.extend([self.stored_bytes, self.raw_bytes].map(u64::to_le_bytes).as_flattened());
         self.append_bytes(&trailer);
-        self.parts.into_iter().map(Bytes::from).collect()
+        self.parts.into_iter().map(|part| part.into_boxed_slice().into()).collect()
     }
 }
 
@@ -131,6 +131,18 @@ struct JoinedParts {
 }
 
 impl JoinedParts {
+    fn from_parts(parts: Vec<Bytes>) -> Self {
+        let mut joined = Self::default();
+        parts.into_iter().for_each(|part| joined.append_part(part));
+        joined
+    }
+
+    fn append_part(&mut self, part: Bytes) {
+        let offset = self.length;
+        self.length += part.len() as u64;
+        self.parts.push((offset, part));
+    }
+
     fn copy_range(&self, range: Range<u64>) -> Result<Bytes, FormatError> {
         if range.is_empty() || range.end > self.length {
             return if range.start == range.end { Ok(Bytes::new()) } else { Err(describe_truncation()) };
@@ -175,6 +187,14 @@ impl MultipartRun {
         }
         let summary_range = summary_offset..footer_offset;
         Ok(Self { source: Arc::new(source), cache_id, summary_range, raw_bytes, tables: OnceLock::new() })
+    }
+
+    /// Merges `inputs`, which are ordered newest first. Blocks.
+    pub fn from_inputs(inputs: Vec<MergeInput<'_>>, cache_id: u64) -> Result<Self> {
+        let mut buffers = TableBuffers::default();
+        let mut builder = create_part_builder(&mut buffers);
+        merge_inputs(inputs, &mut builder)?;
+        Ok(Self::open(JoinedParts::from_parts(builder.finish()?.finish()), cache_id)?)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -256,9 +276,7 @@ impl UncommittedParts {
                 joined.parts.len()
             )));
         }
-        let offset = joined.length;
-        joined.length += part.len() as u64;
-        joined.parts.push((offset, part));
+        joined.append_part(part);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! What the shards of one engine share, and how the engine divides its memory budget.
 
+use crate::changes::RetainedMemory;
 use crate::heap_limit::HeapLimit;
 use crate::table::cache::BlockCache;
 use crate::table::reader::Reader;
@@ -21,6 +22,7 @@ pub(crate) struct Resources {
     pub sizes: Sizes,
     pub block_cache: BlockCache,
     pub heap_limit: HeapLimit,
+    pub retained: Arc<RetainedMemory>,
     /// Open segment files, by cache id.
     pub open_files: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
     /// Set when some `ShardDirectory` has recorded corruption.
@@ -86,6 +88,7 @@ impl Resources {
             sizes,
             block_cache: BlockCache::new(sizes),
             heap_limit: HeapLimit::new(settings.heap_meter.clone(), settings.memory_budget_bytes, worker_count),
+            retained: Arc::new(RetainedMemory::new(settings.retained_total.clone())),
             open_files: build_cache(sizes.max_open_files, sizes.max_open_files, UnitWeighter),
             has_new_corruption: AtomicBool::new(false),
             has_revoked_segment: AtomicBool::new(false),

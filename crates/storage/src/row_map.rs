@@ -3,6 +3,8 @@
 //! It is a B+ tree without removal, because a delete is a row too. With thousands of maps, nearly every node that a
 //! search visits misses the CPU cache. Nodes therefore hold the start of each key inline and are searched linearly,
 //! which loads their cache lines in parallel. `journal/storage/storage-engine.md` compares it with `imbl::OrdMap`.
+//!
+//! A key can have several rows, with different versions. A *view* at one version sees the newest row up to that.
 
 use crate::ScanRange;
 use crate::key_prefix::{KeyPrefix, PREFIX_BYTES};
@@ -19,40 +21,97 @@ pub(crate) const NODE_BYTES: usize = size_of::<Node>();
 /// Nodes are about two thirds full.
 pub(crate) const ROW_OVERHEAD_BYTES: usize = NODE_BYTES * 3 / (2 * NODE_CAPACITY);
 
+const TOMBSTONE_FLAG: u32 = 1 << 31;
+
+pub(crate) type Version = u32;
+
+/// Returns whether one of the ascending `views` is in `versions`.
+pub(crate) fn has_view_in(views: &[Version], versions: Range<Version>) -> bool {
+    views.get(views.partition_point(|view| *view < versions.start)).is_some_and(|view| *view < versions.end)
+}
+
 /// A key with a value or a tombstone.
 #[derive(Clone)]
 pub(crate) struct Row {
     /// The key, followed by the value.
     data: Bytes,
+    /// With `TOMBSTONE_FLAG`.
     key_length: u32,
-    is_tombstone: bool,
+    version: Version,
+    /// The replaced rows that a view may see, oldest first.
+    older_rows: Option<Arc<Vec<Row>>>,
 }
 
 impl Row {
     pub fn new(data: Bytes, key_length: usize, is_tombstone: bool) -> Self {
-        Self { data, key_length: key_length as u32, is_tombstone }
+        let key_length = key_length as u32 | if is_tombstone { TOMBSTONE_FLAG } else { 0 };
+        Self { data, key_length, version: 0, older_rows: None }
     }
 
     pub fn copy_from(key: &[u8], value: Option<&[u8]>) -> Self {
         Self::new([key, value.unwrap_or_default()].concat().into(), key.len(), value.is_none())
     }
 
+    fn get_key_length(&self) -> usize {
+        (self.key_length & !TOMBSTONE_FLAG) as usize
+    }
+
+    fn has_value(&self) -> bool {
+        self.key_length & TOMBSTONE_FLAG == 0
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.version
+    }
+
     pub fn get_key(&self) -> &[u8] {
-        &self.data[..self.key_length as usize]
+        &self.data[..self.get_key_length()]
     }
 
     pub fn get_value(&self) -> Option<&[u8]> {
-        (!self.is_tombstone).then(|| &self.data[self.key_length as usize..])
+        self.has_value().then(|| &self.data[self.get_key_length()..])
     }
 
     pub fn share_key(&self) -> Bytes {
-        self.data.slice(..self.key_length as usize)
+        self.data.slice(..self.get_key_length())
     }
 
     pub fn share_value(&self) -> Option<Bytes> {
         // The data loads while the reference count does.
         prefetch_memory(&*self.data);
-        (!self.is_tombstone).then(|| self.data.slice(self.key_length as usize..))
+        self.has_value().then(|| self.data.slice(self.get_key_length()..))
+    }
+
+    fn get_older_rows(&self) -> &[Row] {
+        self.older_rows.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    #[inline]
+    fn find_visible_row(&self, view: Version) -> Option<&Row> {
+        if self.version <= view {
+            return Some(self);
+        }
+        let older_rows = self.get_older_rows();
+        older_rows[..older_rows.partition_point(|row| row.version <= view)].last()
+    }
+
+    /// Keeps the older rows that one of `views` sees. Discards others whenever they have doubled.
+    fn replace_row(&mut self, newer: Row, views: &[Version]) {
+        let mut replaced = std::mem::replace(self, newer);
+        if !has_view_in(views, 0..self.version) {
+            return;
+        }
+        self.older_rows = replaced.older_rows.take();
+        if has_view_in(views, replaced.version..self.version) {
+            let rows = Arc::make_mut(self.older_rows.get_or_insert_default());
+            if rows.len() == rows.capacity() {
+                let ends = Vec::from_iter(rows.iter().skip(1).chain([&replaced]).map(Row::get_version));
+                let mut ends = ends.into_iter();
+                rows.retain(|row| ends.next().is_some_and(|end| has_view_in(views, row.version..end)));
+                rows.reserve_exact(rows.len() + 1);
+            }
+            rows.push(replaced);
+        }
     }
 }
 
@@ -63,6 +122,8 @@ struct Node {
     rows: ArrayVec<Row, NODE_CAPACITY>,
     /// Empty in a leaf.
     children: ArrayVec<Arc<Node>, { NODE_CAPACITY + 1 }>,
+    /// No row below this node has a lower version, so a scan for an earlier view skips it.
+    min_version: Version,
 }
 
 /// The upper part of a node that became full, and the key that separates it.
@@ -88,18 +149,27 @@ impl Node {
     }
 
     /// `height` is 0 for a leaf. Subtracts a replaced row from `size_bytes`.
-    fn insert(&mut self, height: u32, prefix: KeyPrefix, row: Row, size_bytes: &mut usize) -> Option<Split> {
+    fn insert(
+        &mut self,
+        height: u32,
+        prefix: KeyPrefix,
+        row: Row,
+        views: &[Version],
+        size_bytes: &mut usize,
+    ) -> Option<Split> {
+        self.min_version = self.min_version.min(row.version);
         let (index, prefix, row) = if height == 0 {
             let (index, is_equal) = self.find_row(&prefix, row.get_key());
             if is_equal {
-                *size_bytes -= std::mem::replace(&mut self.rows[index], row).data.len();
+                *size_bytes -= self.rows[index].data.len();
+                self.rows[index].replace_row(row, views);
                 return None;
             }
             (index, prefix, row)
         } else {
             let index = self.find_child(&prefix, row.get_key());
             let (prefix, row, child) =
-                Arc::make_mut(&mut self.children[index]).insert(height - 1, prefix, row, size_bytes)?;
+                Arc::make_mut(&mut self.children[index]).insert(height - 1, prefix, row, views, size_bytes)?;
             self.children.insert(index + 1, child);
             (index, prefix, row)
         };
@@ -114,12 +184,22 @@ impl Node {
         let key = self.rows[index].get_key();
         let separator = Row::copy_from(if key.len() < PREFIX_BYTES { &[] } else { key }, None);
         let skip_count = usize::from(!is_leaf);
-        let upper = Self {
+        let mut upper = Self {
             prefixes: self.prefixes.drain(index..).skip(skip_count).collect(),
             rows: self.rows.drain(index..).skip(skip_count).collect(),
             children: if is_leaf { ArrayVec::new() } else { self.children.drain(index + 1..).collect() },
+            min_version: 0,
         };
+        (self.min_version, upper.min_version) = (self.compute_min_version(), upper.compute_min_version());
         (prefix, separator, Arc::new(upper))
+    }
+
+    fn compute_min_version(&self) -> Version {
+        let min_version = match self.children.is_empty() {
+            true => self.rows.iter().map(|row| row.get_older_rows().first().unwrap_or(row).version).min(),
+            false => self.children.iter().map(|child| child.min_version).min(),
+        };
+        min_version.expect("a split leaves no empty node")
     }
 }
 
@@ -128,23 +208,36 @@ pub(crate) struct RowMap {
     root: Option<Arc<Node>>,
     /// The number of branches on the path to a leaf.
     height: u32,
+    /// That of the view for which the map is read.
+    visible_version: Version,
     size_bytes: usize,
 }
 
 impl RowMap {
-    /// Returns the bytes of the keys and values.
+    pub fn with_visible_version(self, visible_version: Version) -> Self {
+        Self { visible_version, ..self }
+    }
+
+    /// Returns the bytes of the keys and their newest values.
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes as u64
     }
 
+    /// For a map without versions.
     pub fn insert(&mut self, row: Row) {
+        self.insert_version(row, 0, &[]);
+    }
+
+    /// `version` must be the newest of its key. `views` is ascending, and must have each earlier version that will be read.
+    pub fn insert_version(&mut self, mut row: Row, version: Version, views: &[Version]) {
+        row.version = version;
         self.size_bytes += row.data.len();
         let root = Arc::make_mut(self.root.get_or_insert_default());
-        let split = root.insert(self.height, KeyPrefix::new(row.get_key()), row, &mut self.size_bytes);
+        let split = root.insert(self.height, KeyPrefix::new(row.get_key()), row, views, &mut self.size_bytes);
         if let Some((prefix, separator, upper)) = split {
             let (prefixes, rows) = (ArrayVec::from_iter([prefix]), ArrayVec::from_iter([separator]));
             let children = self.root.take().into_iter().chain([upper]).collect();
-            self.root = Some(Arc::new(Node { prefixes, rows, children }));
+            self.root = Some(Arc::new(Node { prefixes, rows, children, min_version: 0 }));
             self.height += 1;
         }
     }
@@ -155,7 +248,13 @@ impl RowMap {
             node = &node.children[node.find_child(&prefix, key)];
         }
         let (index, is_equal) = node.find_row(&prefix, key);
-        is_equal.then(|| &node.rows[index])
+        if is_equal { node.rows[index].find_visible_row(self.visible_version) } else { None }
+    }
+
+    /// Yields the rows of all views, ascending by key and then by version.
+    pub fn iterate_versions(&self) -> impl Iterator<Item = &Row> {
+        let newest_rows = RowCursor { visible_version: Version::MAX, ..self.iterate_from(&[]) };
+        newest_rows.flat_map(|row| row.get_older_rows().iter().chain([row]))
     }
 
     pub fn iterate_from<'a>(&'a self, start: &[u8]) -> RowCursor<'a> {
@@ -172,8 +271,8 @@ impl RowMap {
 
     /// Returns the rows from `key` on, or those before it in descending order.
     fn seek<'a>(&'a self, key: &[u8], is_reverse: bool) -> RowCursor<'a> {
-        let mut cursor =
-            RowCursor { path: SmallVec::new(), leaf_depth: self.height as usize + 1, is_reverse, bound: None };
+        let (leaf_depth, visible_version) = (self.height as usize + 1, self.visible_version);
+        let mut cursor = RowCursor { path: SmallVec::new(), leaf_depth, visible_version, is_reverse, bound: None };
         let (Some(mut node), prefix) = (self.root.as_deref(), KeyPrefix::new(key)) else { return cursor };
         for _ in 0..self.height {
             let index = node.find_child(&prefix, key);
@@ -190,6 +289,7 @@ pub(crate) struct RowCursor<'a> {
     /// From the root down, each node and its children or rows that remain.
     path: SmallVec<[(&'a Node, Range<usize>); 5]>,
     leaf_depth: usize,
+    visible_version: Version,
     is_reverse: bool,
     /// The key at which the range ends: exclusive going forward, inclusive in reverse.
     bound: Option<(KeyPrefix, &'a [u8])>,
@@ -220,7 +320,12 @@ impl<'a> Iterator for RowCursor<'a> {
             let (node, remaining) = self.path.last_mut()?;
             match (*node, if self.is_reverse { remaining.next_back() } else { remaining.next() }) {
                 (_, None) => self.path.truncate(depth - 1),
-                (leaf, Some(index)) if depth == self.leaf_depth => return Some(&leaf.rows[index]),
+                (leaf, Some(index)) if depth == self.leaf_depth => {
+                    if let Some(row) = leaf.rows[index].find_visible_row(self.visible_version) {
+                        return Some(row);
+                    }
+                }
+                (branch, Some(index)) if branch.children[index].min_version > self.visible_version => {}
                 (branch, Some(index)) => {
                     let (child, is_leaf) = (&*branch.children[index], depth + 1 == self.leaf_depth);
                     self.path.push((child, 0..child.prefixes.len() + usize::from(!is_leaf)));

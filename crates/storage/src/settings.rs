@@ -1,6 +1,6 @@
 //! The configuration of an engine.
 
-use crate::HeapMeter;
+use crate::{HeapMeter, RetainedTotal};
 use hearthdb_base::file_system::FileSystem;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub struct StorageSettings {
     /// The caches shrink while this exceeds `memory_budget_bytes`.
     #[serde(skip)]
     pub heap_meter: HeapMeter,
+    #[serde(skip)]
+    pub retained_total: RetainedTotal,
 }
 
 impl Default for StorageSettings {
@@ -42,6 +44,7 @@ impl Default for StorageSettings {
             purge_period_seconds: 24 * 60 * 60,
             erasure_deadline_seconds: 5 * 60,
             heap_meter: HeapMeter::default(),
+            retained_total: RetainedTotal::default(),
         }
     }
 }

@@ -108,7 +108,7 @@ pub trait Snapshot: Send + Sync {
     }
 
     /// Returns whether the owner should drop the snapshot, because it is among the oldest of those that together retain too
-    /// much disk space. It stays readable.
+    /// much disk space or memory. In the latter case its reads may fail with `Unavailable` from now on.
     fn is_revoked(&self) -> bool {
         false
     }

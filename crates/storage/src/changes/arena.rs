@@ -69,15 +69,6 @@ impl Chain {
             Some(&payload[clip_offset(range.start)..clip_offset(range.end)])
         })
     }
-
-    /// Returns the same bytes in an allocation of their own.
-    pub fn copy_out(&self) -> Self {
-        let mut pieces: Vec<_> = self.iterate_pieces(0..self.length).collect();
-        pieces.reverse();
-        let mut copy = Self::default();
-        Arena::default().append(&mut copy, &pieces);
-        copy
-    }
 }
 
 #[derive(Default)]
@@ -169,7 +160,7 @@ mod tests {
             let (head, tail) = bytes.split_at(bytes.len() / 3);
             arena.append(chain, &[head, tail]);
             expected.extend(bytes);
-            clones.push((if random.random() { chain.clone() } else { chain.copy_out() }, expected.clone()));
+            clones.push((chain.clone(), expected.clone()));
         }
         drop((arena, chains));
         for (chain, expected) in clones {

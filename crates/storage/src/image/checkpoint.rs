@@ -209,8 +209,7 @@ impl CheckpointWriter<'_> {
         }
         sorted_rows.clear();
         changes.inspect(|changes| changes.newest_rows.sort_rows(sorted_rows));
-        let layers =
-            Vec::from_iter(changes.iter().flat_map(|changes| change_set.iterate_older_layers(keyspace, changes)));
+        let layers = changes.map_or(Ok(Vec::new()), |changes| change_set.open_older_layers(keyspace, changes))?;
         let should_purge = is_dropped
             || changes.is_some_and(|changes| changes.is_purge_requested)
             || self.pass_keyspaces.binary_search(&keyspace).is_ok();

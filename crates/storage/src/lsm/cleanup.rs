@@ -1,15 +1,17 @@
 //! Releases what is no longer needed, outside the worker's thread: memory, generations and files.
 
+use super::replica::FrozenChanges;
 use super::retention::{RetainedSegment, compute_retention_limit, revoke_oldest_segments};
 use super::scheduler::FinishedJob;
-use crate::EngineEvent;
 use crate::image::segment::Segment;
 use crate::resources::Resources;
 use crate::shard_directory::{ObsoletePath, ShardDirectory, ignore_not_found, remove_file_in_steps};
+use crate::{EngineEvent, EngineOptions};
 use hearthdb_base::file_system::{File, FileSystem};
 use hearthdb_base::{Instant, Job, JobClass, ShardId};
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 #[derive(Clone)]
@@ -65,7 +67,13 @@ pub(super) struct Cleanup {
     retirements: VecDeque<Retirement>,
     obsolete_paths: Vec<Deletion>,
     obsolete_memory: Vec<Box<dyn Send>>,
+    /// The changes that checkpoints have stored, and their memory until the job has dropped them.
+    written_sets: Vec<(Arc<FrozenChanges>, usize)>,
+    unfreed_bytes: Arc<AtomicUsize>,
+    /// Those of them that an export may still read, with their memory.
+    exported_sets: Vec<(Weak<FrozenChanges>, usize)>,
     should_check_paths: bool,
+    should_check_retained_memory: bool,
     is_waiting_for_tick: bool,
     is_running: bool,
 }
@@ -73,6 +81,23 @@ pub(super) struct Cleanup {
 impl Cleanup {
     pub fn drop_later(&mut self, value: impl Send + 'static) {
         self.obsolete_memory.push(Box::new(value));
+    }
+
+    pub fn drop_changes_later(&mut self, sets: Vec<Arc<FrozenChanges>>) {
+        for set in sets {
+            let memory_bytes = set.changes.get_total_bytes();
+            self.unfreed_bytes.fetch_add(memory_bytes, Ordering::Relaxed);
+            self.exported_sets.extend((Arc::strong_count(&set) > 1).then(|| (Arc::downgrade(&set), memory_bytes)));
+            self.written_sets.push((set, memory_bytes));
+        }
+    }
+
+    pub fn get_unfreed_bytes(&self) -> usize {
+        self.unfreed_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_exported_bytes(&self) -> usize {
+        self.exported_sets.iter().map(|(_, memory_bytes)| memory_bytes).sum()
     }
 
     pub fn delete_later(&mut self, paths: impl IntoIterator<Item = ObsoletePath>) {
@@ -93,7 +118,9 @@ impl Cleanup {
         self.retirements.iter().any(|retirement| retirement.get_shard() == shard)
     }
 
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, resources: &Resources) {
+        self.exported_sets.retain(|(set, _)| set.strong_count() > 0);
+        self.should_check_retained_memory = !resources.retained.is_empty();
         (self.should_check_paths, self.is_waiting_for_tick) = (true, false);
     }
 
@@ -113,15 +140,26 @@ impl Cleanup {
         let mut retirements: Vec<_> = self.retirements.iter().cloned().enumerate().collect();
         retain_in_shard_order(&mut retirements, is_ready);
         let has_paths = self.should_check_paths && !self.obsolete_paths.is_empty();
-        if self.is_running || (retirements.is_empty() && self.obsolete_memory.is_empty() && !has_paths) {
+        let has_memory =
+            self.should_check_retained_memory || !self.obsolete_memory.is_empty() || !self.written_sets.is_empty();
+        if self.is_running || (retirements.is_empty() && !has_memory && !has_paths) {
             return None;
         }
-        (self.is_running, self.should_check_paths) = (true, false);
+        (self.is_running, self.should_check_paths, self.should_check_retained_memory) = (true, false, false);
+        let (written_sets, unfreed_bytes) = (mem::take(&mut self.written_sets), self.unfreed_bytes.clone());
         let (memory, mut remaining_paths) = (mem::take(&mut self.obsolete_memory), mem::take(&mut self.obsolete_paths));
         let (resources, limit_bytes) = (resources.clone(), compute_retention_limit(resources, spare_disk_bytes));
         let deadline = now + resources.options.settings.get_erasure_step_interval();
         Some(Job::new(JobClass::Background, move || {
             drop(memory);
+            let freed_bytes = written_sets.into_iter().map(|(_, memory_bytes)| memory_bytes).sum();
+            let EngineOptions { settings, worker_count, .. } = &resources.options;
+            resources.retained.enforce_limit(
+                &resources.block_cache,
+                settings.memory_budget_bytes,
+                *worker_count.max(&1),
+            );
+            unfreed_bytes.fetch_sub(freed_bytes, Ordering::Relaxed);
             let started_count = retirements.len();
             retain_in_shard_order(&mut retirements, retire);
             let has_failed = retirements.len() < started_count;

@@ -81,11 +81,18 @@ impl Health {
         SpaceMeasurement { spare_bytes: self.available_bytes.saturating_sub(needed_bytes), appended_log_bytes }
     }
 
-    pub fn handle_tick(&mut self, unwritten_bytes: usize, disk_bytes: u64, working_sets: &WorkingSets) {
+    pub fn handle_tick(
+        &mut self,
+        unwritten_bytes: usize,
+        retained_bytes: usize,
+        disk_bytes: u64,
+        working_sets: &WorkingSets,
+    ) {
         (self.is_due, self.is_measurement_due) = (true, true);
         self.ticks_until_scrub_pass = self.ticks_until_scrub_pass.saturating_sub(1);
         let labels = [("directory", self.resources.options.directory.clone())];
         metrics::gauge!("hearthdb_storage_unwritten_bytes", &labels).set(unwritten_bytes as f64);
+        metrics::gauge!("hearthdb_storage_snapshot_memory_bytes", &labels).set(retained_bytes as f64);
         metrics::gauge!("hearthdb_storage_cache_bytes", &labels)
             .set(self.resources.block_cache.get_memory_bytes() as f64);
         metrics::gauge!("hearthdb_storage_working_set_bytes", &labels).set(working_sets.get_memory_bytes() as f64);

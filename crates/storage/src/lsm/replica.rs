@@ -106,6 +106,7 @@ impl Replica {
 
     pub fn open(directory: Arc<ShardDirectory>, stored: Arc<ImageShard>, checkpoint: Checkpoint) -> Self {
         Self {
+            active: ChangeSet::new(&directory.resources.retained),
             directory,
             role: Role::Serving,
             needs_maintenance: stored.needs_maintenance(),
@@ -115,7 +116,6 @@ impl Replica {
             private_images: VecDeque::new(),
             frozen: VecDeque::new(),
             writing_set_count: 0,
-            active: ChangeSet::default(),
             uncommitted_parts: UncommittedParts::default(),
             received: ReceivedSegments::default(),
             applied: checkpoint,
@@ -228,7 +228,7 @@ impl Replica {
     }
 
     pub fn get_unwritten_bytes(&self) -> usize {
-        self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.memory_bytes).sum::<usize>()
+        self.active.memory_bytes + self.frozen.iter().map(|frozen| frozen.changes.get_total_bytes()).sum::<usize>()
     }
 
     /// Returns the part of `get_unwritten_bytes` that the running write job has already added to the disk.
@@ -260,6 +260,7 @@ impl Replica {
 
     pub fn handle_tick(&mut self) {
         self.is_waiting_for_tick = false;
+        self.active.collect_index_bytes();
         if let Some(tick_count) = &mut self.unwritten_tick_count {
             *tick_count += 1;
             self.is_checkpoint_requested |=
@@ -347,8 +348,8 @@ impl Replica {
         }
     }
 
-    /// Adopts the result of `start_write`. Returns whether it has a manifest, and the memory that it makes obsolete.
-    pub fn finish_write(&mut self, stored: Arc<ImageShard>) -> (bool, impl Send + use<>) {
+    /// Adopts the result of `start_write`. Returns whether it has a manifest, and what it makes obsolete.
+    pub fn finish_write(&mut self, stored: Arc<ImageShard>) -> (bool, Vec<Arc<FrozenChanges>>, EvictedKeyspaces) {
         let sets = Vec::from_iter(self.frozen.drain(..self.writing_set_count));
         let frozen = sets.last().expect("a write has frozen changes");
         self.written = frozen.checkpoint.clone();
@@ -356,7 +357,7 @@ impl Replica {
         (self.has_directory, self.has_failed_write, self.has_exhausted_disk) = (true, false, false);
         let evicted_keyspaces = self.evict_resident_keyspaces();
         self.stored = stored;
-        (frozen.needs_manifest, (sets, evicted_keyspaces))
+        (frozen.needs_manifest, sets, evicted_keyspaces)
     }
 
     /// A job must drop the result.

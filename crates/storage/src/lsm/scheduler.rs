@@ -61,7 +61,7 @@ impl LsmEngine {
         self.pace_checkpoints();
         self.divide_memory();
         self.working_sets.handle_tick();
-        self.cleanup.handle_tick();
+        self.cleanup.handle_tick(&self.resources);
         let due_replicas =
             self.replicas.values().filter(|replica| replica.has_exhausted_disk || self.needs_erasure(replica));
         let due_replicas = Vec::from_iter(
@@ -70,7 +70,7 @@ impl LsmEngine {
         metrics::gauge!("hearthdb_storage_erasure_lag_seconds", "directory" => self.resources.options.directory.clone())
             .set(self.erasure_lag.measure_lag(due_replicas.into_iter(), now));
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
-        self.health.handle_tick(self.unwritten_bytes, disk_bytes, &self.working_sets);
+        self.health.handle_tick(self.unwritten_bytes, self.get_retained_bytes(), disk_bytes, &self.working_sets);
     }
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {
@@ -201,9 +201,10 @@ impl LsmEngine {
             }
         };
         replica.received.retain_obsolete_paths(&mut output.replaced_paths);
-        let (has_manifest, obsolete_memory) = replica.finish_write(output.stored);
+        let (has_manifest, written_sets, evicted_keyspaces) = replica.finish_write(output.stored);
         let (role, checkpoint) = (replica.role, replica.written.clone());
-        self.cleanup.drop_later(obsolete_memory);
+        self.cleanup.drop_changes_later(written_sets);
+        self.cleanup.drop_later(evicted_keyspaces);
         self.cleanup.delete_later(output.replaced_paths);
         if has_manifest && role == Role::Installing {
             let mut import = self.imports.remove(&shard).expect("an installing replica is an import");

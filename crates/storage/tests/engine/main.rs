@@ -10,4 +10,5 @@ mod multipart;
 mod received_segments;
 mod resource_exhaustion;
 mod resource_use;
+mod snapshot_memory;
 mod working_sets;
