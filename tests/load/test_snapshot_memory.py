@@ -1,4 +1,4 @@
-"""The snapshots of stores and catalog nodes stay within their budget. Each case needs about 8 GB of memory."""
+"""The snapshots of stores and catalog nodes stay within their budget."""
 
 import itertools
 import os
@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
+from pymongo.errors import CursorNotFound
 
 from harness import REGIONS, Cluster, assert_promise, require_condition, run_small_cluster
 from outcomes import capture_outcome
@@ -17,8 +18,12 @@ from outcomes import capture_outcome
 pytestmark = pytest.mark.own_process
 
 BUDGET_MIB = 2048
-# docs/operations/performance.md reports up to 1.3 times the budget.
-MAX_RSS_MIB = BUDGET_MIB * 3 // 2
+MAX_RSS_MIB = BUDGET_MIB * 5 // 4
+SMALL_BUDGET_MIB = 512
+limit_memory_budget = pytest.mark.cluster_settings(
+    arguments=("--store-threads", 1, "--set", f"storage.memory_budget_bytes={SMALL_BUDGET_MIB << 20}"),
+    memory_cap_mib=4000,
+)
 
 # Protects the machine. The tests stop their load above their limit.
 MEMORY_CAP_MIB = 12_000
@@ -37,7 +42,6 @@ def three_regions() -> Iterator[Cluster]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A snapshot retains all versions that were written before it")
 @pytest.mark.parametrize("snapshot_kind", ["cursor", "transaction"])
 @pytest.mark.parametrize("keeps_snapshots_open", [True, False], ids=["trigger", "control"])
 def test_slow_clients_retain_bounded_memory(
@@ -84,8 +88,52 @@ def test_slow_clients_retain_bounded_memory(
     require_condition(update_count >= 12_000, f"the updates wrote over twice the budget, but {figures}")
 
 
+def check_small_budget(cluster: Cluster) -> None:
+    peak_rss_mib = cluster.memory_cap.peak_rss_mib
+    print(f"{peak_rss_mib=} {SMALL_BUDGET_MIB=}")
+    assert peak_rss_mib <= SMALL_BUDGET_MIB * 5 // 4
+
+
 @pytest.mark.slow
-@pytest.mark.known_issue("Each slow transaction copies the unwritten changes")
+@limit_memory_budget
+@pytest.mark.parametrize("updated_count", [2, 4], ids=["small_commits", "large_commits"])
+def test_slow_cursors_outlive_overwritten_versions(small_cluster: Cluster, updated_count: int) -> None:
+    """30 cursors on a database of 2 MB continue, with their own snapshots, while 2 GB of it is overwritten."""
+    database, cursors = small_cluster.create_named_database(), []
+    database.journals.insert_many({"_id": index, "count": 0, "body": os.urandom(400_000)} for index in range(4))
+    update_count = 160 // updated_count
+    for _ in range(30):
+        cursors.append(database.journals.find({}, {"count": 1}).sort("_id", -1).batch_size(2))
+        next(cursors[-1])
+        for _ in range(update_count):
+            database.journals.update_many({"_id": {"$lt": updated_count}}, {"$inc": {"count": 1}})
+    check_small_budget(small_cluster)
+    assert [list(cursor)[-1]["count"] for cursor in cursors] == [index * update_count for index in range(30)]
+
+
+@pytest.mark.slow
+@limit_memory_budget
+@pytest.mark.parametrize("batch_count", [8, 50], ids=["small_commits", "large_commits"])
+def test_cursors_of_new_databases_retain_bounded_memory(small_cluster: Cluster, batch_count: int) -> None:
+    """Each of 25 databases gets 40 MB and then a cursor, which either ends with error 43 or returns every document."""
+    cursors, body = [], os.urandom(100_000)
+    for index in range(25):
+        database = small_cluster.create_named_database(f"user_{index}")
+        for _ in range(400 // batch_count):
+            database.entries.insert_many({"body": body} for _ in range(batch_count))
+        cursors.append(database.entries.find({}, {"_id": 1}, batch_size=100))
+        next(cursors[-1])
+    check_small_budget(small_cluster)
+    outcomes = []
+    for cursor in cursors:
+        try:
+            assert len(list(cursor)) == 399
+            outcomes.append("complete")
+        except CursorNotFound:
+            outcomes.append("ended")
+    assert outcomes.count("complete") >= 3, outcomes
+
+
 @pytest.mark.parametrize("reads_newest_first", [True, False], ids=["trigger", "control"])
 def test_late_reads_of_a_journal_need_bounded_memory(one_region: Cluster, reads_newest_first: bool) -> None:
     """150 open transactions on a journal of 60 MB each read one small entry, in any order, within the budget."""
@@ -118,7 +166,6 @@ def test_late_reads_of_a_journal_need_bounded_memory(one_region: Cluster, reads_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Bulk moves exhaust the memory of the catalog's leader")
 @pytest.mark.parametrize("is_concurrent", [True, False], ids=["trigger", "control"])
 def test_bulk_moves_keep_the_catalog_within_its_budget(three_regions: Cluster, is_concurrent: bool) -> None:
     """Queueing moves of a random part of 450,000 databases keeps the catalog's leader within its budget.
