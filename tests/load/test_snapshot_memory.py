@@ -22,7 +22,6 @@ MAX_RSS_MIB = BUDGET_MIB * 5 // 4
 SMALL_BUDGET_MIB = 512
 limit_memory_budget = pytest.mark.cluster_settings(
     arguments=("--store-threads", 1, "--set", f"storage.memory_budget_bytes={SMALL_BUDGET_MIB << 20}"),
-    memory_cap_mib=4000,
 )
 
 # Protects the machine. The tests stop their load above their limit.

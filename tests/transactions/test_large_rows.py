@@ -16,8 +16,6 @@ ERASURE_DEADLINE_S = 20
 ERASURE_ARGUMENTS = ("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A commit loops on definitions that the block cache does not admit")
 @pytest.mark.cluster_settings(
     arguments=("--store-threads", 2, "--set", f"storage.memory_budget_bytes={64 << 20}", *ERASURE_ARGUMENTS)
 )
@@ -41,8 +39,6 @@ def test_commit_with_large_definitions(small_cluster: Cluster, validator_count: 
     assert_promise(status == "ok", f"the commit of a transaction without a conflict has ended with {status}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A control command loops on a schema that the block cache does not admit")
 @pytest.mark.cluster_settings(
     arguments=("--store-threads", 1, "--set", f"storage.memory_budget_bytes={32 << 20}", *ERASURE_ARGUMENTS)
 )

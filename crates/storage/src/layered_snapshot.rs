@@ -39,8 +39,7 @@ impl LayeredSnapshot {
         self
     }
 
-    /// Like `scan`, but stops after the row that exceeds `max_bytes`, and keeps the rows that precede a failure.
-    /// Returns whether the range is exhausted.
+    /// Like `scan_batch`, but keeps the rows that precede a failure.
     pub fn scan_prefix(
         &self,
         range: ScanRange<'_>,
@@ -131,9 +130,15 @@ impl Snapshot for LayeredSnapshot {
         self.report_failure(self.find_row(key, mode))
     }
 
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+    fn scan_batch(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
         let initial_row_count = rows.len();
-        self.scan_prefix(range, usize::MAX, mode, rows).map(drop).inspect_err(|_| rows.truncate(initial_row_count))
+        self.scan_prefix(range, max_bytes, mode, rows).inspect_err(|_| rows.truncate(initial_row_count))
     }
 
     fn visit_rows(&self, range: ScanRange<'_>, mode: ReadMode, visit: &mut RowVisitor<'_>) -> Result<(), ReadError> {

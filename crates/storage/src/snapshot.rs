@@ -3,10 +3,14 @@
 use bytes::Bytes;
 use std::cmp::Ordering;
 
+/// The usual `max_bytes` of `Snapshot::scan_batch`.
+pub const SCAN_BATCH_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
     /// For a worker's thread: fails with `Pending` or `WouldBlock` instead of waiting for the disk, decompressing more
-    /// than 512 KiB of one run, or skipping thousands of deleted rows. The last two may fail again after a `Blocking` read.
+    /// than 512 KiB of one run, or skipping thousands of deleted rows. After a `Blocking` read, it may fail again only for
+    /// those deleted rows, or if it needs more than 4 MiB.
     NonBlocking,
     /// For jobs: waits for the disk, and fills the caches that `NonBlocking` reads use.
     Blocking,
@@ -89,8 +93,20 @@ pub trait Snapshot: Send + Sync {
         self.get(key, mode)
     }
 
-    /// Appends to `rows`. Fewer than `range.limit` rows means that the range is exhausted.
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError>;
+    /// Appends to `rows`, and may stop after the row with which they reach `max_bytes`. Returns true only if the range has
+    /// no further row, and false only after at least one row, unless `range.limit` is 0.
+    fn scan_batch(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError>;
+
+    /// For rows that are known to be small. Appends to `rows`. Fewer than `range.limit` means that the range is exhausted.
+    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+        self.scan_batch(range, usize::MAX, mode, rows).map(drop)
+    }
 
     /// Like `scan`, but lends the rows, which is faster for many small ones, and adds none to a working set. It can fail after
     /// it has visited some.

@@ -15,6 +15,7 @@ mod fuzz_tests;
 mod large_row_tests;
 pub mod merge;
 pub mod reader;
+mod requested_blocks;
 
 use crate::codec::{Decoder, describe_truncation, put_bytes, put_varint, verify_checksum};
 use crate::error::{Result, StorageError};

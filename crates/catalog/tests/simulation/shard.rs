@@ -26,8 +26,14 @@ impl Snapshot for ColdSnapshot {
         if mode == ReadMode::NonBlocking { Err(ReadError::WouldBlock) } else { self.0.get(key, mode) }
     }
 
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
-        self.0.scan(range, mode, rows)
+    fn scan_batch(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
+        self.0.scan_batch(range, max_bytes, mode, rows)
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {

@@ -93,8 +93,9 @@ impl Health {
         let labels = [("directory", self.resources.options.directory.clone())];
         metrics::gauge!("hearthdb_storage_unwritten_bytes", &labels).set(unwritten_bytes as f64);
         metrics::gauge!("hearthdb_storage_snapshot_memory_bytes", &labels).set(retained_bytes as f64);
+        let cache = &self.resources.block_cache;
         metrics::gauge!("hearthdb_storage_cache_bytes", &labels)
-            .set(self.resources.block_cache.get_memory_bytes() as f64);
+            .set((cache.get_memory_bytes() + cache.get_requested_bytes()) as f64);
         metrics::gauge!("hearthdb_storage_working_set_bytes", &labels).set(working_sets.get_memory_bytes() as f64);
         metrics::gauge!("hearthdb_storage_working_sets", &labels).set(working_sets.count_sets() as f64);
         metrics::gauge!("hearthdb_storage_disk_bytes", &labels).set(disk_bytes as f64);

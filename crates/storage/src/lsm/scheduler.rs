@@ -61,6 +61,7 @@ impl LsmEngine {
         self.pace_checkpoints();
         self.divide_memory();
         self.working_sets.handle_tick();
+        self.resources.block_cache.handle_tick();
         self.cleanup.handle_tick(&self.resources);
         let due_replicas =
             self.replicas.values().filter(|replica| replica.has_exhausted_disk || self.needs_erasure(replica));

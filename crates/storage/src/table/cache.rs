@@ -2,6 +2,7 @@
 
 use super::Table;
 use super::block::Block;
+use super::requested_blocks::RequestedBlocks;
 use crate::ReadMode;
 use crate::error::{Result, StorageError};
 use crate::resources::{Sizes, build_cache};
@@ -17,6 +18,9 @@ use std::sync::{Arc, OnceLock};
 /// Decoding more would hold the worker's thread for more than about 0.2 ms.
 const MAX_NON_BLOCKING_RAW_BYTES: u64 = 512 << 10;
 
+/// The cache admits no block above a tenth of its capacity, and two above a twentieth can evict each other.
+const LARGE_BLOCK_DIVISOR: u64 = 32;
+
 /// Freeing this many bytes of blocks takes 10 to 30 us.
 const SHRINK_STEP_BYTES: u64 = 128 << 10;
 
@@ -27,7 +31,7 @@ pub(crate) struct DecodeBudget {
 }
 
 /// The cache id of a table source, and an offset in it.
-type BlockKey = (u64, u64);
+pub(super) type BlockKey = (u64, u64);
 
 /// Borrowed if a table has pinned the block.
 pub(crate) type BlockReference<'t> = Cow<'t, Arc<Block>>;
@@ -67,6 +71,9 @@ impl Drop for PinnedBlock {
 
 pub(crate) struct BlockCache {
     blocks: Cache<BlockKey, Arc<Block>, BlockWeighter, FxBuildHasher>,
+    /// That of `blocks`, which takes a lock for each of its shards to compute it.
+    capacity_bytes: AtomicU64,
+    requested_blocks: RequestedBlocks,
     pinned_bytes: Arc<AtomicUsize>,
     max_pinned_bytes: usize,
     next_id: AtomicU64,
@@ -82,6 +89,8 @@ impl BlockCache {
     pub fn new(sizes: Sizes) -> Self {
         Self {
             blocks: build_cache(sizes.max_cache_bytes / sizes.block_bytes, sizes.max_cache_bytes, BlockWeighter),
+            capacity_bytes: AtomicU64::new(sizes.max_cache_bytes as u64),
+            requested_blocks: RequestedBlocks::default(),
             pinned_bytes: Arc::default(),
             max_pinned_bytes: sizes.max_pinned_bytes,
             next_id: AtomicU64::new(0),
@@ -98,12 +107,23 @@ impl BlockCache {
     /// `step_count` steps, because the caller frees the evicted blocks.
     pub fn approach_capacity(&self, capacity_bytes: usize, step_count: usize) -> bool {
         let min_bytes = self.blocks.weight().saturating_sub(step_count as u64 * SHRINK_STEP_BYTES);
-        self.blocks.set_capacity(min_bytes.max(capacity_bytes as u64));
+        let step_bytes = min_bytes.max(capacity_bytes as u64);
+        self.blocks.set_capacity(step_bytes);
+        self.capacity_bytes.store(step_bytes, Ordering::Relaxed);
         min_bytes <= capacity_bytes as u64
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
         self.blocks.weight()
+    }
+
+    /// Returns the memory of the blocks that wait for the retry of a read.
+    pub fn get_requested_bytes(&self) -> u64 {
+        self.requested_blocks.get_memory_bytes() as u64
+    }
+
+    pub fn handle_tick(&self) {
+        self.requested_blocks.handle_tick();
     }
 
     /// Returns the block at which every read of `table` starts: its single data block, or else its index. It stays
@@ -136,14 +156,24 @@ impl BlockCache {
         if let Some(block) = self.blocks.get(&key) {
             return Ok(block);
         }
-        budget.decoded_bytes += raw_bytes;
-        if mode == ReadMode::NonBlocking && budget.decoded_bytes > MAX_NON_BLOCKING_RAW_BYTES {
-            return Err(StorageError::WouldBlock);
+        let size_bytes = raw_bytes.max(range.end.saturating_sub(range.start));
+        let requested_blocks = (size_bytes > self.capacity_bytes.load(Ordering::Relaxed) / LARGE_BLOCK_DIVISOR)
+            .then_some(&self.requested_blocks);
+        if let Some(block) = requested_blocks.and_then(|blocks| blocks.find_block(key)) {
+            return Ok(block);
         }
-        let stored = table.source.read_range(range, mode)?;
-        let block = Arc::new(Block::decode(&stored).map_err(|error| table.describe_corruption(error))?);
+        budget.decoded_bytes += raw_bytes;
+        let stored = match mode {
+            ReadMode::NonBlocking if budget.decoded_bytes > MAX_NON_BLOCKING_RAW_BYTES => Err(StorageError::WouldBlock),
+            _ => table.source.read_range(range, mode),
+        };
+        if let (Some(blocks), Err(StorageError::WouldBlock | StorageError::Pending)) = (requested_blocks, &stored) {
+            blocks.add_request(key, size_bytes);
+        }
+        let block = Arc::new(Block::decode(&stored?).map_err(|error| table.describe_corruption(error))?);
         self.miss_count.increment(1);
         self.blocks.insert(key, block.clone());
+        requested_blocks.inspect(|blocks| blocks.offer_block(key, &block));
         Ok(block)
     }
 }

@@ -107,23 +107,34 @@ impl Snapshot for ResidentSnapshot {
         Ok(value)
     }
 
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+    /// A hit ignores `max_bytes`, because a working set is small.
+    fn scan_batch(
+        &self,
+        mut range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
         if range.limit == 0 || range.start >= range.end {
-            return Ok(());
+            return Ok(range.limit > 0);
         }
-        if self.working_set.read_rows(|resident| resident.scan(range, self.version, rows).then_some(())).is_none() {
-            let initial_row_count = rows.len();
-            self.layered.scan(range, mode, rows)?;
-            let result = &rows[initial_row_count..];
-            if result.len() <= MAX_SCAN_ROW_COUNT {
-                self.working_set.fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version));
-                let last_key = result.last().filter(|_| result.len() == range.limit).map(|(key, _)| &key[..]);
-                let start = last_key.filter(|_| range.is_reverse).unwrap_or(range.start);
-                let end = last_key.filter(|_| !range.is_reverse).unwrap_or(range.end);
-                self.load_neighbours(start, end, result.iter().map(|(_, value)| value.len()).max().unwrap_or(0));
-            }
+        let initial_row_count = rows.len();
+        if self.working_set.read_rows(|resident| resident.scan(range, self.version, rows).then_some(())).is_some() {
+            return Ok(rows.len() - initial_row_count < range.limit);
         }
-        Ok(())
+        let is_complete = self.layered.scan_batch(range, max_bytes, mode, rows)?;
+        let result = &rows[initial_row_count..];
+        if !is_complete {
+            range.limit = result.len();
+        }
+        if result.len() <= MAX_SCAN_ROW_COUNT {
+            self.working_set.fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version));
+            let last_key = result.last().filter(|_| !is_complete).map(|(key, _)| &key[..]);
+            let start = last_key.filter(|_| range.is_reverse).unwrap_or(range.start);
+            let end = last_key.filter(|_| !range.is_reverse).unwrap_or(range.end);
+            self.load_neighbours(start, end, result.iter().map(|(_, value)| value.len()).max().unwrap_or(0));
+        }
+        Ok(is_complete)
     }
 
     fn visit_rows(&self, range: ScanRange<'_>, mode: ReadMode, visit: &mut RowVisitor<'_>) -> Result<(), ReadError> {

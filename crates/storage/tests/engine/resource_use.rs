@@ -216,3 +216,24 @@ fn shards_and_replicas_write_checkpoints_at_different_times() {
         assert!(shared_count < first.len() * 2 / 3, "{first:?} {second:?}");
     }
 }
+
+/// With the smaller budget, the block cache admits no block at all.
+#[test]
+fn retry_of_a_non_blocking_read_succeeds_whatever_the_cache_admits() {
+    for budget_bytes in [64 << 10, 16 << 20] {
+        let (mut driver, mut random) =
+            (Driver::open(get_options(&MemoryFileSystem::new(0), budget_bytes)), SmallRng::seed_from_u64(0));
+        let values = [(); 2].map(|()| generate_bytes(&mut random, 2 << 20));
+        let snapshots = values.each_ref().map(|value| {
+            driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"key", value));
+            driver.write_checkpoint();
+            driver.engine.get_snapshot(SHARD, KeyspaceId(1))
+        });
+        let read_values =
+            |mode| snapshots.iter().map(|snapshot| snapshot.get(b"key", mode)).collect::<Result<Vec<_>, _>>();
+        let result = (0..8).find_map(|_| {
+            read_values(ReadMode::NonBlocking).inspect_err(|_| drop(read_values(ReadMode::Blocking))).ok()
+        });
+        assert!(result == Some(values.map(|value| Some(value.into())).into()), "budget_bytes={budget_bytes}");
+    }
+}

@@ -1,4 +1,4 @@
-//! The memory of snapshots, before and after a checkpoint has stored the changes that they read.
+//! The memory of snapshots and their scans, before and after a checkpoint has stored the changes that they read.
 
 use crate::driver::{ALL_ROWS, Driver, SHARD, copy_borrowed_rows, generate_bytes, get_options};
 use bytes::Bytes;
@@ -125,6 +125,35 @@ fn revoke_the_oldest_snapshots_of_the_keyspace_that_retains_the_most() {
         assert_eq!((read_all_rows(&*small_snapshot), driver.count_corruption_events()), (Ok(small_rows), 0));
         let freed_bytes = measure_freed_bytes(snapshots);
         assert!(freed_bytes < 64 << 20, "kind={kind:?} freed_bytes={freed_bytes}");
+    }
+}
+
+#[test]
+fn bound_the_memory_of_each_batch_of_a_scan() {
+    let (mut driver, mut random) = open_driver(8 << 20);
+    let mut expected = generate_rows(&mut random, (0..40).chain(100..140), 10);
+    expected.extend(generate_rows(&mut random, 40..70, 600_000));
+    commit_rows(&mut driver, KEYSPACE, CommitKind::Appended, &expected);
+    driver.write_checkpoint();
+    // Later passes find what the earlier ones have added to the working set.
+    for (is_reverse, max_bytes) in [(false, 1), (true, 1), (false, SCAN_BATCH_BYTES), (true, SCAN_BATCH_BYTES)] {
+        let snapshot = driver.engine.get_snapshot(SHARD, KEYSPACE);
+        let (mut start, mut end, mut keys, mut is_complete) = (Vec::new(), vec![0xff], Vec::new(), false);
+        while !is_complete {
+            let (range, mut rows) = (ScanRange { start: &start, end: &end, is_reverse, limit: 1024 }, Vec::new());
+            let scan_batch =
+                || is_complete = snapshot.scan_batch(range, max_bytes, ReadMode::Blocking, &mut rows).unwrap();
+            let peak_bytes = measure_allocations(scan_batch).peak_bytes;
+            assert!(peak_bytes < 3 << 20 && (is_complete || !rows.is_empty()), "peak_bytes={peak_bytes}");
+            match rows.last() {
+                Some((key, _)) if is_reverse => end = key.to_vec(),
+                Some((key, _)) => start = [key, &[0][..]].concat(),
+                None => {}
+            }
+            keys.extend(rows.into_iter().map(|(key, _)| key));
+        }
+        keys.sort();
+        assert!(keys.iter().eq(expected.keys()), "is_reverse={is_reverse} max_bytes={max_bytes}");
     }
 }
 

@@ -9,7 +9,7 @@ use crate::state::record::decode_value;
 use hearthdb_base::{CommitTime, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::LeaderContext;
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,7 +70,7 @@ fn scan_segment(
     while next_time < end_time && examined_bytes < MAX_STEP_BYTES && records.len() < MAX_STEP_RECORD_COUNT {
         let ([start, end], mut rows) = ([next_time, end_time].map(|time| time.0.to_be_bytes()), Vec::new());
         let range = ScanRange { start: &start, end: &end, is_reverse: false, limit: SCANNED_RECORD_COUNT };
-        snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+        let is_complete = snapshot.scan_batch(range, SCAN_BATCH_BYTES, ReadMode::Blocking, &mut rows)?;
         for (key, value) in &rows {
             let time = decode_key_time(key);
             if let Some((record @ Record { kind: RecordKind::Commit { .. }, .. }, _)) = Record::decode_record(value)
@@ -80,7 +80,7 @@ fn scan_segment(
             }
             (next_time, examined_bytes) = (time.get_successor(), examined_bytes + value.len());
         }
-        if rows.len() < SCANNED_RECORD_COUNT {
+        if is_complete {
             next_time = end_time;
         }
     }

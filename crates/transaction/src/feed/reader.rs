@@ -9,7 +9,7 @@ use hearthdb_protocol::catalog::{Role, find_role};
 use hearthdb_protocol::feed::{FeedBatch, FeedItem, FeedItemKind, FeedPosition, FeedRead, FeedResponse};
 use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{EmptyKeyspace, FeedFormatter, FeedNotice, FeedOrigin, StatementContext, format_feed};
-use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
 use std::sync::Arc;
 
 /// A batch ends after this many bytes of rows, even if its filters have removed all of them.
@@ -108,7 +108,7 @@ impl BatchReader<'_> {
             let [start, end] = [self.batch.end.time, end_time].map(|time| time.0.to_be_bytes());
             let range = ScanRange { start: &start, end: &end, is_reverse: false, limit: SCANNED_RECORD_COUNT };
             rows.clear();
-            self.plan.segment.scan(range, ReadMode::Blocking, &mut rows)?;
+            let is_complete = self.plan.segment.scan_batch(range, SCAN_BATCH_BYTES, ReadMode::Blocking, &mut rows)?;
             for (key, value) in &rows {
                 let time = decode_key_time(key);
                 if self.is_full() || !self.read_record(formatter, time, value)? {
@@ -117,7 +117,7 @@ impl BatchReader<'_> {
                 self.examined_bytes += RECORD_OVERHEAD_BYTES + value.len();
                 self.batch.end = FeedPosition::from_time(time.get_successor());
             }
-            if rows.len() < SCANNED_RECORD_COUNT {
+            if is_complete {
                 self.batch.end = self.batch.end.max(FeedPosition::from_time(end_time));
             }
         }

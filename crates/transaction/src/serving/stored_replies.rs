@@ -21,8 +21,6 @@ pub(super) const MAX_EXEMPT_REPLY_BYTES: usize = 512;
 /// Replies up to this size may use another quarter of the limit, so that the largest ones are rejected first.
 const MAX_SMALL_REPLY_BYTES: usize = 16 << 10;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
-/// A reply can have 16 MiB.
-const SCAN_BATCH_ROW_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct StoredReplies {
@@ -41,14 +39,10 @@ fn sum_reply_bytes(writes: &WriteSet) -> u64 {
 }
 
 fn measure_replies(snapshot: &dyn Snapshot) -> Result<u64, ReadError> {
-    let (mut start, mut rows, mut size_bytes) = (REPLY_KEYS.start.to_vec(), Vec::new(), 0);
-    loop {
-        let range = ScanRange { start: &start, end: REPLY_KEYS.end, is_reverse: false, limit: SCAN_BATCH_ROW_COUNT };
-        snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
-        let Some((last_key, _)) = rows.last() else { return Ok(size_bytes) };
-        start = [last_key, &[0][..]].concat();
-        size_bytes += rows.drain(..).map(|(_, reply)| reply.len() as u64).sum::<u64>();
-    }
+    let range = ScanRange { start: REPLY_KEYS.start, end: REPLY_KEYS.end, is_reverse: false, limit: usize::MAX };
+    let mut size_bytes = 0;
+    snapshot.visit_rows(range, ReadMode::Blocking, &mut |_, reply| size_bytes += reply.len() as u64)?;
+    Ok(size_bytes)
 }
 
 fn get_limit_bytes(shard: &Shard<'_>) -> u64 {

@@ -35,7 +35,7 @@ thread_local! {
     pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
 
-/// Records read keys, counts scanned rows, and fails non-blocking reads of large values.
+/// Records read keys, counts scanned rows, ends each batch after one row, and fails non-blocking reads of large values.
 struct ObservedSnapshot {
     snapshot: Arc<dyn Snapshot>,
     max_value_bytes: usize,
@@ -52,18 +52,26 @@ impl Snapshot for ObservedSnapshot {
         }
     }
 
-    fn scan(&self, range: ScanRange<'_>, mode: ReadMode, rows: &mut Vec<(Bytes, Bytes)>) -> Result<(), ReadError> {
+    fn scan_batch(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
         if mode == ReadMode::NonBlocking && PENDING_SCAN_COUNT.replace(PENDING_SCAN_COUNT.get().saturating_sub(1)) > 0 {
             return Err(ReadError::Pending);
         }
         let previous_length = rows.len();
-        self.snapshot.scan(range, mode, rows)?;
+        // A caller that takes a short batch for the end of its range then loses rows.
+        let limit = if max_bytes == usize::MAX { range.limit } else { range.limit.min(1) };
+        let is_complete = self.snapshot.scan_batch(ScanRange { limit, ..range }, max_bytes, mode, rows)?;
         let row_count = rows.len() - previous_length;
         SCANNED_ROW_COUNTS.set(match (SCANNED_ROW_COUNTS.get(), mode) {
             ((worker_count, job_count), ReadMode::NonBlocking) => (worker_count + row_count, job_count),
             ((worker_count, job_count), ReadMode::Blocking) => (worker_count, job_count + row_count),
         });
-        Ok(())
+        Ok(is_complete)
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {
