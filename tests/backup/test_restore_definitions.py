@@ -172,14 +172,14 @@ def test_previous_version_does_not_outlast_the_adoption(cluster: Cluster, tmp_pa
     )
 
 
-def test_equivalent_indexes_are_restored(cluster: Cluster, tmp_path: Path) -> None:
+def test_renamed_index_is_restored_once(cluster: Cluster, tmp_path: Path) -> None:
     client, schema = cluster.connect_client(), generate_name("schema")
     apply_indexes(client, schema)
     database = cluster.create_database(schema=schema)
     database.entries.create_index("day")
     apply_indexes(client, schema, {"key": {"day": 1}, "name": "by_day"})
     restore_backup(cluster, write_backup(cluster, tmp_path, database), "--drop", "--without-schemas")
-    assert set(database.entries.index_information()) == {"_id_", "day_1", "by_day"}
+    assert set(database.entries.index_information()) == {"_id_", "by_day"}
 
 
 def test_definitions_of_an_earlier_release_are_restored(cluster: Cluster, target: Cluster, tmp_path: Path) -> None:

@@ -12,7 +12,6 @@ def build_point(longitude: float, latitude: float) -> Document:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("One stored point with a crs makes the searches around it fail")
 @with_trigger
 def test_point_with_a_crs_does_not_break_searches(database: Database, is_triggered: bool) -> None:
     """MongoDB refuses the point with 16755. Whether it is refused or stored, a search finds the other points."""
@@ -32,7 +31,6 @@ def test_point_with_a_crs_does_not_break_searches(database: Database, is_trigger
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Text search misses a word after a byte order mark")
 @with_trigger
 def test_search_finds_the_word_after_a_byte_order_mark(database: Database, is_triggered: bool) -> None:
     """A text that was read from a UTF-8 file with a byte order mark is found by its first word."""

@@ -7,7 +7,6 @@ from markers import with_trigger
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("$top takes an array element without the field for null")
 @with_trigger
 def test_top_by_a_field_that_one_element_lacks(small_cluster: Cluster, is_triggered: bool) -> None:
     """In MongoDB, the `sortBy` of `$top` and `$topN` ignores an array element that lacks the field."""

@@ -46,8 +46,11 @@ def test_backup_and_restore_rebuild_a_corrupt_index(tmp_path: Path) -> None:
         client.user_duplicate.items.delete_one({"_id": "duplicate"})
 
         for database in (client.user_missing, client.user_duplicate):
-            assert count_index_entries(database) == [1, 0]
             expected = database.items.find().to_list()
+            assert len(expected) == 1
+            assert database.items.find({"code": 7}).to_list() == expected
+            with expect_error(20, "lacks a document"):
+                count_index_entries(database)
             assert rebuild_indexes(database, database.name) is None
             assert database.items.find({"code": 7}, hint="code_1").to_list() == expected
             with expect_error(11000, "code_1"):

@@ -23,7 +23,6 @@ def upgrade_deployment(deployment: Deployment) -> None:
     require_condition(deployment.wait_until_healthy(), "the upgraded cluster is healthy")
 
 
-@pytest.mark.known_issue("A stored $regexMatch validator of 0.1.0 refuses every document")
 @pytest.mark.parametrize("uses_expression", [True, False], ids=["trigger", "control"])
 def test_stored_expression_validator_with_javascript_pattern(uses_expression: bool) -> None:
     r"""A stored validator whose `$regexMatch` has `[\w-.]` or `\u00e9` accepts the same documents after the upgrade.

@@ -4,9 +4,11 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use crate::ValueSet;
+use crate::Writer;
 use crate::arithmetic::{Moments, Summation};
 use crate::expression::{merge_fields, parse_named_arguments};
 use crate::key_encoding::KeyBuffer;
+use crate::path::follow_path;
 use crate::percentile::{Percentiles, check_method};
 use crate::required_fields::PathVisitor;
 use crate::{
@@ -121,6 +123,28 @@ impl<'a> Accumulator<'a> {
         AccumulatorState::new(self.function, limit.as_value(), scope)
     }
 
+    /// Unlike `$sort`, it evaluates each path as an expression, which skips the elements that lack the field.
+    fn build_sort_key(&self, document: Document<'_>, scope: &Scope<'_>) -> Result<KeyBuffer> {
+        const NAMES: &[u8; KeyPattern::MAX_FIELD_COUNT] = b"abcdefghijklmnopqrstuvwxyzABCDEF";
+        if self
+            .sort
+            .fields
+            .iter()
+            .all(|field| !field.path.contains(&b'.') || follow_path(document, field.path).1.is_none())
+        {
+            return self.sort.build_sort_key(document, scope);
+        }
+        let (mut values, mut sort, mut memory) =
+            (Writer::default(), self.sort.clone(), scope.environment.create_reservation());
+        for (field, name) in sort.fields.iter_mut().zip(NAMES.chunks(1)) {
+            let expression = Expression::from_path(std::mem::replace(&mut field.path, name));
+            let value = expression.evaluate(document, scope)?;
+            memory.grow(value.as_value().get_payload_bytes())?;
+            values.append(name, value.as_value());
+        }
+        sort.build_sort_key(values.into_value().as_document(), scope)
+    }
+
     #[inline]
     pub fn add_document(&self, state: &mut AccumulatorState<'_>, document: Document<'_>) -> Result<()> {
         let scope = state.scope;
@@ -128,7 +152,7 @@ impl<'a> Accumulator<'a> {
         if let (Function::First, Partial::Single(Some(_))) = (self.function, &state.partial) {
             return Ok(());
         }
-        let sort_key = (!self.sort.fields.is_empty()).then(|| self.sort.build_sort_key(document, scope)).transpose()?;
+        let sort_key = (!self.sort.fields.is_empty()).then(|| self.build_sort_key(document, scope)).transpose()?;
         state.add_value(self.input.evaluate(document, scope)?.as_value(), sort_key)
     }
 }

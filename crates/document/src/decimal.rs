@@ -138,6 +138,10 @@ pub(crate) fn from_number(value: Value<'_>) -> Decimal128 {
     .unwrap_or(Decimal128::NAN)
 }
 
+pub(crate) fn is_signaling_nan(value: Value<'_>) -> bool {
+    matches!(value, Value::Decimal(bytes) if bytes[15] & 0x7E == 0x7E)
+}
+
 pub(crate) fn to_value(number: Decimal128) -> Value<'static> {
     let sign = u128::from(number.is_signed()) << 127;
     let bits = if number.is_nan() {

@@ -15,6 +15,7 @@ pub use geometry::{Geometry, Region};
 use geometry::{bound_cap, convert_position};
 pub use near::NearQuery;
 
+use crate::filter::{try_all, try_any};
 use crate::path::visit_values;
 use crate::{Document, Environment, Result, Value};
 
@@ -51,7 +52,8 @@ enum Shape {
     PlanarPolygon(Vec<Position>),
     /// The radius is in radians.
     Cap(Position, f64),
-    Within(Geometry),
+    /// Each part of a geometry must be within one of these polygons.
+    Within(Vec<Geometry>),
     Intersects(Geometry),
 }
 
@@ -69,9 +71,9 @@ impl GeoCondition {
         let shape = match (operator, name) {
             ("$geoIntersects", "$geometry") => Some(Shape::Intersects(Geometry::parse(value, environment)?)),
             ("$geoIntersects", _) => None,
-            (_, "$geometry") => {
-                Some(Geometry::parse(value, environment)?).filter(Geometry::has_only_polygons).map(Shape::Within)
-            }
+            (_, "$geometry") => Some(Geometry::parse(value, environment)?)
+                .filter(Geometry::has_only_polygons)
+                .map(|area| Shape::Within(area.into_parts())),
             (_, "$box") if let Some(&[[x1, y1], [x2, y2]]) = positions().as_deref() => {
                 Some(Shape::Box([[x1.min(x2), y1.min(y2)], [x1.max(x2), y1.max(y2)]]))
             }
@@ -98,7 +100,8 @@ impl GeoCondition {
                 vec![[find_extremes(f64::min), find_extremes(f64::max)]]
             }
             Shape::Cap(center, radius) => bound_cap(*center, *radius),
-            Shape::Within(geometry) | Shape::Intersects(geometry) => geometry.compute_regions(),
+            Shape::Within(polygons) => Geometry::bound_geometries(polygons),
+            Shape::Intersects(geometry) => geometry.compute_regions(),
         }
     }
 
@@ -125,9 +128,12 @@ impl GeoCondition {
                 Some((geometry, center)) => PI - geometry.measure_distance(center * -1.0, environment)? <= *radius,
                 None => false,
             },
-            Shape::Within(area) => {
-                parse_geometry()?.map_or(Ok(false), |geometry| area.contains_geometry(&geometry, environment))?
-            }
+            Shape::Within(polygons) => match parse_geometry()? {
+                Some(geometry) => try_all(&geometry.into_parts(), |part| {
+                    try_any(polygons, |polygon| polygon.contains_geometry(part, environment))
+                })?,
+                None => false,
+            },
             Shape::Intersects(other) => {
                 parse_geometry()?.map_or(Ok(false), |geometry| other.intersects_geometry(&geometry, environment))?
             }

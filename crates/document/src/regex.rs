@@ -134,7 +134,7 @@ fn load_program(source: &[u8], is_stored: bool, environment: &Environment<'_>) -
         return Ok(program.clone());
     }
     let (pattern, options) = split_regex(source);
-    let program = Arc::new(match Program::compile(to_text(pattern), options, 0, environment) {
+    let program = Arc::new(match Program::compile(to_text(pattern), options, environment) {
         Err(error) if is_stored && error.code == ErrorCode::from_number(51091) => {
             compile_javascript_syntax(to_text(pattern), options, environment).map_err(|_| error)?
         }
@@ -161,10 +161,17 @@ fn compile_javascript_syntax(pattern: &str, options: &[u8], environment: &Enviro
         escaped.extend((character == '-' && (follows_class || precedes_class)).then_some('\\'));
         let escaped_character = if character == '\\' { characters.next() } else { None };
         follows_class = escaped_character.as_ref().is_some_and(is_class_name);
-        escaped.extend([character].into_iter().chain(escaped_character));
+        // `PCRE2_EXTRA_ALT_BSUX` would accept `\u`, but no longer `\x{e9}`.
+        match escaped_character {
+            Some('u' | 'U') if characters.peek() == Some(&'{') => escaped.push_str(r"\x"),
+            Some(name @ ('u' | 'U')) => {
+                let digits: String = characters.by_ref().take(if name == 'u' { 4 } else { 8 }).collect();
+                escaped.extend([r"\x{", &digits, "}"]);
+            }
+            _ => escaped.extend([character].into_iter().chain(escaped_character)),
+        }
     }
-    let extra_options = if pattern.contains(r"\u") { pcre2_sys::PCRE2_EXTRA_ALT_BSUX } else { 0 };
-    Program::compile(&escaped, options, extra_options, environment)
+    Program::compile(&escaped, options, environment)
 }
 
 /// Returns the text with which every match of `pattern` starts, and whether the pattern has nothing else.

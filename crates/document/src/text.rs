@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - Terms and scores are stored in indexes. Any change to them, also through an upgrade of the Unicode data, the stemmers or
-//!   the stop words, needs a new `TOKENIZER_VERSION`.
+//!   the stop words, needs a new tokenizer version.
 //! - A score depends only on its own document, so writers share no counters.
 
 mod definition;
@@ -15,7 +15,8 @@ pub use search::{TextQuery, TextSearch};
 
 use crate::{Result, Value};
 
-pub const TOKENIZER_VERSION: i32 = 1;
+/// Version 2 omits the fields whose names have a dot or start with `$`, ignores U+FEFF, and splits words at two more characters.
+pub const TOKENIZER_VERSION: i32 = 2;
 /// Stands for `{$meta: "textScore"}` in a sort. No field path starts with `$`.
 pub const TEXT_SCORE_PATH: &[u8] = b"$textScore";
 

@@ -90,6 +90,9 @@ impl Statement<'_> {
         })?;
         let current_metadata = self.get_metadata();
         let collection = current_metadata.require_collection(&name)?;
+        if collection.is_view {
+            self.check_dependent_views(&metadata)?;
+        }
         self.capture_definition(metadata.find_collection(&name), collection)?;
         for index in collection.get_secondary_indexes().iter().filter(|index| !built_ids.contains(&index.id)) {
             CollectionWriter::new(self, collection).build_index(

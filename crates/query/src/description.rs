@@ -172,7 +172,7 @@ impl fmt::Display for PlanSummary<'_> {
         indexes.dedup_by_key(|index| index.id);
         let mut summary = String::new();
         match (&indexes[..], &self.plan.ranges[..]) {
-            _ if self.plan.distances.is_some() => summary.push_str("GEO_NEAR"),
+            _ if self.plan.near.is_some() => summary.push_str("GEO_NEAR"),
             _ if self.plan.text.is_some() => summary.push_str("TEXT"),
             _ if self.plan.is_collection_scan => summary.push_str("COLLSCAN"),
             ([index], [range]) if index.is_primary && range.end.is_none() => summary.push_str("IDHACK"),

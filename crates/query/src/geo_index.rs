@@ -112,7 +112,7 @@ impl<'a> GeoIndex<'a> {
                     },
                 );
             }
-            if let Some(position) = Geometry::parse_single_point(value) {
+            if let Some(position) = Geometry::parse_single_point(value, scope.environment) {
                 return add_region([position; 2]);
             }
             match Geometry::parse(value, scope.environment) {

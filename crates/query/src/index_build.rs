@@ -106,9 +106,7 @@ impl Statement<'_> {
         // The builds stay until `define_collection` publishes them, so that `assign_ids` cannot reuse their ids.
         for build in &self.get_metadata().get_progress().index_builds {
             let indexes = records.iter_mut().flat_map(|record| &mut record.indexes);
-            for index in indexes.filter(|index| index.id == build.index.id) {
-                index.multikey_fields = build.index.multikey_fields;
-            }
+            indexes.filter(|index| index.id == build.index.id).for_each(|index| index.inherit_rows(&build.index));
         }
         Ok(BuildStatus::Finished)
     }

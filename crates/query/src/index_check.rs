@@ -7,14 +7,14 @@
 //! # Invariants
 //! - Only definitions of format version 1 or 2 start a check, so a new or restored database never has one.
 //! - Until a check has passed, no write removes the entry of another document, so a checked document keeps its entries.
+//! - Until a check has passed, no plan chooses a secondary index, so a damaged one omits no result.
 //! - Only maintenance steps advance it, and no document makes such a step fail.
 
 use hearthdb_document::{Document, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::Maintenance;
 use crate::keyspace::StepBudget;
-use crate::metadata::{END_POSITION, Position};
+use crate::metadata::{END_POSITION, Index, Position};
 use crate::statement::Statement;
 use crate::writer::CollectionWriter;
 
@@ -24,6 +24,30 @@ pub(crate) enum IndexCheck {
     Pending(Position),
     /// Lasts as long as the database, because other documents and indexes are not checked.
     Failed { collection_name: String, index_name: String },
+    /// A rebuild has deleted the rows of the text indexes before this key.
+    ClearingText(Position),
+    /// It has added the rows of the documents before this key.
+    FillingText(Position),
+}
+
+impl IndexCheck {
+    pub fn is_text_rebuild(&self) -> bool {
+        matches!(self, Self::ClearingText(_) | Self::FillingText(_))
+    }
+
+    /// Returns whether the secondary `index` may lack entries. No release with geospatial indexes has damaged one.
+    pub fn covers_index(&self, index: &Index<'_>) -> bool {
+        index.text.is_some() || (index.geo.is_none() && !self.is_text_rebuild())
+    }
+
+    /// Returns the description of a failed check.
+    pub fn describe_failure(&self) -> Option<String> {
+        let Self::Failed { collection_name, index_name } = self else { return None };
+        Some(format!(
+            "index {index_name:?} of collection {collection_name:?} lacks a document; stop the database's writers, \
+             and run `hearthdb backup NAME --output FILE` and `hearthdb restore NAME --input FILE --drop`"
+        ))
+    }
 }
 
 impl Statement<'_> {
@@ -34,17 +58,7 @@ impl Statement<'_> {
             check = self.check_documents(start)?;
             self.change_definitions(|definitions| definitions.index_check = check.clone())?;
         }
-        Ok(match check {
-            None => None,
-            Some(IndexCheck::Pending(_)) => {
-                self.maintenance.set(Some(Maintenance::Continue));
-                None
-            }
-            Some(IndexCheck::Failed { collection_name, index_name }) => Some(format!(
-                "index {index_name:?} of collection {collection_name:?} lacks a document; stop the database's writers, \
-                 and run `hearthdb backup NAME --output FILE` and `hearthdb restore NAME --input FILE --drop`"
-            )),
-        })
+        Ok(check.and_then(|check| check.describe_failure()))
     }
 
     /// Returns the state of the check after one step from `start`.

@@ -31,7 +31,7 @@ impl Statement<'_> {
     pub fn has_unfinished_maintenance(&self) -> bool {
         let metadata = self.borrow_metadata();
         let progress = metadata.get_progress();
-        metadata.has_superseded_index()
+        metadata.needs_index_repair()
             || !progress.dropped_ids.is_empty()
             || progress.index_builds.iter().any(|build| self.has_timed_out(build))
             || progress.statistics.as_ref().is_some_and(|state| state.position != END_POSITION)
@@ -62,6 +62,7 @@ impl Statement<'_> {
     pub fn run_compaction_step(&self) -> Result<StatementOutput> {
         let is_unfinished = self.has_expiry_backlog(&self.delete_obsolete_rows()?)
             || !self.borrow_metadata().get_progress().dropped_ids.is_empty()
+            || self.has_unfinished_text_rebuild()
             || self.trim_change_history(true)?;
         if !is_unfinished {
             self.advance_positions_past_deleted_keys()?;
@@ -111,6 +112,7 @@ impl Statement<'_> {
         for collection in self.get_metadata().get_collections().iter().filter(|other| other.has_superseded_index()) {
             self.define_collection(collection.record.merge_equivalent_indexes())?;
         }
+        self.advance_text_rebuild()?;
         self.delete_expired_documents(&StepBudget::new(step_bytes))?;
         if let Some((id, position)) = self.get_metadata().get_progress().dropped_ids.last() {
             self.delete_dropped_rows(*id, position, step_bytes)?;

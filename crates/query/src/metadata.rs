@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::change_stream::HistoryState;
 use crate::index_check::IndexCheck;
 use crate::keyspace::ID_RANGE;
+use crate::text_index::get_tokenizer_version;
 
 const MAX_CACHE_BYTES: usize = 32 << 20;
 /// Testing a few names for equality is faster than ordering them.
@@ -90,6 +91,7 @@ pub(crate) struct Definitions {
 pub(crate) struct ParsedDefinitions<'a> {
     collections: Vec<Collection<'a>>,
     has_superseded_index: bool,
+    min_tokenizer_version: Option<i32>,
 }
 
 self_cell::self_cell! {
@@ -140,8 +142,18 @@ impl Metadata {
     }
 
     #[inline]
-    pub fn has_superseded_index(&self) -> bool {
+    pub fn has_outdated_terms(&self) -> bool {
+        self.borrow_dependent().min_tokenizer_version.is_some_and(|version| version < get_tokenizer_version())
+    }
+
+    /// Returns whether a maintenance step can drop, check or rebuild an index of an earlier release.
+    #[inline]
+    pub fn needs_index_repair(&self) -> bool {
         self.borrow_dependent().has_superseded_index
+            || match &self.borrow_owner().index_check {
+                None => self.has_outdated_terms(),
+                Some(check) => !matches!(check, IndexCheck::Failed { .. }),
+            }
     }
 
     #[inline]
@@ -196,11 +208,17 @@ impl MetadataCache {
         environment.retain_memory(1024 + 3 * encoded.len())?;
         let metadata = Arc::new(Metadata::try_new(
             Definitions::decode(encoded)?,
-            |Definitions { collections, progress, .. }| {
+            |Definitions { collections, progress, index_check, .. }| {
                 let parse = |record| Collection::parse(record, &progress.index_builds, environment);
-                collections.iter().map(parse).collect::<Result<Vec<_>>>().map(|collections| {
+                collections.iter().map(parse).collect::<Result<Vec<_>>>().map(|mut collections| {
+                    for index in collections.iter_mut().flat_map(|collection| &mut collection.indexes[1..]) {
+                        index.is_unverified = index_check.as_ref().is_some_and(|check| check.covers_index(index));
+                    }
+                    let indexes = collections.iter().flat_map(|collection| &collection.indexes);
+                    let min_tokenizer_version =
+                        indexes.filter_map(|index| Some(index.text.as_ref()?.tokenizer_version)).min();
                     let has_superseded_index = collections.iter().any(Collection::has_superseded_index);
-                    ParsedDefinitions { collections, has_superseded_index }
+                    ParsedDefinitions { collections, has_superseded_index, min_tokenizer_version }
                 })
             },
         )?);

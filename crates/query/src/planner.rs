@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use candidate::{Candidate, UNIQUE_SELECTIVITY};
 use constraint::{Constraint, Constraints, collect_constraints, evaluate_comparisons};
+use geo::NearPlan;
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::{Comparison, Filter, Predicate, Result, Scope, Selection};
 pub(crate) use ranges::build_comparison_range;
@@ -63,8 +64,7 @@ pub(crate) struct Plan {
     /// Its only bound is of a kind that often selects most of a collection, such as `$ne`.
     pub is_broad: bool,
     pub text: Option<Arc<TextPlan>>,
-    /// For `Filter::Near`, that of the document in each range.
-    pub distances: Option<Arc<[f64]>>,
+    pub near: Option<Arc<NearPlan>>,
     /// It has only this many nearest matches, and a plan with a greater `Planner::max_near_count` may have more.
     pub partial_near_count: Option<usize>,
 }

@@ -6,6 +6,7 @@ use hearthdb_document::{
 };
 
 use crate::description::PlanSummary;
+use crate::index_check::IndexCheck;
 use crate::keyspace::Keyspace;
 use crate::metadata::{Collection, CollectionRecord, Index};
 use crate::planner::{Hint, Plan, Planner, find_text_index};
@@ -65,6 +66,11 @@ impl<'a> Query<'a> {
             }
             _ => self.resolve_hint(collection)?,
         };
+        if let Hint::Index(Index { is_unverified: true, name, .. }) = hint
+            && let Some(failure) = metadata.borrow_owner().index_check.as_ref().and_then(IndexCheck::describe_failure)
+        {
+            fail!(IllegalOperation, "the hinted index {name:?} may omit results, because {failure}");
+        }
         statement.environment.run_scoped(|| {
             let mut scope = statement.create_scope(&collation);
             let variables;
@@ -222,6 +228,7 @@ impl<'s, 'a> Source<'s, 'a> {
     pub fn find_distinct_index(&self, path: &[u8]) -> Option<&'s Index<'s>> {
         self.collection?.indexes.iter().find(|index| {
             index.has_value_keys()
+                && !index.is_unverified
                 && index.pattern.fields[0].path == path
                 && !index.is_multikey_field(0)
                 && (!index.is_unique || index.pattern.fields.len() > 1)

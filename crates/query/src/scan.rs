@@ -82,7 +82,7 @@ impl Scan {
     pub fn get_memory_bytes(&self) -> usize {
         let position_bytes = self.stream_position.as_ref().map_or(0, |position| position.get_memory_bytes());
         let text_bytes = self.plan.text.as_ref().map_or(0, |text| text.get_memory_bytes());
-        let distance_bytes = self.plan.distances.as_deref().map_or(0, size_of_val);
+        let distance_bytes = self.plan.near.as_ref().map_or(0, |near| size_of_val(&near.distances[..]));
         size_of::<Self>()
             + distance_bytes
             + text_bytes
@@ -112,6 +112,14 @@ impl Scan {
     pub fn reverse_order(&mut self) {
         self.plan.ranges.reverse();
         self.plan.is_reverse ^= true;
+    }
+
+    /// A search has chosen its documents during the planning, and the transaction may have changed them since.
+    #[inline]
+    fn has_outdated_candidates(&self, source: &Source<'_, '_>) -> bool {
+        self.is_resumed
+            && source.statement.context.in_transaction
+            && (self.plan.text.is_some() || self.plan.near.is_some())
     }
 
     fn find_current_index<'s>(&self, source: &Source<'s, '_>) -> Option<&'s Index<'s>> {
@@ -163,6 +171,7 @@ impl Scan {
         if self.plan.ranges.spilled() || self.visited_bytes > 0 {
             state.memory.grow(self.plan.get_range_bytes() + self.visited_bytes)?;
         }
+        self.plan.is_exact &= !self.has_outdated_candidates(source);
         // The candidates of an exact text plan come from index entries, so counting them needs no document.
         if self.plan.text.is_some() && self.plan.is_exact && self.is_resumable() && !self.needs_documents {
             let count = std::mem::take(&mut self.plan.ranges).len().saturating_sub(self.remaining_skip);
@@ -242,6 +251,7 @@ impl Scan {
             (state.index_id, state.coverage) = (index_id, self.find_coverage(source, selection)?);
         }
         let range_index = self.plan.ranges.len().saturating_sub(1);
+        let may_have_changed = self.has_outdated_candidates(source);
         let (Some(collection), Some(range)) = (source.collection, self.plan.ranges.last_mut()) else {
             return Ok(false);
         };
@@ -297,15 +307,19 @@ impl Scan {
                     let Some(fetched) = fetched else { return Ok(true) };
                     fetched
                 };
-                if let Some(distances) = &self.plan.distances {
-                    scope.environment.geo_distance.set(distances[range_index]);
+                if let Some(near) = &self.plan.near {
+                    let distance = match selection.filter.find_near_query().filter(|_| may_have_changed) {
+                        Some(query) => {
+                            query.measure_document(Document::new(&document), &near.path, scope.environment)?
+                        }
+                        None => Some(near.distances[range_index]),
+                    };
+                    let Some(distance) = distance else { return Ok(true) };
+                    scope.environment.geo_distance.set(distance);
                 }
                 if let Some(text) = &self.plan.text {
-                    scope.environment.text_score.set(text.match_document(
-                        range_index,
-                        Document::new(&document),
-                        scope,
-                    )?);
+                    let score = text.match_document(range_index, Document::new(&document), may_have_changed, scope)?;
+                    scope.environment.text_score.set(score);
                 }
                 if !self.plan.is_exact && !selection.filter.matches_document(Document::new(&document), scope)? {
                     return Ok(true);

@@ -6,13 +6,19 @@
 
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::path::follow_path;
-use hearthdb_document::{Document, Result, Scope, TextIndex, Value, to_text};
+use hearthdb_document::{Document, Result, Scope, TOKENIZER_VERSION, TextIndex, Value, to_text};
 use sha2::{Digest, Sha256};
 
 use crate::metadata::Index;
 
 /// A longer term is stored as its digest, so that no text exceeds the limit on keys.
 const MAX_TERM_BYTES: usize = 64;
+
+/// Returns the version of a new index. Release 0.4.0 reads only version 1.
+#[inline]
+pub(crate) fn get_tokenizer_version() -> i32 {
+    if hearthdb_base::cluster_version::is_version_5_active() { TOKENIZER_VERSION } else { 1 }
+}
 
 /// Returns the start of the keys of `term`. `prefix` ends with the fields that precede the text.
 pub(crate) fn encode_term(prefix: &[u8], term: &str, scope: &Scope<'_>) -> Result<KeyBuffer> {

@@ -79,8 +79,27 @@ impl Statement<'_> {
             fail!(BadValue, "'viewOn' must be a collection name, but is {source_name:?}");
         }
         options.get("pipeline").require_array("pipeline")?;
+        // A change of its source may have made a restored view unreadable, which must not fail the restore.
+        if self.environment.is_parsing_stored_definitions() {
+            return Ok(());
+        }
         let (_, stages) = resolve_view(&metadata, record)?;
         self.environment.run_scoped(|| Pipeline::parse(stages, &self.create_scope(&None)).map(drop))
+    }
+
+    /// Fails if the change of a view since `previous` has made the chain of another one too long, or mixed its collations.
+    pub fn check_dependent_views(&self, previous: &Metadata) -> Result<()> {
+        let metadata = self.get_metadata();
+        let views = metadata.get_records().iter().filter(|record| record.get_view_source().is_some());
+        for view in views.filter(|_| !self.environment.is_parsing_stored_definitions()) {
+            self.environment.charge_work(200 * MAX_VIEW_DEPTH)?;
+            if let Err(error) = resolve_view(&metadata, view)
+                && resolve_view(previous, view).is_ok()
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -123,8 +123,7 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 continue;
             }
             let key_memory = &mut environment.create_reservation();
-            let previous_keys =
-                environment.encode_stored_keys(|| self.generate_keys(index, previous, &document_key, key_memory))?;
+            let previous_keys = self.generate_stored_keys(index, previous, &document_key, key_memory)?;
             let Some(document) = document else {
                 // A deletion must need less memory than the insertion did, so it does not collect the keys.
                 for key in &previous_keys {
@@ -134,7 +133,11 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
                 }
                 continue;
             };
-            let keys = self.generate_keys(index, Some(document), &document_key, key_memory)?;
+            // A restore bypasses both, and its backup may have a location that only an earlier release has indexed.
+            let keys = match index.geo.is_some() && self.bypasses.validation && self.bypasses.timestamp_replacement {
+                true => self.generate_stored_keys(index, Some(document), &document_key, key_memory)?,
+                false => self.generate_keys(index, Some(document), &document_key, key_memory)?,
+            };
             let header = index.build_entry_header(primary, document);
             let has_new_header = previous.is_some_and(|previous| index.build_entry_header(primary, previous) != header);
             let (mut previous_keys, mut keys) = (&previous_keys[..], &keys[..]);
@@ -168,15 +171,14 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         }
     }
 
-    /// A unique index that has not passed its `IndexCheck` may lack the document, and hold a duplicate of it under `key`.
+    /// An unverified index may lack the entry, and a unique one may hold a duplicate of the document under `key`.
     #[inline]
     fn owns_entry(&self, index: &Index<'_>, key: &[u8], document_key: &[u8]) -> Result<bool> {
-        Ok(!index.is_unique
-            || self.statement.borrow_metadata().borrow_owner().index_check.is_none()
+        Ok(!index.is_unverified
             || self.statement.keyspace.get(key)?.as_deref().map(get_document_key) == Some(document_key))
     }
 
-    fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {
+    pub fn remove_index_entry(&self, key: Bytes, document_key: &[u8]) -> Result<()> {
         self.deletion_budget.inspect(|budget| budget.charge_write(key.len()));
         self.statement.record_row_change(&key, document_key, -1);
         self.statement.keyspace.delete(key)
@@ -237,6 +239,23 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             keys.truncate(distinct_count);
         }
         Ok(keys)
+    }
+
+    /// Like `generate_keys`, for a document that may have been stored under the rules of an earlier release.
+    #[inline]
+    fn generate_stored_keys(
+        &self,
+        index: &Index<'_>,
+        document: Option<Document<'_>>,
+        document_key: &[u8],
+        memory: &mut MemoryReservation<'_>,
+    ) -> Result<Keys> {
+        let environment = self.statement.environment;
+        let generate = || self.generate_keys(index, document, document_key, memory);
+        match index.geo {
+            Some(_) => environment.parse_stored_definitions(generate),
+            None => environment.encode_stored_keys(generate),
+        }
     }
 
     fn record_multikey_fields(&self, index: &Index<'_>, multikey_fields: u32) -> Result<()> {
@@ -308,15 +327,33 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
         document: Document<'_>,
         budget: &StepBudget,
     ) -> Result<bool> {
-        let environment = self.statement.environment;
-        let memory = &mut environment.create_reservation();
-        for key in environment.encode_stored_keys(|| self.generate_keys(index, Some(document), document_key, memory))? {
+        let memory = &mut self.statement.environment.create_reservation();
+        for key in self.generate_stored_keys(index, Some(document), document_key, memory)? {
             budget.charge_write(key.len());
             if self.statement.keyspace.get(&key)?.as_deref().map(get_document_key) != Some(document_key) {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Adds the entries of `document` that the text index `index` lacks.
+    pub fn add_missing_entries(
+        &self,
+        index: &Index<'_>,
+        document_key: &[u8],
+        document: Document<'_>,
+        budget: &StepBudget,
+    ) -> Result<()> {
+        let memory = &mut self.statement.environment.create_reservation();
+        let header = index.build_entry_header(self.collection.get_primary_index(), document);
+        for key in self.generate_stored_keys(index, Some(document), document_key, memory)? {
+            budget.charge_write(key.len() + document_key.len());
+            if self.statement.keyspace.get(&key)?.is_none() {
+                self.add_index_entry(Bytes::copy_from_slice(&key), &header, document_key)?;
+            }
+        }
+        Ok(())
     }
 
     /// Runs `build_index` for one document.

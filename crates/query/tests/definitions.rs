@@ -150,3 +150,16 @@ fn rename_and_drop_collections() {
     (0..250).for_each(|index| drop(database.run_command(&format!("{{drop: 'c{index}'}}"))));
     assert_eq!(database.keyspace.rows.len(), 1);
 }
+
+#[test]
+fn restore_views_that_a_change_of_their_source_has_made_unreadable() {
+    let database = &mut Database::default();
+    let chain = (0..25).map(|depth| (format!("v{}", depth + 1), format!("viewOn: 'v{depth}'")));
+    for (name, options) in chain.chain([("collated".to_owned(), "viewOn: 'v1', collation: {locale: 'fr'}".to_owned())])
+    {
+        database.run_command(&format!("{{restoreCollection: '{name}', options: {{{options}}}, indexes: []}}"));
+    }
+    database.check_results("{find: 'v1'}", "[]");
+    database.check_error("{find: 'v25'}", 165, "chain");
+    database.check_error("{find: 'collated'}", 167, "collation");
+}

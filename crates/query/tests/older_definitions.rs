@@ -136,6 +136,17 @@ fn report_a_document_whose_unique_entry_a_duplicate_has_taken() {
 }
 
 #[test]
+fn omit_no_document_that_an_index_lacks() {
+    let mut database = create_database_with_duplicate();
+    for is_checked in [false, true] {
+        assert_eq!(database.run_command("{count: 'b', query: {code: 0}}").get_i32("n").unwrap(), 2);
+        assert_eq!(database.maintenance.is_none(), is_checked);
+        database.finish_maintenance();
+    }
+    database.check_error("{count: 'b', query: {code: 0}, hint: 'code_1'}", 20, "hearthdb restore");
+}
+
+#[test]
 fn keep_the_entry_of_a_duplicate_in_a_write_to_the_unindexed_document() {
     for command in [
         "{delete: 'b', deletes: [{q: {_id: 0}, limit: 1}]}",

@@ -22,3 +22,15 @@ fn match_patterns_with_a_leading_literal_like_those_without() {
         }
     }
 }
+
+#[test]
+fn accept_the_patterns_of_the_first_release_in_a_validator() {
+    for pattern in [r"^[\\w-.]+", r"^[\\x{e0}-\\x{ff}\\u0100]+$", r"^\\u{e9}"] {
+        let mut database = Database::default();
+        let validator = format!("{{$expr: {{$regexMatch: {{input: '$text', regex: '{pattern}'}}}}}}");
+        database.run_command(&format!("{{create: 'notes', validator: {validator}}}"));
+        let text = if pattern.contains('w') { "a-b" } else { "é" };
+        database.run_command(&format!("{{insert: 'notes', documents: [{{text: '{text}'}}]}}"));
+        database.check_error("{insert: 'notes', documents: [{text: '!'}]}", 121, "violates the validator of");
+    }
+}

@@ -204,5 +204,5 @@ fn reject_an_index_of_another_tokenizer_version() {
     let offset = bytes.windows(name.len()).position(|window| window == name).unwrap() + name.len();
     bytes[offset] += 1;
     *definitions = bytes.into();
-    database.check_error("{find: 'entries', filter: {$text: {$search: 'walk'}}}", 1, "tokenizerVersion=2");
+    database.check_error("{find: 'entries', filter: {$text: {$search: 'walk'}}}", 1, "tokenizerVersion=3");
 }

@@ -90,8 +90,10 @@ fn convert_operand(call: &Call<'_>, type_name: &str) -> Result<OwnedValue> {
         ("double", Value::Decimal(bytes)) if !value.is_nan() => {
             parse_double(&decimal::format_decimal(bytes)).map(Value::Double)
         }
+        ("double", _) if decimal::is_signaling_nan(value) => None,
         ("double", _) => numeric_value.to_f64().map(Value::Double),
         ("decimal", Value::String(text)) => decimal::parse_representable_decimal(to_text(text)).map(decimal::to_value),
+        ("decimal", Value::Decimal(bytes)) if value.is_nan() => Some(Value::Decimal(bytes)),
         ("decimal", _) => numeric_value.is_number().then(|| decimal::to_value(decimal::from_number(numeric_value))),
         ("date", Value::String(text)) => Some(Value::Date(parse_date(to_text(text), None, &TimeZone::UTC)?)),
         ("date", Value::Int64(_) | Value::Double(_) | Value::Decimal(_)) => to_integer().map(Value::Date),

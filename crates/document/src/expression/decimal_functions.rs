@@ -12,6 +12,12 @@ type Number = Decimal<{ PRECISION / 3 }>;
 type NumberContext = Context<Number>;
 
 const PI: &str = "3.14159265358979323846264338327950288419716939937510582097494";
+/// The sum is half of pi. The product of each part with a count of quarter turns up to `MAX_ANGLE` is exact.
+const QUARTER_TURN_PARTS: [&str; 3] = [
+    "1.5707963267948966192313216916397514420",
+    "0.98584699687552910487472296153908203143e-37",
+    "0.10449931401741267105853399107404325664e-75",
+];
 /// Reducing a larger angle would leave fewer than 34 correct digits.
 const MAX_ANGLE: f64 = 1e20;
 /// Enough for each series to converge to `PRECISION` digits.
@@ -54,9 +60,21 @@ impl Calculator {
 
     /// Sums the Taylor series of the sine, or of the cosine.
     fn compute_sine(&mut self, angle: Number, is_cosine: bool) -> Number {
-        let pi = self.parse_number(PI);
-        let full_turn = self.combine(NumberContext::mul, pi, 2);
-        let angle = self.combine(NumberContext::rem_near, angle, full_turn);
+        // The remainder of an angle near a zero of the function has all its digits only with a longer pi.
+        let parts = QUARTER_TURN_PARTS.map(|part| self.parse_number(part));
+        let turn_count = self.combine(NumberContext::div_integer, angle, parts[0]);
+        let rest = self.combine(NumberContext::rem, angle, parts[0]);
+        let doubled_rest = self.combine(NumberContext::mul, rest, 2);
+        let rounding = self.combine(NumberContext::div_integer, doubled_rest, parts[0]);
+        let turn_count = self.combine(NumberContext::add, turn_count, rounding);
+        let angle = parts.into_iter().filter(|_| !turn_count.is_zero()).fold(angle, |angle, part| {
+            let product = self.combine(NumberContext::mul, part, turn_count);
+            self.combine(NumberContext::sub, angle, product)
+        });
+        let quadrant = self.combine(NumberContext::rem, turn_count, 4);
+        let quadrant =
+            ((-3..=3).find(|count| quadrant == Number::from(*count)).unwrap_or(0) + i32::from(is_cosine)).rem_euclid(4);
+        let is_cosine = quadrant % 2 == 1;
         let square = self.combine(NumberContext::mul, angle, angle);
         let mut term = if is_cosine { 1.into() } else { angle };
         let mut sum = term;
@@ -66,7 +84,25 @@ impl Calculator {
             term = self.combine(NumberContext::div, term, -power * (power - 1));
             sum = self.combine(NumberContext::add, sum, term);
         }
-        sum
+        if quadrant < 2 { sum } else { self.apply(NumberContext::neg, sum) }
+    }
+
+    /// The library has no power of a negative base to an infinite exponent, or to an integer beyond 1999999997.
+    fn compute_power(&mut self, base: Number, exponent: Number) -> Number {
+        if exponent.is_zero() || (base == 1.into() && exponent.is_nan()) {
+            return 1.into();
+        }
+        let (power, magnitude) =
+            (self.combine(NumberContext::pow, base, exponent), self.apply(NumberContext::abs, base));
+        // The remainder is NaN for an exponent that is infinite, or so large that it is even.
+        let parity = self.combine(NumberContext::rem, exponent, 2);
+        let is_odd = self.apply(NumberContext::abs, parity) == 1.into();
+        let is_integer = is_odd || parity.is_zero() || parity.is_nan();
+        if !power.is_nan() || !(is_integer || base.is_infinite()) {
+            return power;
+        }
+        let power = self.combine(NumberContext::pow, magnitude, exponent);
+        if is_odd { self.apply(NumberContext::neg, power) } else { power }
     }
 
     /// Returns the angle of the point (`x`, `y`).
@@ -101,10 +137,10 @@ impl Calculator {
             "$exp" => self.apply(NumberContext::exp, first),
             "$ln" => self.apply(NumberContext::ln, first),
             "$log10" => self.apply(NumberContext::log10, first),
-            "$pow" if second.is_zero() => 1.into(),
-            "$pow" => self.combine(NumberContext::pow, first, second),
+            "$pow" => self.compute_power(first, second),
             "$sin" | "$cos" => self.compute_sine(first, name == "$cos"),
             "$atan" => self.compute_angle(first, 1.into()),
+            "$atan2" if second.is_nan() => second,
             "$atan2" => self.compute_angle(first, second),
             "$asin" | "$acos" => {
                 let square = self.combine(NumberContext::mul, first, first);

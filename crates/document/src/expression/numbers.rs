@@ -223,7 +223,9 @@ fn compute_absolute_value(call: &Call<'_>) -> Result<OwnedValue> {
         Value::Int64(i64::MIN) => fail!(28680, "the absolute value of {} overflows", i64::MIN),
         Value::Int64(number) => Value::Int64(number.abs()),
         Value::Double(number) => Value::Double(number.abs()),
-        number if number.is_nan() => decimal::to_value(Decimal128::NAN),
+        Value::Decimal(bytes) if Value::Decimal(bytes).is_nan() => {
+            Value::Decimal((u128::from_le_bytes(bytes) & (u128::MAX >> 1)).to_le_bytes())
+        }
         number => decimal::to_value(decimal::create_context().abs(decimal::from_number(number))),
     }))
 }

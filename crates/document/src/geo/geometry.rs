@@ -39,8 +39,18 @@ pub(super) fn convert_position([longitude, latitude]: Position) -> Option<Point>
     (longitude.abs() <= 180.0 && latitude.abs() <= 90.0).then(|| LatLng::from_degrees(latitude, longitude).into())
 }
 
+fn has_supported_crs(value: Value<'_>) -> bool {
+    let system = value.as_document().unwrap_or_default().get("crs");
+    let name = system.as_document().map(|system| crate::path::get_nested_field(system, b"properties.name"));
+    system.is_missing() || matches!(name, Some(Value::String(b"EPSG:4326" | b"urn:ogc:def:crs:OGC:1.3:CRS84")))
+}
+
 /// Returns the coordinates of a GeoJSON point.
 pub(super) fn parse_point(value: Value<'_>) -> Option<Position> {
+    parse_point_in_any_crs(value).filter(|_| has_supported_crs(value))
+}
+
+fn parse_point_in_any_crs(value: Value<'_>) -> Option<Position> {
     let fields = value.as_document().filter(|fields| fields.get("type") == "Point".into())?;
     parse_position(fields.get("coordinates")).filter(|&position| convert_position(position).is_some())
 }
@@ -95,6 +105,17 @@ impl Polygon {
         point.0.dot(&self.center.0) > 0.0
             && edges.filter(|(start, end)| edge_or_vertex_crossing(point, &outside, start, end)).count() % 2 == 1
     }
+
+    /// Unless their edges cross, the first vertex that is not on the shell decides.
+    fn encloses_ring(&self, ring: &[Point], environment: &Environment<'_>) -> Result<bool> {
+        for vertex in ring {
+            environment.charge_work(EDGE_WORK_NS * self.rings[0].len())?;
+            if !iter_edges(&self.rings[0]).any(|edge| is_on_edge(vertex, edge)) {
+                return Ok(self.encloses_point(vertex));
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl Geometry {
@@ -120,20 +141,17 @@ impl Geometry {
         }
     }
 
-    /// Returns the coordinates of a valid point in either form.
-    pub fn parse_single_point(value: Value<'_>) -> Option<Position> {
-        parse_position(value).filter(|&position| convert_position(position).is_some()).or_else(|| parse_point(value))
+    /// Returns the coordinates of a valid point in either form. Releases up to 0.4.0 indexed one with any `crs`.
+    pub fn parse_single_point(value: Value<'_>, environment: &Environment<'_>) -> Option<Position> {
+        let parse = if environment.is_parsing_stored_definitions() { parse_point_in_any_crs } else { parse_point };
+        parse_position(value).filter(|&position| convert_position(position).is_some()).or_else(|| parse(value))
     }
 
     fn add_object(&mut self, value: Value<'_>, allows_collection: bool, environment: &Environment<'_>) -> Result<()> {
         let fields = value.as_document().unwrap_or_default();
-        let (kind, coordinates, system) =
-            (fields.get("type").as_str().unwrap_or_default(), fields.get("coordinates"), fields.get("crs"));
-        let system_name = system.as_document().map(|system| crate::path::get_nested_field(system, b"properties.name"));
-        if !system.is_missing()
-            && !matches!(system_name, Some(Value::String(b"EPSG:4326" | b"urn:ogc:def:crs:OGC:1.3:CRS84")))
-        {
-            fail!(NotImplemented, "the GeoJSON crs {system} is not supported");
+        let (kind, coordinates) = (fields.get("type").as_str().unwrap_or_default(), fields.get("coordinates"));
+        if !has_supported_crs(value) {
+            fail!(BadValue, "the GeoJSON crs {} is not supported", fields.get("crs"));
         }
         let mut add_part = |kind: &str, part: Value<'_>| {
             match kind {
@@ -204,6 +222,15 @@ impl Geometry {
             || (!other.is_point() && (touches_vertex(other, self)? || self.crosses_geometry(other, environment)?)))
     }
 
+    /// Returns each point, line and polygon as a geometry.
+    pub(super) fn into_parts(self) -> Vec<Self> {
+        let chains = self.chains.into_iter().map(|chain| Self { chains: vec![chain], ..Self::default() });
+        chains
+            .chain(self.polygons.into_iter().map(|polygon| Self { polygons: vec![polygon], ..Self::default() }))
+            .collect()
+    }
+
+    /// Requires a single polygon, because an edge of one that overlaps it would count as a boundary.
     pub(super) fn contains_geometry(&self, other: &Self, environment: &Environment<'_>) -> Result<bool> {
         // An edge between two points of the boundary can lie outside, and a polygon can surround a hole.
         let contains_edge = |(start, end): (&Point, &Point)| {
@@ -230,14 +257,22 @@ impl Geometry {
 
     /// Its time is less than that of `parse`.
     pub fn compute_regions(&self) -> Vec<Region> {
+        Self::bound_geometries(std::slice::from_ref(self))
+    }
+
+    pub(super) fn bound_geometries(geometries: &[Self]) -> Vec<Region> {
         let bound_chain = |chain: &[Point]| {
             let mut bounder = RectBounder::new();
             chain.iter().for_each(|vertex| bounder.add_point(vertex));
             bounder.get_bound()
         };
-        let mut rect = self.iter_chains().map(bound_chain).fold(Rect::empty(), |rect, other| rect.union(&other));
+        let mut rect = geometries
+            .iter()
+            .flat_map(Self::iter_chains)
+            .map(bound_chain)
+            .fold(Rect::empty(), |rect, other| rect.union(&other));
         for pole in [-90.0, 90.0].into_iter().filter_map(|latitude| convert_position([0.0, latitude])) {
-            if self.encloses_point(&pole) {
+            if geometries.iter().any(|geometry| geometry.encloses_point(&pole)) {
                 rect = rect.union(&bound_chain(&[pole]));
             }
         }
@@ -287,5 +322,14 @@ fn parse_polygon(value: Value<'_>, environment: &Environment<'_>) -> Result<Poly
             "a polygon that reaches 90 degrees from its center is not supported; split it into a MultiPolygon"
         );
     }
-    Ok(Polygon { rings, center })
+    let mut polygon = Polygon { rings, center };
+    let holes = polygon.rings.split_off(1);
+    // Releases up to 0.4.0 indexed such polygons.
+    for hole in holes.iter().filter(|_| !environment.is_parsing_stored_definitions()) {
+        if !polygon.encloses_ring(hole, environment)? {
+            fail!(BadValue, "each further ring of a polygon must be inside the first, but the rings are {value}");
+        }
+    }
+    polygon.rings.extend(holes);
+    Ok(polygon)
 }

@@ -34,6 +34,13 @@ impl<'a> NearQuery<'a> {
                 "the center {center} is not supported; it must be a valid coordinate pair or GeoJSON point"
             );
         };
+        // The third value of a pair is the maximum distance, whatever its name.
+        let mut other_values =
+            center.as_container().filter(|_| pair.is_some()).unwrap_or_default().iter_values().skip(2);
+        let center_distance = other_values.next().unwrap_or(Value::Missing);
+        if other_values.next().is_some() {
+            fail!(BadValue, "the center {center} has more than two coordinates and a maximum distance");
+        }
         let parse_distance = |distance: Value<'_>, default: f64| {
             let number = distance.replace_missing(default.into()).to_f64().filter(|number| *number >= 0.0);
             number.ok_or_else(|| {
@@ -46,7 +53,7 @@ impl<'a> NearQuery<'a> {
             is_spherical: is_spherical || pair.is_none(),
             has_meters: pair.is_none(),
             min_distance: parse_distance(distances[0], 0.0)?,
-            max_distance: parse_distance(distances[1], f64::INFINITY)?,
+            max_distance: parse_distance(distances[1], parse_distance(center_distance, f64::INFINITY)?)?,
         })
     }
 

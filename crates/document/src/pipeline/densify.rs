@@ -172,15 +172,17 @@ impl Series<'_> {
     /// Emits the values below that of the next input document, or up to the end. Returns whether `sink` accepts more.
     fn generate_until(&mut self, input_value: Option<Value<'_>>, sink: &mut DocumentSink<'_>) -> Result<bool> {
         let Self { densify, scope, .. } = *self;
+        // Equal bounds stand for that one value.
+        let excludes_end =
+            matches!(densify.bounds, Bounds::Explicit(lower, upper) if scope.compare_values(lower, upper)?.is_lt());
         let mut next_value =
             self.next_value.take().or(input_value.map(Value::to_owned_value)).unwrap_or(CowValue::NULL);
         loop {
             let value = next_value.as_value();
             let end_ordering = self.end.map(|end| scope.compare_values(value, end)).transpose()?;
             let input_ordering = input_value.map(|input| scope.compare_values(value, input)).transpose()?;
-            let is_past_end = end_ordering.is_some_and(|ordering| {
-                ordering.is_gt() || (ordering.is_eq() && matches!(densify.bounds, Bounds::Explicit(..)))
-            });
+            let is_past_end =
+                end_ordering.is_some_and(|ordering| ordering.is_gt() || (ordering.is_eq() && excludes_end));
             if is_past_end || input_ordering.is_some_and(|ordering| ordering.is_gt()) {
                 self.next_value = Some(next_value);
                 return Ok(true);

@@ -76,11 +76,7 @@ unsafe impl Sync for Code {}
 
 impl Code {
     /// Compiles in UTF mode. Fails with the error and its offset in `pattern`.
-    pub fn compile(
-        pattern: &str,
-        (options, extra_options): (u32, u32),
-        max_code_bytes: usize,
-    ) -> Result<Self, (PcreError, usize)> {
+    pub fn compile(pattern: &str, options: u32, max_code_bytes: usize) -> Result<Self, (PcreError, usize)> {
         // `\C` could leave a match inside a character, where the interpreter reads out of bounds.
         let options = options | PCRE2_UTF | PCRE2_NEVER_BACKSLASH_C;
         let (mut error_code, mut error_offset) = (0, 0);
@@ -88,7 +84,6 @@ impl Code {
         let pointer = unsafe {
             let context = NonNull::new(pcre2_compile_context_create_8(null_mut())).expect("out of memory").as_ptr();
             pcre2_set_max_pattern_compiled_length_8(context, max_code_bytes);
-            pcre2_set_compile_extra_options_8(context, extra_options);
             let pointer = pcre2_compile_8(
                 get_pointer(pattern),
                 pattern.len(),

@@ -86,15 +86,14 @@ fn is_conjunction_of_searches(pattern: &str) -> bool {
 }
 
 impl Program {
-    pub fn compile(pattern: &str, options: &[u8], extra_options: u32, environment: &Environment<'_>) -> Result<Self> {
+    pub fn compile(pattern: &str, options: &[u8], environment: &Environment<'_>) -> Result<Self> {
         let flags = convert_options(options)?;
         environment.charge_work(2000 + 100 * pattern.len())?;
         let is_caseless = flags & PCRE2_CASELESS != 0 || pattern.contains("(?");
         if pattern.len() > MAX_NONBLOCKING_PATTERN_BYTES || (is_caseless && estimate_range_width(pattern) > 1 << 16) {
             environment.begin_blocking_call()?;
         }
-        let compile =
-            |callout_flag, max_bytes| Code::compile(pattern, (flags | callout_flag, extra_options), max_bytes);
+        let compile = |callout_flag, max_bytes| Code::compile(pattern, flags | callout_flag, max_bytes);
         let has_failed_with = |result: &Result<Code, (PcreError, usize)>, error_code: u32| {
             result.as_ref().is_err_and(|(error, _)| error.0 == error_code as i32)
         };

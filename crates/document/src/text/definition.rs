@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::TOKENIZER_VERSION;
 use super::language::Language;
-use super::tokenizer::Tokenizer;
+use super::tokenizer::{Sensitivity, Tokenizer};
 use crate::path::validate_field_path;
 use crate::{
     Document, Environment, MemoryReservation, OwnedValue, Result, Value, Writer, build_document, compare_values,
@@ -113,6 +113,7 @@ pub struct TextIndex {
     /// Sorted by path, without the wildcard.
     weights: Vec<(Box<[u8]>, f64)>,
     has_wildcard: bool,
+    pub tokenizer_version: i32,
     pub(super) default_language: Language,
     language_field: Box<[u8]>,
 }
@@ -125,10 +126,11 @@ impl TextIndex {
     pub fn parse(specification: Document<'_>) -> Result<Self> {
         let version = specification.get("tokenizerVersion");
         let language = specification.get("default_language").as_str().and_then(Language::find_by_name);
-        let Some(default_language) = language.filter(|_| version == TOKENIZER_VERSION.into()) else {
+        let (Some(default_language), Value::Int32(tokenizer_version @ 1..=TOKENIZER_VERSION)) = (language, version)
+        else {
             fail!(
                 InternalError,
-                "a text index has tokenizerVersion={version}, but this release has {TOKENIZER_VERSION}"
+                "a text index has tokenizerVersion={version}, but this release reads 1 to {TOKENIZER_VERSION}"
             );
         };
         let weights = specification.get("weights").require_document("weights")?;
@@ -136,14 +138,19 @@ impl TextIndex {
         Ok(Self {
             weights: paths.map(|(path, weight)| (path.into(), weight.to_f64().unwrap_or(1.0))).collect(),
             has_wildcard: !weights.get(WILDCARD).is_missing(),
+            tokenizer_version,
             default_language,
             language_field: specification.get("language_override").require_str("language_override")?.as_bytes().into(),
         })
     }
 
-    /// Returns the paths on which a document's terms depend, or `None` if they can depend on any field.
+    /// Returns the paths on which a document's terms depend, or `None` if they can depend on any field. Under
+    /// tokenizer version 1, a dotted path also matches the names that have a dot.
     pub fn iter_paths(&self) -> Option<impl Iterator<Item = &[u8]>> {
-        (!self.has_wildcard).then(|| self.weights.iter().map(|(path, _)| &**path).chain([&*self.language_field]))
+        let matches_dotted_names =
+            self.tokenizer_version == 1 && self.weights.iter().any(|(path, _)| path.contains(&b'.'));
+        (!self.has_wildcard && !matches_dotted_names)
+            .then(|| self.weights.iter().map(|(path, _)| &**path).chain([&*self.language_field]))
     }
 
     /// Returns the score of each term of `document`, by MongoDB's formula. `memory` covers the result.
@@ -153,7 +160,8 @@ impl TextIndex {
         environment: &Environment<'_>,
         memory: &mut MemoryReservation<'_>,
     ) -> Result<BTreeMap<Box<str>, f64>> {
-        let (mut scores, mut tokenizer) = (BTreeMap::new(), Tokenizer::default());
+        let (mut scores, mut tokenizer) =
+            (BTreeMap::new(), Tokenizer::new(self.tokenizer_version, Sensitivity::default()));
         self.visit_strings(document, environment, &mut |text, language, weight| {
             let text = to_text(text);
             // The number of occurrences, and a frequency to which each adds half as much as the previous one.
@@ -209,6 +217,9 @@ impl TextIndex {
         };
         let parent_length = path.len();
         for (name, value) in document.iter().filter(|field| !self.has_wildcard || *field.0 != *self.language_field) {
+            if self.tokenizer_version > 1 && (name.contains(&b'.') || name.starts_with(b"$")) {
+                continue;
+            }
             path.extend_from_slice(name);
             self.visit_value(value, false, path, language, environment, visit)?;
             path.truncate(parent_length);

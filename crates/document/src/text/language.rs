@@ -6,6 +6,8 @@ use std::sync::OnceLock;
 use rust_stemmers::{Algorithm, Stemmer};
 use rustc_hash::FxHashSet;
 
+use super::tokenizer::build_term;
+
 /// The name, MongoDB's code, NLTK's code and the stemmer.
 const LANGUAGES: [(&str, &str, &str, Algorithm); 15] = [
     ("danish", "da", "da", Algorithm::Danish),
@@ -59,8 +61,20 @@ impl Language {
     }
 
     pub fn is_stop_word(self, lowercase_word: &str) -> bool {
+        self.get_stop_words().is_some_and(|words| words.contains(lowercase_word))
+    }
+
+    /// Returns whether a stop word has this term, which an index therefore lacks for it.
+    pub fn is_stop_term(self, term: &str) -> bool {
+        static STOP_TERMS: [OnceLock<FxHashSet<String>>; LANGUAGES.len()] =
+            [const { OnceLock::new() }; LANGUAGES.len()];
+        let build_terms = || self.get_stop_words().into_iter().flatten().map(|word| build_term(word, self)).collect();
+        self.0.is_some_and(|index| STOP_TERMS[index].get_or_init(build_terms).contains(term))
+    }
+
+    fn get_stop_words(self) -> Option<&'static FxHashSet<&'static str>> {
         static STOP_WORDS: [OnceLock<FxHashSet<&str>>; LANGUAGES.len()] = [const { OnceLock::new() }; LANGUAGES.len()];
-        let Some(index) = self.0 else { return false };
+        let index = self.0?;
         let words = STOP_WORDS[index].get_or_init(|| {
             let mut words: FxHashSet<_> = stop_words::get(LANGUAGES[index].2).iter().copied().collect();
             if self.is_english() {
@@ -69,7 +83,7 @@ impl Language {
             }
             words
         });
-        words.contains(lowercase_word)
+        Some(words)
     }
 
     pub fn stem_word(self, word: &str) -> Cow<'_, str> {

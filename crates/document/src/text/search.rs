@@ -90,7 +90,7 @@ pub struct TextSearch {
     pub excluded_terms: BTreeSet<Box<str>>,
     /// The terms with their case or diacritics, each with whether it is negated. Empty unless the query is sensitive.
     exact_terms: BTreeSet<(Box<str>, bool)>,
-    /// The languages in which one of `excluded_terms` is a stop word, so that the index lacks it for their documents.
+    /// The languages in which one of `excluded_terms` is that of a stop word, so that the index lacks it for their documents.
     unindexed_languages: Vec<Language>,
     /// Folded, each with whether it is negated.
     phrases: Vec<(Finder<'static>, bool)>,
@@ -105,7 +105,8 @@ impl TextSearch {
         let (language, sensitivity) = (query.language.unwrap_or(index.default_language), query.sensitivity);
         let (mut terms, mut excluded_terms) = (BTreeSet::<Box<str>>::new(), BTreeSet::new());
         let mut exact_terms = BTreeSet::new();
-        let (mut index_tokenizer, mut tokenizer) = (Tokenizer::default(), Tokenizer::new(sensitivity));
+        let [mut index_tokenizer, mut tokenizer] = [Sensitivity::default(), sensitivity]
+            .map(|sensitivity| Tokenizer::new(index.tokenizer_version, sensitivity));
         let ([words, phrases], is_sensitive) = (query.split_search(), sensitivity != Sensitivity::default());
         for (word, is_negated) in words {
             if !(is_sensitive && is_negated) {
@@ -128,7 +129,7 @@ impl TextSearch {
         let phrases = phrases.into_iter().map(fold_phrase).collect::<Result<_>>()?;
         environment.charge_work(500 * excluded_terms.len())?;
         let has_excluded_stop_word =
-            |language: &Language| excluded_terms.iter().any(|term| language.is_stop_word(term));
+            |language: &Language| excluded_terms.iter().any(|term| language.is_stop_term(term));
         let unindexed_languages = Language::iter_with_stop_words().filter(has_excluded_stop_word).collect();
         Ok(Self { terms, excluded_terms, exact_terms, unindexed_languages, phrases, sensitivity, language })
     }
@@ -144,6 +145,20 @@ impl TextSearch {
         term_bytes.chain(self.phrases.iter().map(|phrase| size_of_val(phrase) + phrase.0.needle().len())).sum()
     }
 
+    /// Returns the score that the rows of an index would give `document`, or `None` if they would not select it.
+    pub fn compute_score(
+        &self,
+        document: Document<'_>,
+        index: &TextIndex,
+        environment: &Environment<'_>,
+    ) -> Result<Option<f64>> {
+        let scores = index.compute_scores(document, environment, &mut environment.create_reservation())?;
+        environment.charge_work(100 * scores.len())?;
+        let is_excluded = scores.keys().any(|term| self.excluded_terms.contains(term));
+        let term_scores = scores.iter().filter(|(term, _)| self.terms.contains(*term)).map(|(_, score)| *score);
+        Ok(term_scores.reduce(|sum, score| sum + score).filter(|_| !is_excluded))
+    }
+
     /// Tests a document that the `terms` and the `excluded_terms` select.
     pub fn matches_document(
         &self,
@@ -154,7 +169,7 @@ impl TextSearch {
         if self.is_exact() {
             return Ok(true);
         }
-        let mut tokenizer = Tokenizer::new(self.sensitivity).keep_stop_words();
+        let mut tokenizer = Tokenizer::new(index.tokenizer_version, self.sensitivity).keep_stop_words();
         let mut has_phrases = SmallVec::<[bool; 8]>::from_elem(false, self.phrases.len());
         let (mut has_term, mut has_excluded_term) = (self.exact_terms.is_empty(), false);
         index.visit_strings(document, environment, &mut |text, language, _| {

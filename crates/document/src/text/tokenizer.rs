@@ -1,5 +1,6 @@
 //! Splits text into words at the delimiters that MongoDB uses, and reduces each word to its term.
 
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use icu_casemap::CaseMapper;
@@ -14,6 +15,9 @@ use crate::{Environment, Result, to_text};
 const MAX_STEMMED_BYTES: usize = 256;
 /// The characters of the obsolete Unicode property `Hyphen` that have none of the other delimiting properties.
 const OTHER_HYPHENS: [char; 3] = ['\u{AD}', '\u{30FB}', '\u{FF65}'];
+/// MongoDB's Unicode data has these as terminal punctuation.
+const VERSION_2_DELIMITERS: [char; 2] = ['\u{836}', '\u{166D}'];
+const BYTE_ORDER_MARK: char = '\u{FEFF}';
 /// Ends the block of general punctuation, which follows the alphabets of all supported languages.
 const LAST_CACHED_CHARACTER: char = '\u{206F}';
 
@@ -25,7 +29,7 @@ pub(super) struct Sensitivity {
 }
 
 #[inline]
-fn is_delimiter(character: char, language: Language) -> bool {
+fn is_delimiter(character: char, language: Language, version: i32) -> bool {
     match character {
         '\'' => !language.is_english(),
         '_' => false,
@@ -37,6 +41,7 @@ fn is_delimiter(character: char, language: Language) -> bool {
                 || CodePointSetData::new::<QuotationMark>().contains(character)
                 || CodePointSetData::new::<Dash>().contains(character)
                 || OTHER_HYPHENS.contains(&character)
+                || (version > 1 && VERSION_2_DELIMITERS.contains(&character))
         }
     }
 }
@@ -97,6 +102,13 @@ fn append_without_diacritics(output: &mut String, character: char) {
     }
 }
 
+/// Returns the term that `lowercase_word` has in an index.
+pub(super) fn build_term(lowercase_word: &str, language: Language) -> String {
+    let mut term = String::new();
+    replace_non_ascii(&mut term, &language.stem_word(lowercase_word), append_without_diacritics);
+    term
+}
+
 fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
     // A folded character can be longer, and there are up to two buffers besides `ascii_lowercase`.
     environment.check_memory(4 * text.len())?;
@@ -106,6 +118,7 @@ fn charge_folding(text: &str, environment: &Environment<'_>) -> Result<()> {
 /// Reuses its buffers from one word or string to the next.
 #[derive(Default)]
 pub(super) struct Tokenizer {
+    version: i32,
     sensitivity: Sensitivity,
     keeps_stop_words: bool,
     lowercase: String,
@@ -114,8 +127,8 @@ pub(super) struct Tokenizer {
 }
 
 impl Tokenizer {
-    pub fn new(sensitivity: Sensitivity) -> Self {
-        Self { sensitivity, ..Self::default() }
+    pub fn new(version: i32, sensitivity: Sensitivity) -> Self {
+        Self { version, sensitivity, ..Self::default() }
     }
 
     /// For the comparison of a document with a query, whose language can have other stop words.
@@ -160,6 +173,13 @@ impl Tokenizer {
         Ok(self.folded.as_bytes())
     }
 
+    fn remove_byte_order_marks<'t>(&self, text: &'t str, environment: &Environment<'_>) -> Result<Cow<'t, str>> {
+        if self.version == 1 || !text.contains(BYTE_ORDER_MARK) {
+            return Ok(text.into());
+        }
+        environment.prepare_copy(text.len()).map(|()| text.replace(BYTE_ORDER_MARK, "").into())
+    }
+
     /// Visits the term of each word that is no stop word, or with `keeps_stop_words` of each word.
     pub fn visit_terms(
         &mut self,
@@ -168,7 +188,8 @@ impl Tokenizer {
         environment: &Environment<'_>,
         visit: &mut dyn FnMut(&str) -> Result<()>,
     ) -> Result<()> {
-        for word in text.split(|character| is_delimiter(character, language)) {
+        let (version, unmarked_text) = (self.version, self.remove_byte_order_marks(text, environment)?);
+        for word in unmarked_text.split(|character| is_delimiter(character, language, version)) {
             environment.charge_work(30 + 2 * word.len())?;
             if word.is_empty() {
                 continue;
@@ -223,7 +244,12 @@ mod tests {
 
     /// If it fails after an upgrade of a crate, stored text indexes no longer match their documents.
     #[test]
-    fn produce_the_terms_of_the_stored_tokenizer_version() {
+    fn produce_the_terms_of_each_stored_tokenizer_version() {
+        let digests: Vec<_> = (1..=super::super::TOKENIZER_VERSION).map(compute_digest).collect();
+        assert_eq!(digests, [13_104_229_610_740_292_075, 3_987_569_001_348_240_407]);
+    }
+
+    fn compute_digest(version: i32) -> u64 {
         let (cache, mut digest) = (Default::default(), 0u64);
         let environment = Environment::new(0, 0, usize::MAX, &cache, &|_| Ok(()));
         let mut add_terms = |text: &str, name: &str| {
@@ -234,7 +260,7 @@ mod tests {
                     .fold(digest, |digest, byte| (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3));
                 Ok(())
             };
-            Tokenizer::default()
+            Tokenizer::new(version, Sensitivity::default())
                 .visit_terms(text, Language::find_by_name(name).unwrap(), &environment, add_term)
                 .unwrap()
         };
@@ -244,6 +270,6 @@ mod tests {
         let text: String =
             words.flat_map(|word| ["", "ing", "es", "ation"].map(|suffix| format!("{word}{suffix} "))).collect();
         codes.iter().for_each(|&code| add_terms(&text, if code == "no" { "nb" } else { code }));
-        assert_eq!((super::super::TOKENIZER_VERSION, digest), (1, 13_104_229_610_740_292_075));
+        digest
     }
 }

@@ -143,7 +143,7 @@ fn describe_plan(
             let fetch = describe_fetch(describe_index_scan(index));
             build_document! { "stage" => "TEXT_MATCH", "indexName" => index.name, "inputStage" => fetch.as_value() }
         }
-        _ if plan.distances.is_some() => build_document! { "stage" => "GEO_NEAR" },
+        _ if plan.near.is_some() => build_document! { "stage" => "GEO_NEAR" },
         _ if plan.is_collection_scan => build_document! { "stage" => "COLLSCAN", "direction" => direction },
         ([index], [range]) if index.is_primary && range.end.is_none() => return build_document! { "stage" => "IDHACK" },
         ([index], _) if is_covered => {

@@ -14,8 +14,8 @@ pub(super) struct Modification<'a> {
     pub query: Query<'a>,
     /// `Missing` for a deletion.
     pub update: Value<'a>,
-    array_filters: Document<'a>,
-    is_upsert: bool,
+    pub array_filters: Document<'a>,
+    pub is_upsert: bool,
     pub bypasses: Bypasses,
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hearthdb_document::path::{follow_path, validate_field_path};
 use hearthdb_document::{
-    Comparison, Document, Filter, Predicate, Result, Selection, Update, Value, VariableDefinitions, Writer,
+    Comparison, CowValue, Document, Filter, Predicate, Result, Scope, Selection, Update, Value, VariableDefinitions,
     detach_document, parse_named_arguments, to_text,
 };
 
@@ -13,7 +13,7 @@ use super::read::ReadRequest;
 use crate::StatementOutput;
 use crate::cursor::Batch;
 use crate::metadata::Index;
-use crate::query::Source;
+use crate::query::{Query, Source};
 use crate::statement::Statement;
 use crate::writer::Bypasses;
 
@@ -110,6 +110,7 @@ impl<'a> Merge<'a> {
                 "$merge does not support whenMatched={match_action} with whenNotMatched={miss_action:?} and let={variables}"
             ),
         }
+        let has_paths = !paths.is_missing();
         let paths = paths
             .replace_missing("_id".into())
             .iter_flattened()
@@ -130,7 +131,7 @@ impl<'a> Merge<'a> {
             declared.push((b"new", Value::Null.into()));
             Update::parse(match_action, Document::EMPTY, &source.scope.with_variables(&declared))?;
         }
-        merge.check_unique_index(source).map(|()| merge)
+        if has_paths { merge.check_unique_index(source).map(|()| merge) } else { Ok(merge) }
     }
 
     fn check_unique_index(&self, source: &Source<'_, '_>) -> Result<()> {
@@ -153,9 +154,10 @@ impl<'a> Merge<'a> {
         }
     }
 
-    /// Applies `whenMatched` to the document that `result` matches. Returns whether `result` must be inserted instead.
+    /// Applies `whenMatched` to the document that `result` matches. Returns whether the caller must insert `result`.
     fn update_match(&self, result: Document<'_>, source: &Source<'_, '_>, bypasses: Bypasses) -> Result<bool> {
         let Source { statement, scope, .. } = source;
+        scope.environment.prepare_copy(result.as_bytes().len())?;
         scope.environment.charge_work(500 + self.paths.len() * (result.as_bytes().len() / 32))?;
         let mut conditions = Vec::new();
         for &path in &self.paths {
@@ -177,43 +179,46 @@ impl<'a> Merge<'a> {
             (Selection { limit: 1, ..Selection::from_filter(filter) }, statement.get_metadata());
         let mut variables = self.variables.evaluate_retained(result, scope)?;
         variables.insert(0, (b"new", result.into()));
-        let target = Source::without_hint(
-            statement,
-            metadata.find_collection(self.target_name),
-            &scope.with_variables(&variables),
-        );
-        let match_count = match self.match_action.as_str() {
-            Some("keepExisting" | "fail") => target.plan_scan(&selection)?.count_documents(&target, &selection)?,
-            mode => {
-                let update = mode.map(|mode| build_update_pipeline(mode == "merge"));
-                let mut modification = Modification::default();
-                modification.update =
-                    update.as_ref().map_or(self.match_action, |update| Value::Array(Document::new(update)));
-                modification.bypasses = bypasses;
+        let collection = metadata.find_collection(self.target_name);
+        // The target's collation decides which `_id`s are equal. One that this command creates has the simple one.
+        let collation = match self.paths == [b"_id"] {
+            true => collection.and_then(|target| target.collation.as_deref()),
+            false => scope.collation,
+        };
+        let target = Source::without_hint(statement, collection, &Scope::new(scope.environment, collation, &variables));
+        let (mode, update) = (self.match_action.as_str(), build_update(self.match_action, result));
+        let is_upsert = self.miss_action == "insert" && matches!(mode, Some("merge" | "keepExisting"));
+        let match_count = match mode {
+            Some("fail") => target.plan_scan(&selection)?.count_documents(&target, &selection)?,
+            _ => {
+                let query = Query { collection_name: self.target_name, ..Query::default() };
+                let modification =
+                    Modification { query, update: update.as_value(), is_upsert, bypasses, ..Modification::default() };
                 modification.run(&target, &selection)?.matched_count
             }
         };
-        match (match_count, self.match_action.as_str(), self.miss_action) {
+        match (match_count, mode, self.miss_action) {
             (1.., Some("fail"), _) => {
                 fail!(DuplicateKey, "E11000 $merge with whenMatched 'fail' found a match in {:?}", self.target_name)
             }
             (0, _, "fail") => {
                 fail!(13113, "$merge with whenNotMatched 'fail' found no match in {:?}", self.target_name)
             }
-            _ => Ok(match_count == 0 && self.miss_action == "insert"),
+            _ => Ok(match_count == 0 && self.miss_action == "insert" && !is_upsert),
         }
     }
 }
 
-/// Returns the array of stages that replaces a document with `$$new`, or merges `$$new` into it.
-fn build_update_pipeline(keeps_other_fields: bool) -> Vec<u8> {
-    let mut writer = Writer::default();
-    let (stage_start, root_start) = (writer.begin_document("0"), writer.begin_document("$replaceWith"));
-    writer.append_array(
-        "$mergeObjects",
-        keeps_other_fields.then_some("$$ROOT").into_iter().chain(["$$new"]).map(Value::from),
-    );
-    writer.end_container(root_start);
-    writer.end_container(stage_start);
-    writer.into_bytes()
+/// Returns the update that MongoDB runs for the value of `whenMatched`.
+fn build_update<'a>(match_action: Value<'a>, result: Document<'a>) -> CowValue<'a> {
+    match match_action.as_str() {
+        Some("merge") => build_document! { "$set" => result },
+        Some("keepExisting") => build_document! { "$setOnInsert" => result },
+        // As a replacement, it would count as operators.
+        Some("replace") if result.starts_with_operator() => {
+            std::iter::once(build_document! { "$replaceWith" => "$$new" }.as_value()).collect()
+        }
+        Some("replace") => CowValue::Borrowed(result.into()),
+        _ => CowValue::Borrowed(match_action),
+    }
 }

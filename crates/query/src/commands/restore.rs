@@ -51,10 +51,12 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         }
         check_index_count(&record)?;
     }
-    if let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))? {
+    // An earlier release may have indexed a location that this one refuses.
+    let advance_builds = || statement.advance_index_builds(std::slice::from_mut(&mut record));
+    if let Some(output) = statement.environment.parse_stored_definitions(advance_builds)? {
         return Ok(output);
     }
-    statement.define_collection(record)?;
+    statement.environment.parse_stored_definitions(|| statement.define_collection(record))?;
     let collection_id = statement.get_metadata().require_collection(name)?.record.id;
     if !command.get("schemaVersion").is_nullish() {
         let version = command.get("schemaVersion").require_count("schemaVersion")?;

@@ -220,7 +220,13 @@ impl<'a> Collection<'a> {
 
 /// The inner error is that of an expression that cannot be evaluated on `document`, which then violates `rule`.
 fn evaluate_rule(rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -> Result<Result<bool>> {
-    match rule.matches_document(document, scope) {
+    let evaluate = || rule.matches_document(document, scope);
+    // An expression compiles its pattern when it is evaluated, and a stored one may have the syntax of release 0.1.0.
+    let is_invalid_pattern = |error: &CommandError| error.code == ErrorCode::from_number(51091);
+    let evaluate_as_stored = |error| {
+        if is_invalid_pattern(&error) { scope.environment.parse_stored_definitions(evaluate) } else { Err(error) }
+    };
+    match evaluate().or_else(evaluate_as_stored) {
         Err(error)
             if !rule.contains_expression()
                 || [ErrorCode::Interrupted, ErrorCode::ExceededMemoryLimit].contains(&error.code) =>

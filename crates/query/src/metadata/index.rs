@@ -6,15 +6,14 @@ use bytes::Bytes;
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::path::{iter_components, parse_array_index, validate_field_path};
 use hearthdb_document::{
-    Collation, Document, Environment, ExpiryScope, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope,
-    TOKENIZER_VERSION, TextIndex, Value, Writer, build_default_index_name, compare_values, is_text_index,
-    normalize_text_index, to_text,
+    Collation, Document, Environment, ExpiryScope, Filter, KeyField, KeyPattern, OwnedValue, Result, Scope, TextIndex,
+    Value, Writer, build_default_index_name, compare_values, is_text_index, normalize_text_index, to_text,
 };
 
 use super::IndexRecord;
 use crate::geo_index::{GEO_OPTIONS, GeoIndex, is_geo_kind};
 use crate::keyspace::encode_prefix;
-use crate::text_index::generate_text_keys;
+use crate::text_index::{generate_text_keys, get_tokenizer_version};
 
 /// `{_id: 1}`.
 const PRIMARY_KEY: &[u8] = b"\x0E\0\0\0\x10_id\0\x01\0\0\0\0";
@@ -43,6 +42,8 @@ pub(crate) struct Index<'a> {
     pub is_from_schema: bool,
     /// An equivalent index replaces it, and the next maintenance step drops it.
     pub is_superseded: bool,
+    /// Its rows may not be those of the documents, until an `IndexCheck` has ended. No plan chooses it.
+    pub is_unverified: bool,
     pub partial_filter: Option<Filter<'a>>,
     pub expire_after_ms: Option<i64>,
     pub collation: Option<Arc<Collation>>,
@@ -70,6 +71,7 @@ impl<'a> Index<'a> {
             is_primary: true,
             is_unique: true,
             is_from_schema: false,
+            is_unverified: false,
             is_superseded: false,
             partial_filter: None,
             expire_after_ms: None,
@@ -126,6 +128,7 @@ impl<'a> Index<'a> {
             is_primary: false,
             is_unique: specification.get("unique").is_truthy(),
             is_from_schema: record.is_from_schema,
+            is_unverified: false,
             is_superseded: false,
             partial_filter,
             expire_after_ms: specification.get("expireAfterSeconds").as_integer().map(|seconds| seconds * 1000),
@@ -230,6 +233,26 @@ impl IndexRecord {
             self.specification = normalized;
         }
         Ok(())
+    }
+
+    /// Returns `Missing` unless it is a text index.
+    fn get_tokenizer_version(&self) -> Value<'_> {
+        Document::new(&self.specification).get(TOKENIZER_VERSION_FIELD)
+    }
+
+    /// Changes only a text index. Its version must be that of its rows, which no comparison of specifications considers.
+    pub fn set_tokenizer_version(&mut self, version: Value<'_>) {
+        let mut specification = Writer::default();
+        for (name, value) in Document::new(&self.specification).iter_named() {
+            specification.append(name, if name == TOKENIZER_VERSION_FIELD { version } else { value });
+        }
+        self.specification = specification.into_bytes().into();
+    }
+
+    /// Makes this record describe the rows of the equivalent index `built`.
+    pub fn inherit_rows(&mut self, built: &Self) {
+        (self.id, self.multikey_fields) = (built.id, built.multikey_fields);
+        self.set_tokenizer_version(built.get_tokenizer_version());
     }
 
     fn has_equal_fields(&self, other: &Self, names: &[&str]) -> bool {
@@ -398,7 +421,7 @@ pub(crate) fn normalize_index_specification(
     }
     if let Some(fields) = &text_fields {
         fields.as_document().iter_elements().skip(1).for_each(|field| normalized.append_element(field));
-        normalized.append(TOKENIZER_VERSION_FIELD, TOKENIZER_VERSION);
+        normalized.append(TOKENIZER_VERSION_FIELD, get_tokenizer_version());
     }
     Ok(Some(normalized.into_bytes().into()))
 }

@@ -2,6 +2,7 @@
 //!
 //! | Version | Values | Optional values, each only after the previous one |
 //! | --- | --- | --- |
+//! | 4 | As 3. It is written only while `index_check` is a rebuild of the text indexes, which needs cluster version 5 | As 3 |
 //! | 3 | The records, sorted by name | `Progress`, `restored_versions` and `index_check` together; `history_state` |
 //! | 2 | The records, `Progress`, the expiry holds, `restored_versions`, the ids of the timed-out holds | The origins of the indexes' collations; their suspensions; their rejections of dumped documents |
 //! | 1 | The records | `Progress` |
@@ -17,7 +18,7 @@ use super::{CollectionRecord, Definitions, Position, Progress};
 use crate::change_stream::HistoryState;
 use crate::index_check::IndexCheck;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// Every statement reads the definitions.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 /// For `Progress::dropped_ids`, `Progress::statistics` and `index_check`. One `drop` adds at most 64 positions of 16 KiB.
@@ -79,7 +80,8 @@ impl Definitions {
     }
 
     fn encode_with_state(&self, progress: &Progress, index_check: &Option<IndexCheck>) -> Result<Vec<u8>> {
-        let required = (FORMAT_VERSION, &self.collections);
+        let is_rebuilding = index_check.as_ref().is_some_and(IndexCheck::is_text_rebuild);
+        let required = (if is_rebuilding { FORMAT_VERSION } else { 3 }, &self.collections);
         let encoded =
             match *progress == Progress::default() && self.restored_versions.is_empty() && index_check.is_none() {
                 _ if self.history_state != HistoryState::Absent => {
@@ -102,7 +104,7 @@ impl Definitions {
         for index in collections.iter_mut().flat_map(|record| &mut record.indexes) {
             index.is_from_command &= !index.is_from_schema || index.get_ttl_seconds().is_none();
         }
-        if version == FORMAT_VERSION {
+        if version >= 3 {
             let (progress, restored_versions, index_check) = reader.read_optional_value()?;
             let history_state = reader.read_optional_value()?;
             return Ok(Self { collections, progress, restored_versions, index_check, history_state });

@@ -70,6 +70,9 @@ impl Planner<'_, '_> {
     #[inline]
     pub(super) fn is_usable(&self, candidate: &Candidate<'_>, conditions: Conditions<'_>) -> Result<bool> {
         let index = candidate.index;
+        if index.is_unverified && matches!(self.hint, Hint::None) {
+            return Ok(false);
+        }
         let uses_branch =
             |(_, count)| (0..count).any(|index| candidate.used_constraints & compute_constraint_bit(index) != 0);
         if !conditions.branch.is_none_or(uses_branch) && !index.omits_documents() {
@@ -212,7 +215,7 @@ impl Candidate<'_> {
         let mut plan = Plan {
             ranges: KeyRanges::new(),
             text: None,
-            distances: None,
+            near: None,
             partial_near_count: None,
             is_reverse: self.is_reverse,
             order: self.order,

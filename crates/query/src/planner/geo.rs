@@ -1,6 +1,7 @@
 //! Plans with a geospatial index.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use hearthdb_document::key_encoding::{KeyBuffer, measure_heap_bytes};
 use hearthdb_document::{Document, Filter, NearQuery, Predicate, Result, Scope, to_text};
@@ -16,6 +17,15 @@ const ESTIMATED_COST: f64 = 0.02;
 const MAX_GEO_PLAN_COUNT: usize = 2;
 /// The first radius of a search with a limit is this fraction of the greatest distance: 76 m on Earth.
 const FIRST_RADIUS_FRACTION: f64 = 1.0 / (1 << 18) as f64;
+
+/// The matches of a `Filter::Near`.
+#[derive(Debug)]
+pub(crate) struct NearPlan {
+    /// That of the index, which a cursor can outlive.
+    pub path: Box<[u8]>,
+    /// That of the document in each range.
+    pub distances: Vec<f64>,
+}
 
 fn build_missing_index_error(query: &NearQuery<'_>) -> hearthdb_document::CommandError {
     let kind = if query.has_meters {
@@ -131,8 +141,9 @@ impl<'a> Planner<'a, '_> {
         )?;
         matches.truncate(needed_count);
         let partial_near_count = (is_partial && matches.len() == needed_count).then_some(needed_count);
-        let distances = Some(matches.iter().rev().map(|entry| entry.0).collect());
+        let distances = matches.iter().rev().map(|entry| entry.0).collect();
+        let near = Some(Arc::new(NearPlan { path: geo.path.into(), distances }));
         let ranges = matches.into_iter().rev().map(|(_, start)| KeyRange { start, end: None }).collect();
-        Ok(Plan { ranges, order, is_exact: true, distances, partial_near_count, ..Plan::default() })
+        Ok(Plan { ranges, order, is_exact: true, near, partial_near_count, ..Plan::default() })
     }
 }

@@ -14,6 +14,7 @@ use hearthdb_document::{
 use super::{Hint, Order, Plan, Planner};
 use crate::keyspace::{KeyRange, Keyspace};
 use crate::metadata::{Collection, Index};
+use crate::text_index::get_tokenizer_version;
 
 const NO_QUERY_EXECUTION_PLANS: i32 = 291;
 
@@ -35,11 +36,23 @@ impl TextPlan {
         size_of_val(&self.scores[..]) + self.search.get_memory_bytes()
     }
 
-    /// Returns the result of `$text` for a `document` from the range at `range_index`.
-    pub fn match_document(&self, range_index: usize, document: Document<'_>, scope: &Scope<'_>) -> Result<TextScore> {
-        Ok(match range_index.checked_sub(self.first_range_index) {
-            Some(index) if self.search.matches_document(document, &self.definition, scope.environment)? => {
-                TextScore::Matched(self.scores[index])
+    /// Returns the result of `$text` for a `document` from the range at `range_index`. If it `may_have_changed` since
+    /// the planning, the rows of the index say nothing about it.
+    pub fn match_document(
+        &self,
+        range_index: usize,
+        document: Document<'_>,
+        may_have_changed: bool,
+        scope: &Scope<'_>,
+    ) -> Result<TextScore> {
+        let score = match range_index.checked_sub(self.first_range_index) {
+            None => None,
+            Some(_) if may_have_changed => self.search.compute_score(document, &self.definition, scope.environment)?,
+            Some(index) => Some(self.scores[index]),
+        };
+        Ok(match score {
+            Some(score) if self.search.matches_document(document, &self.definition, scope.environment)? => {
+                TextScore::Matched(score)
             }
             _ => TextScore::Unmatched,
         })
@@ -63,8 +76,13 @@ impl Planner<'_, '_> {
         let (mut plan, mut conjuncts) = (Plan::default(), Vec::new());
         self.plan_other_branches(&selection.filter, &mut conjuncts, &mut plan)?;
         let prefix = self.encode_leading_fields(index, &conjuncts)?;
-        let search = TextSearch::new(query, definition, scope.environment)?;
-        let has_only_search = !plan.has_duplicates && conjuncts.len() == 1 + index.pattern.fields.len();
+        let (reads_documents, mut definition) = (index.is_unverified || index.has_outdated_terms(), definition.clone());
+        definition.tokenizer_version = definition.tokenizer_version.max(get_tokenizer_version());
+        let search = TextSearch::new(query, &definition, scope.environment)?;
+        // Only the rows of the index test the fields before the text.
+        let has_only_search = !plan.has_duplicates
+            && (!reads_documents || index.pattern.fields.is_empty())
+            && conjuncts.len() == 1 + index.pattern.fields.len();
         plan.is_exact = search.is_exact() && has_only_search;
         let is_ranked =
             matches!(selection.sort.fields[..], [field] if field.path == TEXT_SCORE_PATH) && !plan.has_duplicates;
@@ -73,11 +91,14 @@ impl Planner<'_, '_> {
         let needed_count = if plan.reads_only_results() { result_count } else { usize::MAX };
         let sort_plan = if plan.has_duplicates { None } else { self.find_sort_plan()? };
         let may_fetch_all = !search.is_exact() || (plan.order == Order::Unsorted && sort_plan.is_none());
-        let mut candidates = Candidates::read(keyspace, &prefix, &search, needed_count, may_fetch_all, scope)?;
+        let mut candidates = match reads_documents {
+            true => Candidates::score_documents(keyspace, self.collection, &search, &definition, scope)?,
+            false => Candidates::read(keyspace, &prefix, &search, needed_count, may_fetch_all, scope)?,
+        };
         let has_surplus = result_count < candidates.get_count();
         if has_surplus && is_ranked && has_only_search && !plan.is_exact {
             let is_match =
-                |document: &[u8]| search.matches_document(Document::new(document), definition, scope.environment);
+                |document: &[u8]| search.matches_document(Document::new(document), &definition, scope.environment);
             candidates.select_best_matches(result_count, is_match)?;
         } else if has_surplus
             && let Some(sort_plan) = sort_plan
@@ -105,9 +126,8 @@ impl Planner<'_, '_> {
             scores.push(score);
         }
         let Candidates { examined_key_count, examined_document_count, .. } = candidates;
-        let (index_id, definition) = (index.id, definition.clone());
         plan.text = Some(Arc::new(TextPlan {
-            index_id,
+            index_id: index.id,
             search,
             definition,
             first_range_index,

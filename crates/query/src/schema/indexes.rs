@@ -188,7 +188,7 @@ fn add_declared_index(record: &mut CollectionRecord, mut declared: IndexRecord) 
     {
         return fail_name_conflict(record, existing);
     }
-    (declared.id, declared.multikey_fields) = (existing.id, existing.multikey_fields);
+    declared.inherit_rows(existing);
     equivalent.iter().for_each(|other| declared.merge_owners(other));
     record.indexes.insert(position, declared);
     Ok(())

@@ -10,6 +10,7 @@ use std::ops::{Bound, Range};
 
 use bson::{Bson, Document, doc};
 use bytes::Bytes;
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
 use hearthdb_query::{Interrupt, KeyValueAccess, Maintenance, QueryCache, StatementContext, StatementOutput};
 
 /// Parses JSON5 with MongoDB's extended JSON types.
@@ -172,6 +173,7 @@ pub struct Database {
 
 impl Default for Database {
     fn default() -> Self {
+        set_thread_version(SUPPORTED_VERSIONS.max);
         let context = StatementContext { database_name: "test", cursor_id: 7, ..StatementContext::default() };
         Self {
             keyspace: MemoryKeyspace::default(),

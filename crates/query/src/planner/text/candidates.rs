@@ -5,10 +5,11 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use hearthdb_document::key_encoding::KeyBuffer;
-use hearthdb_document::{Result, Scope, TextSearch, measure_key_comparison};
+use hearthdb_document::{Document, Result, Scope, TextIndex, TextSearch, measure_key_comparison};
 
 use crate::index_entry::get_document_key;
 use crate::keyspace::{KeyRange, Keyspace};
+use crate::metadata::Collection;
 use crate::planner::Plan;
 use crate::text_index::{decode_score, encode_term};
 
@@ -120,6 +121,46 @@ impl CandidateTable {
 }
 
 impl<'a, 'k> Candidates<'a, 'k> {
+    fn new(keyspace: &'a Keyspace<'k>, has_expensive_items: bool, scope: &'a Scope<'a>) -> Self {
+        let (keys, items) = (Vec::new(), Vec::new());
+        Self { keyspace, scope, keys, items, has_expensive_items, examined_key_count: 0, examined_document_count: 0 }
+    }
+
+    /// Finds the candidates without the rows of the index, while those await their rebuild.
+    pub fn score_documents(
+        keyspace: &'a Keyspace<'k>,
+        collection: &Collection<'_>,
+        search: &TextSearch,
+        definition: &TextIndex,
+        scope: &'a Scope<'a>,
+    ) -> Result<Self> {
+        let mut candidates = Self::new(keyspace, true, scope);
+        let index = collection.indexes.iter().find(|index| index.text.is_some());
+        let (partial_filter, index_scope) =
+            (index.and_then(|index| index.partial_filter.as_ref()), Scope::new(scope.environment, None, &[]));
+        let mut range = KeyRange::from_prefix(collection.get_primary_index().prefix.clone());
+        keyspace.visit_rows(&mut range, false, usize::MAX, |key, document| {
+            let document = Document::new(&document);
+            candidates.examined_document_count += 1;
+            // A document outside the index may have a language that it does not support.
+            if partial_filter.map_or(Ok(true), |filter| filter.matches_document(document, &index_scope))?
+                && let Some(score) = search.compute_score(document, definition, scope.environment)?
+            {
+                scope.environment.retain_memory(3 * size_of::<Candidate>() + key.len())?;
+                candidates.add_candidate(key, score);
+            }
+            Ok(true)
+        })?;
+        Ok(candidates)
+    }
+
+    #[inline(always)]
+    fn add_candidate(&mut self, document_key: &[u8], score: f64) {
+        let (key_prefix, key_start) = (KeyPrefix::new(document_key), self.keys.len());
+        self.keys.extend_from_slice(document_key);
+        self.items.push(Candidate { key_prefix, key_start, key_end: self.keys.len(), score });
+    }
+
     /// Reads at least the `needed_count` candidates with the highest scores. `prefix` ends with the fields before the text.
     pub fn read(
         keyspace: &'a Keyspace<'k>,
@@ -129,15 +170,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
         may_fetch_all: bool,
         scope: &'a Scope<'a>,
     ) -> Result<Self> {
-        let mut candidates = Self {
-            keyspace,
-            scope,
-            keys: Vec::new(),
-            items: Vec::new(),
-            has_expensive_items: may_fetch_all || search.terms.len() > 2,
-            examined_key_count: 0,
-            examined_document_count: 0,
-        };
+        let mut candidates = Self::new(keyspace, may_fetch_all || search.terms.len() > 2, scope);
         let table = &mut (search.terms.len() + search.excluded_terms.len() > 1)
             .then(|| CandidateTable::with_capacity(INITIAL_TABLE_CAPACITY));
         let open_term = |term: &str| {
@@ -192,9 +225,7 @@ impl<'a, 'k> Candidates<'a, 'k> {
                         .and_then(|table| table.find_index(self, document_key, Some(new_index)))
                         .unwrap_or(new_index);
                     if index == new_index {
-                        let (key_prefix, key_start) = (KeyPrefix::new(document_key), self.keys.len());
-                        self.keys.extend_from_slice(document_key);
-                        self.items.push(Candidate { key_prefix, key_start, key_end: self.keys.len(), score: 0.0 });
+                        self.add_candidate(document_key, 0.0);
                     }
                     term.max_score = decode_score(key, term.term_bytes);
                     count += usize::from(visit(&mut self.items[index], index, term.max_score));
