@@ -47,7 +47,6 @@ def insert_notes(database: Database, small_count: int, large_count: int, large_b
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A find of small documents reads their large neighbours")
 @limit_memory_budget
 @with_trigger
 def test_find_of_small_documents_reads_no_large_neighbours(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -64,7 +63,6 @@ def test_find_of_small_documents_reads_no_large_neighbours(small_cluster: Cluste
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A collection scan holds nearly the whole collection")
 @limit_memory_budget
 @with_trigger
 def test_collection_scan_has_bounded_memory(small_cluster: Cluster, is_triggered: bool) -> None:

@@ -188,8 +188,11 @@ pub(crate) fn visit_rows(
 ) -> Result {
     let mut start = Some(start.to_vec());
     while let Some(step_start) = start {
-        let rows = scan_page(snapshot, &step_start, end, SCAN_STEP_ROW_COUNT)?;
-        start = rows.get(SCAN_STEP_ROW_COUNT - 1).map(|(key, _)| [key, &[0][..]].concat());
+        let range = ScanRange { start: &step_start, end, is_reverse: false, limit: SCAN_STEP_ROW_COUNT };
+        let mut rows = Vec::new();
+        let is_complete =
+            snapshot.scan_batch(range, hearthdb_storage::SCAN_BATCH_BYTES, ReadMode::Blocking, &mut rows)?;
+        start = rows.last().filter(|_| !is_complete).map(|(key, _)| [key, &[0][..]].concat());
         rows.into_iter().try_for_each(|(key, value)| visit(key, value))?;
     }
     Ok(())

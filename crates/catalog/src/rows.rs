@@ -12,7 +12,7 @@ pub(crate) use layout::{define_enum_layout, define_struct_layout};
 use bytes::Bytes;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::catalog::{Entry, EntryKey, Feed};
-use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot};
+use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
 
 const SCAN_STEP_ROWS: usize = 256;
 pub const METADATA_KEY: &[u8] = b"metadata";
@@ -166,7 +166,7 @@ pub fn scan_rows(
     while start < end {
         let first_index = rows.len();
         let range = ScanRange { start: &start, end: &end, is_reverse: false, limit: SCAN_STEP_ROWS };
-        snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
+        let is_complete = snapshot.scan_batch(range, SCAN_BATCH_BYTES, ReadMode::Blocking, &mut rows)?;
         for index in first_index..rows.len() {
             if index >= max_rows || size_bytes >= max_bytes {
                 let next_key = Some(rows[index].0.clone());
@@ -175,7 +175,7 @@ pub fn scan_rows(
             }
             size_bytes += rows[index].0.len() + rows[index].1.len();
         }
-        let Some((last_key, _)) = rows.get(first_index + SCAN_STEP_ROWS - 1) else { break };
+        let Some((last_key, _)) = rows.last().filter(|_| !is_complete) else { break };
         start = [last_key, &[0][..]].concat();
     }
     Ok(RowPage { rows, next_key: None })

@@ -45,7 +45,21 @@ pub trait KeyValueAccess {
         rows: &mut Vec<(Bytes, Bytes)>,
     ) -> Result<(), Interrupt>;
 
-    /// Like `scan`, for the index entries as they were when the transaction opened the cursor of this `getMore`.
+    /// Like `scan`, for rows of any size: it may stop after any row, to bound their memory. Returns true only if the
+    /// range has no further row, and false only after at least one row.
+    fn scan_batch(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, Interrupt> {
+        let initial_row_count = rows.len();
+        self.scan(start, end, reverse, limit, rows).map(|()| rows.len() - initial_row_count < limit)
+    }
+
+    /// Like `scan_batch`, for the index entries as they were when the transaction opened the cursor of this `getMore`.
     fn scan_cursor_snapshot(
         &mut self,
         start: &[u8],
@@ -53,8 +67,8 @@ pub trait KeyValueAccess {
         reverse: bool,
         limit: usize,
         rows: &mut Vec<(Bytes, Bytes)>,
-    ) -> Result<(), Interrupt> {
-        self.scan(start, end, reverse, limit, rows)
+    ) -> Result<bool, Interrupt> {
+        self.scan_batch(start, end, reverse, limit, rows)
     }
 
     /// Like `scan`, but lends the rows to `visit`, which is faster for many index entries. It can fail after it has visited some.

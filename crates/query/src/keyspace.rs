@@ -261,23 +261,24 @@ impl<'a> Keyspace<'a> {
         let mut batch_rows = expected_count.clamp(1, FIRST_BATCH_ROWS);
         let mut rows = Vec::with_capacity(batch_rows.min(16));
         while truncate_key(start) < truncate_key(end) {
-            self.call_access(|access| {
+            let is_complete = self.call_access(|access| {
                 let (start, end) = (truncate_key(start), truncate_key(end));
                 match version {
-                    RowVersion::Current => access.scan(start, end, is_reverse, batch_rows, &mut rows),
+                    RowVersion::Current => access.scan_batch(start, end, is_reverse, batch_rows, &mut rows),
                     RowVersion::CursorSnapshot => {
                         access.scan_cursor_snapshot(start, end, is_reverse, batch_rows, &mut rows)
                     }
                 }
             })?;
             let row_count = rows.len();
+            assert!(is_complete || row_count > 0, "an incomplete scan has returned no row");
             let mut batch_bytes = 0;
             for (index, (key, value)) in rows.drain(..).enumerate() {
                 batch_bytes += key.len() + value.len();
                 self.check_input_size(&value)?;
                 let accepts_more = visit(&key, value)?;
                 let is_last = index + 1 == row_count;
-                if is_last && row_count < batch_rows {
+                if is_last && is_complete {
                     return Ok(false);
                 }
                 match is_reverse {

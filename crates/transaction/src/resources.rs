@@ -56,6 +56,7 @@ impl WorkerResources {
             last_small_commit: LastSmallCommit::default(),
             transaction_bytes: Account::new(gauge!("hearthdb_transaction_bytes")),
             version_bytes: Account::new(gauge!("hearthdb_old_version_bytes")),
+            exempt_version_bytes: Account::new(Gauge::noop()),
             buffered_chunk_bytes: Account::new(gauge!("hearthdb_move_buffered_bytes")),
             move_accounts: RefCell::new(vec![MoveAccounts::new()]),
             open_transactions: Account::new(gauge!("hearthdb_open_transactions")),
@@ -98,6 +99,8 @@ pub(crate) struct Resources {
     pub last_small_commit: LastSmallCommit,
     pub transaction_bytes: Rc<Account>,
     pub version_bytes: Rc<Account>,
+    /// The part of `version_bytes` that counts toward no total. See `Versions::exempt_stored_values`.
+    pub exempt_version_bytes: Rc<Account>,
     /// Indexed by the id of the target region.
     move_accounts: RefCell<Vec<MoveAccounts>>,
     pub open_transactions: Rc<Account>,
@@ -128,7 +131,7 @@ impl Resources {
     }
 
     fn get_memory_bytes(&self) -> usize {
-        self.transaction_bytes.get_total() + self.version_bytes.get_total()
+        self.transaction_bytes.get_total() + self.version_bytes.get_total() - self.exempt_version_bytes.get_total()
     }
 
     /// Returns whether snapshots use more than `percent` of the worker's limit or of the store's. `exempt_bytes` do not

@@ -90,7 +90,7 @@ impl ReadAhead {
         let (successor, end) = ([key, &[0]].concat(), end.unwrap_or_default());
         let (start, end) = if self.is_reverse { (&start[..], &successor[..]) } else { (key, &end[..]) };
         let limit = (TARGET_SCAN_BYTES / self.value_bytes.max(1)).min(MAX_SCAN_ROWS);
-        access.scan(start, end, self.is_reverse, limit, &mut self.rows)?;
+        access.scan_batch(start, end, self.is_reverse, limit, &mut self.rows)?;
         // Otherwise each further scan could decompress a large row that the statement does not need.
         let value_bytes = self.rows.iter().map(|(_, value)| value.len()).fold(self.value_bytes / 2, usize::max);
         (self.next_index, self.hit_count, self.value_bytes) = (0, 0, value_bytes);

@@ -19,7 +19,7 @@ use hearthdb_query::{
     Interrupt, KeyValueAccess, KnownDefinitions, METADATA_KEY, QueryCache, QueryLimits, StatementContext,
     StatementOutput,
 };
-use hearthdb_storage::{ExcerptRequest, ReadError, ReadMode, ScanRange};
+use hearthdb_storage::{ExcerptRequest, ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
 
@@ -251,33 +251,35 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
-    /// With a `serial`, reads the transaction's writes as they were when that cursor was opened.
+    /// With a `serial`, reads the transaction's writes as they were when that cursor was opened. See
+    /// `Snapshot::scan_batch` for `max_bytes` and the result.
     fn scan_rows(
         &mut self,
         range: ScanRange<'_>,
+        max_bytes: usize,
         serial: Option<CursorSerial>,
         rows: &mut Rows,
-    ) -> Result<(), Interrupt> {
+    ) -> Result<bool, Interrupt> {
         let (mode, first_index) = (self.get_read_mode(), rows.len());
         let ReadWriteSet { writes, empty_ranges, .. } = self.read_write_set;
         let result = match serial {
-            Some(serial) => self.view.scan_cursor_snapshot(writes, serial, range, mode, self.meter, rows),
-            None => self.view.scan_after(writes, empty_ranges, range, mode, self.meter, rows),
+            Some(serial) => self.view.scan_cursor_snapshot(writes, serial, (range, max_bytes), mode, self.meter, rows),
+            None => self.view.scan_after(writes, empty_ranges, (range, max_bytes), mode, self.meter, rows),
         };
-        result.map_err(|error| match error {
+        let is_complete = result.map_err(|error| match error {
             ScanError::Read(error) => self.record_read_error(&error),
             ScanError::TimeLimitExceeded => self.interrupt(Interruption::NeedsQueryThread),
         })?;
         let (rows, reads) = (&rows[first_index..], &mut self.read_write_set.reads);
         match is_planted(PlantedBug::NoRangeCheck) {
             true => rows.iter().for_each(|(key, _)| reads.add_key(key)),
-            false => record_scan(reads, range, rows.last().filter(|_| rows.len() == range.limit).map(|row| &row.0[..])),
+            false => record_scan(reads, range, rows.last().filter(|_| !is_complete).map(|row| &row.0[..])),
         }
         if self.tracks_scanned_values {
             rows.iter().for_each(|(key, value)| self.record_value_size(key, value));
         }
         let row_ns: usize = rows.iter().map(|(_, value)| ROW_NS + value.len() / 4).sum();
-        self.charge_work_ns(LOOKUP_NS + row_ns as u64)
+        self.charge_work_ns(LOOKUP_NS + row_ns as u64).map(|()| is_complete)
     }
 
     #[inline]
@@ -339,7 +341,7 @@ impl<'a> Access<'a> {
     }
 }
 
-/// `last_key` is that of the last row, if the scan has reached its limit.
+/// `last_key` is that of the last row, if the scan has stopped before the end of its range.
 #[inline]
 fn record_scan(reads: &mut ReadSet, ScanRange { start, end, is_reverse, .. }: ScanRange<'_>, last_key: Option<&[u8]>) {
     match last_key {
@@ -382,7 +384,18 @@ impl KeyValueAccess for Access<'_> {
         limit: usize,
         rows: &mut Rows,
     ) -> Result<(), Interrupt> {
-        self.scan_rows(ScanRange { start, end, is_reverse, limit }, None, rows)
+        self.scan_rows(ScanRange { start, end, is_reverse, limit }, usize::MAX, None, rows).map(drop)
+    }
+
+    fn scan_batch(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        is_reverse: bool,
+        limit: usize,
+        rows: &mut Rows,
+    ) -> Result<bool, Interrupt> {
+        self.scan_rows(ScanRange { start, end, is_reverse, limit }, SCAN_BATCH_BYTES, None, rows)
     }
 
     fn visit_entries(
@@ -397,8 +410,8 @@ impl KeyValueAccess for Access<'_> {
         if self.view.has_unapplied_writes(&self.read_write_set.writes, range) {
             let mut rows = Rows::new();
             return self
-                .scan_rows(range, None, &mut rows)
-                .map(|()| rows.iter().for_each(|(key, value)| visit(key, value)));
+                .scan_rows(range, usize::MAX, None, &mut rows)
+                .map(|_| rows.iter().for_each(|(key, value)| visit(key, value)));
         }
         let (mut row_count, mut last_key) = (0, None);
         let result = self.view.snapshot.visit_rows(range, self.get_read_mode(), &mut |key, value| {
@@ -420,9 +433,9 @@ impl KeyValueAccess for Access<'_> {
         is_reverse: bool,
         limit: usize,
         rows: &mut Rows,
-    ) -> Result<(), Interrupt> {
+    ) -> Result<bool, Interrupt> {
         let serial = self.read_write_set.writes.find_cursor_serial(self.cursor_id);
-        self.scan_rows(ScanRange { start, end, is_reverse, limit }, serial, rows)
+        self.scan_rows(ScanRange { start, end, is_reverse, limit }, SCAN_BATCH_BYTES, serial, rows)
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {

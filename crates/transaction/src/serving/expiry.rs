@@ -47,7 +47,7 @@ impl ServingCopy {
     pub fn compute_memory_bytes(&self) -> usize {
         let transactions = self.transactions.values().map(|open| open.memory.get_amount());
         let cursors = self.cursors.values().map(|open| open.memory.get_amount());
-        transactions.chain(cursors).sum::<usize>() + self.versions.get_version_bytes()
+        transactions.chain(cursors).sum::<usize>() + self.versions.get_counted_bytes()
     }
 
     pub fn remove_expired(&mut self, shard: &Shard<'_>) {
@@ -59,11 +59,28 @@ impl ServingCopy {
         self.abort_transactions(shard, |open| {
             now - open.timeout_started_at >= timeout || open.view.snapshot.is_revoked()
         });
+        self.update_exemption(shard);
+    }
+
+    /// Returns whether a transaction or a cursor has the oldest state.
+    fn has_evictable_oldest_snapshot(&self) -> bool {
+        self.transactions.values().any(|open| open.pin.is_oldest())
+            || self.cursors.values().any(OpenCursor::has_oldest_snapshot)
+    }
+
+    /// Keeps a slow statement from making later snapshots end at the totals of the worker and the store.
+    fn update_exemption(&mut self, shard: &Shard<'_>) {
+        if self.has_evictable_oldest_snapshot() {
+            self.versions.end_exemption();
+        } else if self.versions.get_version_bytes() > 0 {
+            self.versions.exempt_stored_values(&shard.resources.exempt_version_bytes);
+        }
     }
 
     /// Called for a large consumer while the worker or the store is above its limit. Spares its transactions if
     /// its cursors are the cause.
     pub fn release_memory(&mut self, shard: &Shard<'_>, max_age: Duration) {
+        self.update_exemption(shard);
         let largest_bytes = self.transactions.values().map(|open| open.memory.get_amount()).max();
         if !shard.resources.exceeds_memory_limit(100, largest_bytes.unwrap_or(0)) {
             return;
@@ -111,10 +128,7 @@ impl ServingCopy {
         while !self.versions.is_pruning() && self.versions.get_version_bytes() > limit_bytes / 8 * 7 {
             // If only statements have the oldest snapshot, the history stays whichever later snapshots end. Those
             // then end only if the versions that are charged to snapshots exceed the limit by themselves.
-            if self.versions.get_pinned_bytes() <= limit_bytes / 8 * 7
-                && !self.transactions.values().any(|open| open.pin.is_oldest())
-                && !self.cursors.values().any(OpenCursor::has_oldest_snapshot)
-            {
+            if self.versions.get_pinned_bytes() <= limit_bytes / 8 * 7 && !self.has_evictable_oldest_snapshot() {
                 return;
             }
             let transaction_starts = self.transactions.values().map(|open| open.started_at);

@@ -80,7 +80,7 @@ struct LastWrite {
 }
 
 impl LastWrite {
-    /// A snapshot also keeps the newest version in memory after a checkpoint has written it.
+    /// The size of a small replaced value is unknown, so that of the newest one stands for it.
     fn get_charged_bytes(&self) -> usize {
         self.version_bytes.max(self.oldest_version_bytes)
     }
@@ -95,6 +95,7 @@ pub(crate) struct Versions {
     /// Allocated on demand.
     pending_writes: Option<Arc<WriteSet>>,
     history: BTreeMap<Bytes, LastWrite>,
+    history_key_bytes: usize,
     /// With their sequence numbers, in ascending order. Each counts toward `memory` once it is applied.
     large_commits: VecDeque<(u64, Arc<WriteSet>)>,
     /// The last key of the first of `large_commits` that is also in `history`.
@@ -108,6 +109,8 @@ pub(crate) struct Versions {
     /// Where an unfinished pass continues.
     prune_position: Option<Bytes>,
     memory: Charge,
+    /// The oldest state at `exempt_stored_values`, and the part of `memory` that is exempt.
+    exemption: Option<(u64, Charge)>,
 }
 
 fn compute_large_version_bytes(writes: &WriteSet) -> usize {
@@ -123,6 +126,7 @@ impl Versions {
             indexed_count: 0,
             pending_writes: None,
             history: BTreeMap::new(),
+            history_key_bytes: 0,
             large_commits: VecDeque::new(),
             large_index_position: None,
             indexed_large_sequence: 0,
@@ -131,6 +135,7 @@ impl Versions {
             pruned_sequence: 0,
             prune_position: None,
             memory: account.add_charge(0),
+            exemption: None,
         }
     }
 
@@ -154,6 +159,33 @@ impl Versions {
     /// Returns the part of `get_version_bytes` that is charged to individual snapshots.
     pub fn get_pinned_bytes(&self) -> usize {
         self.pins.get_version_bytes()
+    }
+
+    /// Returns the part of `get_version_bytes` that counts toward the totals of the worker and the store.
+    pub fn get_counted_bytes(&self) -> usize {
+        self.get_version_bytes() - self.exemption.as_ref().map_or(0, |(_, exempt)| exempt.get_amount())
+    }
+
+    /// For an oldest state that only running statements have. Ending later snapshots would release nothing of `history`,
+    /// whose values lie in storage. So `account` receives their size, until the history of that state is pruned.
+    pub fn exempt_stored_values(&mut self, account: &Rc<Account>) {
+        self.exemption = Some((self.get_oldest_sequence(), account.add_charge(0)));
+        self.update_exemption();
+    }
+
+    /// For an oldest state that a transaction or a cursor has.
+    pub fn end_exemption(&mut self) {
+        let oldest_sequence = self.get_oldest_sequence();
+        self.exemption.take_if(|(sequence, _)| *sequence == oldest_sequence);
+    }
+
+    /// Must follow each change of `memory`.
+    fn update_exemption(&mut self) {
+        let Some((_, exempt)) = &mut self.exemption else { return };
+        let large_commits = self.large_commits.iter().filter(|(sequence, _)| *sequence <= self.applied_sequence);
+        let large_bytes: usize = large_commits.map(|(_, writes)| compute_large_version_bytes(writes)).sum();
+        let entry_bytes = self.history_key_bytes + self.history.len() * VERSION_OVERHEAD_BYTES;
+        exempt.set_amount(self.memory.get_amount().saturating_sub(large_bytes + entry_bytes));
     }
 
     pub fn prefetch_pins(&self) {
@@ -294,6 +326,7 @@ impl Versions {
         } else if !self.large_commits.is_empty() {
             self.prune_large_commits();
         }
+        self.update_exemption();
     }
 
     /// Returns whether `prune_history` has left a pass unfinished.
@@ -319,12 +352,15 @@ impl Versions {
             self.prune_position = end.map(|(key, _)| key.clone());
             let step = (start, self.prune_position.clone().map_or(Bound::Unbounded, Bound::Excluded));
             let removed = self.history.extract_if(step, |_, write| write.sequence <= oldest_sequence);
+            let removed = removed.inspect(|(key, _)| self.history_key_bytes -= key.len());
             let removed_bytes: usize = removed.map(|(_, write)| write.get_charged_bytes()).sum();
             self.memory.set_amount(self.memory.get_amount() - removed_bytes);
         }
         if self.prune_position.is_none() {
             self.prune_threshold = MIN_PRUNE_THRESHOLD + 2 * self.history.len();
+            self.exemption.take_if(|(sequence, _)| *sequence < self.pruned_sequence);
         }
+        self.update_exemption();
     }
 
     fn prune_large_commits(&mut self) {
@@ -371,6 +407,7 @@ impl Versions {
             let write = LastWrite { sequence, version_bytes, oldest_version_bytes: writes.get_replaced_bytes(key) };
             let entry = self.history.entry(key.clone()).or_default();
             let previous_bytes = entry.get_charged_bytes();
+            self.history_key_bytes += if previous_bytes == 0 { key.len() } else { 0 };
             // A large commit can be indexed after later commits.
             let (older, mut newer) = if entry.sequence < sequence { (*entry, write) } else { (write, *entry) };
             if older.sequence > oldest_sequence {
@@ -393,6 +430,7 @@ impl Versions {
         }
         self.history.clear();
         self.memory.set_amount(0);
+        (self.history_key_bytes, self.exemption) = (0, None);
         (self.prune_position, self.prune_threshold) = (None, MIN_PRUNE_THRESHOLD);
     }
 
@@ -414,6 +452,7 @@ impl Versions {
             let commit = &mut self.pending[self.indexed_count];
             (commit.writes, commit.replaced_versions) = (writes, replaced_versions);
             self.indexed_count += 1;
+            self.update_exemption();
         }
     }
 }

@@ -18,6 +18,10 @@ const MIN_RECORDED_DELETION_COUNT: usize = 16;
 
 pub(crate) type Rows = Vec<(Bytes, Bytes)>;
 
+fn compute_row_bytes((key, value): &(Bytes, Bytes)) -> usize {
+    key.len() + value.len()
+}
+
 pub(crate) enum ScanError {
     Read(ReadError),
     TimeLimitExceeded,
@@ -76,15 +80,16 @@ impl View {
     }
 
     /// Scans `range` as if `writes` had been applied to this state. Charges `meter` for the rows that it skips.
+    /// See `Snapshot::scan_batch` for `max_bytes` and the result.
     pub fn scan_after(
         &self,
         writes: &WriteSet,
         empty_ranges: &mut EmptyRanges,
-        range: ScanRange<'_>,
+        (range, mut max_bytes): (ScanRange<'_>, usize),
         mode: ReadMode,
         meter: &WorkMeter,
         rows: &mut Rows,
-    ) -> Result<(), ScanError> {
+    ) -> Result<bool, ScanError> {
         let layers = self.list_layers(writes, None);
         let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
         let mut found_ranges = Vec::new();
@@ -98,15 +103,21 @@ impl View {
                 Some((skipped_start, _)) => (start, skipped_start),
             };
             let part = ScanRange { start: part.0, end: part.1, is_reverse, limit: max_row_count - rows.len() };
-            if part.start < part.end
-                && let Err(error) = scan.scan_layers(&layers, part, rows, Some(&mut found_ranges))
-            {
-                break Err(error);
+            let first_index = rows.len();
+            if part.start < part.end {
+                match scan.scan_layers(&layers, part, max_bytes, rows, Some(&mut found_ranges)) {
+                    Ok(true) => {}
+                    result => break result,
+                }
             }
-            match skipped.filter(|_| rows.len() < max_row_count) {
-                None => break Ok(()),
+            match skipped {
+                None => break Ok(true),
                 Some((skipped_start, _)) if is_reverse => end = skipped_start,
                 Some((_, skipped_end)) => start = skipped_end,
+            }
+            max_bytes = max_bytes.saturating_sub(rows[first_index..].iter().map(compute_row_bytes).sum());
+            if rows.len() == max_row_count || max_bytes == 0 {
+                break Ok(false);
             }
             if let Err(error) = meter.charge_work_ns(LOOKUP_NS) {
                 break Err(error.into());
@@ -121,13 +132,13 @@ impl View {
         &self,
         writes: &WriteSet,
         serial: CursorSerial,
-        range: ScanRange<'_>,
+        (range, max_bytes): (ScanRange<'_>, usize),
         mode: ReadMode,
         meter: &WorkMeter,
         rows: &mut Rows,
-    ) -> Result<(), ScanError> {
+    ) -> Result<bool, ScanError> {
         let scan = LayeredScan { snapshot: self.snapshot.as_ref(), mode, meter };
-        scan.scan_layers(&self.list_layers(writes, Some(serial)), range, rows, None)
+        scan.scan_layers(&self.list_layers(writes, Some(serial)), range, max_bytes, rows, None)
     }
 
     /// Returns whether `writes` or an unapplied commit changes a row of `range`.
@@ -158,15 +169,16 @@ impl LayeredScan<'_> {
         &self,
         layers: &[Layer<'_>],
         range: ScanRange<'_>,
+        max_bytes: usize,
         rows: &mut Rows,
         mut empty_ranges: Option<&mut Vec<(Vec<u8>, Vec<u8>)>>,
-    ) -> Result<(), ScanError> {
+    ) -> Result<bool, ScanError> {
         let (writes, serial, lower_layers) = match layers {
-            [] => return self.snapshot.scan(range, self.mode, rows).map_err(ScanError::Read),
+            [] => return self.snapshot.scan_batch(range, max_bytes, self.mode, rows).map_err(ScanError::Read),
             [(Some(writes), serial), lower_layers @ ..] if writes.overlaps_range(range.start, range.end) => {
                 (writes, *serial, lower_layers)
             }
-            [_, lower_layers @ ..] => return self.scan_layers(lower_layers, range, rows, None),
+            [_, lower_layers @ ..] => return self.scan_layers(lower_layers, range, max_bytes, rows, None),
         };
         let mut upper_range = writes.iter_range(to_bounds(range.start, range.end));
         let mut upper_rows =
@@ -176,13 +188,12 @@ impl LayeredScan<'_> {
         let mut lower_rows = Rows::new().into_iter().peekable();
         let (mut batch_size, mut is_lower_exhausted) = (range.limit, false);
         let (first_index, max_row_count) = (rows.len(), rows.len().saturating_add(range.limit));
-        let mut deletion_count = 0;
-        while rows.len() < max_row_count {
+        let (mut deletion_count, mut size_bytes) = (0, 0);
+        while rows.len() < max_row_count && size_bytes < max_bytes {
             if lower_rows.peek().is_none() && !is_lower_exhausted {
                 let mut batch = Rows::new();
                 let lower_range = ScanRange { start: &start, end: &end, limit: batch_size, ..range };
-                self.scan_layers(lower_layers, lower_range, &mut batch, None)?;
-                is_lower_exhausted = batch.len() < batch_size;
+                is_lower_exhausted = self.scan_layers(lower_layers, lower_range, max_bytes, &mut batch, None)?;
                 match batch.last() {
                     Some((key, _)) if range.is_reverse => end = key.to_vec(),
                     Some((key, _)) => start = build_successor_key(key),
@@ -220,9 +231,10 @@ impl LayeredScan<'_> {
                 let empty_start = below.map_or_else(|| range.start.to_vec(), |key| build_successor_key(key));
                 empty_ranges.push((empty_start, above.map_or(range.end, |key| key).to_vec()));
             }
-            let Some(row) = row else { break };
+            let Some(row) = row else { return Ok(true) };
+            size_bytes += compute_row_bytes(&row);
             rows.push(row);
         }
-        Ok(())
+        Ok(false)
     }
 }

@@ -35,10 +35,11 @@ thread_local! {
     pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
 
-/// Records read keys, counts scanned rows, ends each batch after one row, and fails non-blocking reads of large values.
+/// Records read keys, counts scanned rows, shortens batches, and fails non-blocking reads of large values.
 struct ObservedSnapshot {
     snapshot: Arc<dyn Snapshot>,
     max_value_bytes: usize,
+    max_batch_row_count: usize,
 }
 
 impl Snapshot for ObservedSnapshot {
@@ -63,8 +64,7 @@ impl Snapshot for ObservedSnapshot {
             return Err(ReadError::Pending);
         }
         let previous_length = rows.len();
-        // A caller that takes a short batch for the end of its range then loses rows.
-        let limit = if max_bytes == usize::MAX { range.limit } else { range.limit.min(1) };
+        let limit = if max_bytes == usize::MAX { range.limit } else { range.limit.min(self.max_batch_row_count) };
         let is_complete = self.snapshot.scan_batch(ScanRange { limit, ..range }, max_bytes, mode, rows)?;
         let row_count = rows.len() - previous_length;
         SCANNED_ROW_COUNTS.set(match (SCANNED_ROW_COUNTS.get(), mode) {
@@ -103,6 +103,8 @@ pub struct TestContext {
     pub applied_bytes: usize,
     /// If set, a non-blocking read of a larger value always fails.
     pub max_cached_value_bytes: Option<usize>,
+    /// That of `Snapshot::scan_batch`. With 1, a caller that takes a short batch for the end of its range loses rows.
+    pub max_batch_row_count: usize,
     pub jobs: VecDeque<(JobId, Job)>,
     /// Each response, and whether it needs a term probe.
     pub responses: BTreeMap<Caller, (Response, bool)>,
@@ -206,7 +208,8 @@ impl LeaderContext for TestContext {
 
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         let snapshot = self.engine.get_snapshot(self.shard, keyspace);
-        Arc::new(ObservedSnapshot { snapshot, max_value_bytes: self.max_cached_value_bytes.unwrap_or(usize::MAX) })
+        let max_value_bytes = self.max_cached_value_bytes.unwrap_or(usize::MAX);
+        Arc::new(ObservedSnapshot { snapshot, max_value_bytes, max_batch_row_count: self.max_batch_row_count })
     }
 
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {
@@ -297,6 +300,7 @@ impl TestShard {
             unapplied: Vec::new(),
             applied_bytes: 0,
             max_cached_value_bytes: None,
+            max_batch_row_count: 1,
             jobs: VecDeque::new(),
             responses: BTreeMap::new(),
             long_running_notices: Vec::new(),

@@ -154,6 +154,8 @@ fn discard_the_uncommitted_feed_events_of_a_dropped_database() {
 fn validate_against_a_long_history_in_steps() {
     for (changed_id, expected_error) in [(-1, None), (HABIT_COUNT - 1, Some(112))] {
         let shard = &mut create_habits(Limits { enable_repair: false, ..Limits::default() }, HABIT_COUNT);
+        // With one range per row, the read set would merge the scans into one.
+        shard.context.max_batch_row_count = usize::MAX;
         let (mut old_reader, mut writer, mut session) = (Session::new(1), Session::new(2), Session::new(3));
         old_reader.begin_transaction(shard, &build_find(doc! {"_id": 0}));
         for start in (0..HABIT_COUNT).step_by(1000) {

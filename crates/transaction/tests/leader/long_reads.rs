@@ -137,6 +137,25 @@ fn end_later_snapshots_that_themselves_exceed_the_version_limit_beside_a_slow_wr
 }
 
 #[test]
+fn keep_later_snapshots_while_a_slow_write_exceeds_the_total_of_the_worker() {
+    let limits =
+        Limits { max_database_version_bytes: 4_000_000, max_worker_transaction_bytes: 8_000_000, ..Limits::default() };
+    let (shard, mut writer) = (&mut create_habits(limits, 10_000), Session::new(1));
+    let delete = doc! {"delete": "habits", "deletes": [{"q": {"_id": {"$gt": 0}, "count": -1}, "limit": 0}]};
+    let (caller, job) = start_long_statement(shard, Session::new(2).build_write(&delete, Default::default()));
+    let mut job = Some(job);
+    for round in 0..20 {
+        let mut session = Session::new(3 + round);
+        assert_eq!(get_error_code(&session.begin_transaction(shard, &build_increment(0))), None, "round={round}");
+        insert_megabytes(shard, &mut writer, 1);
+        finish_jobs(shard, job.take_if(|_| round == 17));
+        shard.advance_time(Duration::from_millis(400));
+        assert_eq!(session.commit_transaction(shard), None, "round={round}");
+    }
+    assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+}
+
+#[test]
 fn encode_a_large_commit_on_the_extra_thread_beside_one_long_read() {
     let (shard, mut session) = (&mut create_habits(Limits::default(), 10_000), Session::new(1));
     session.begin_transaction(shard, &build_insert([doc! {"text": "x".repeat(1_200_000)}]));
