@@ -46,13 +46,17 @@ fn describe_store(store: &StoreRecord, counts: StoreCounts, liveness: &Liveness)
         None if liveness.is_dead(store.node.get_id()) => StoreState::Dead,
         None => StoreState::Down,
     };
-    let waiting_for = if matches!(state, StoreState::Dead | StoreState::Decommissioning) && replica_count > 0 {
-        Some(format!("other stores to take over {replica_count} replicas"))
-    } else {
-        liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
-            DiskProblem::Full => "free disk space".to_owned(),
-            DiskProblem::Stalled => "its disk to complete a write".to_owned(),
-        })
+    let disk_reason = liveness.get_disk_problem(store.node.get_id()).map(|problem| match problem {
+        DiskProblem::Full => "free disk space".to_owned(),
+        DiskProblem::Stalled => "its disk to complete a write".to_owned(),
+    });
+    let waiting_for = match state {
+        // `check-stop` reads the disk problem of a store that still votes.
+        StoreState::Decommissioning if disk_reason.is_some() => disk_reason,
+        StoreState::Dead | StoreState::Decommissioning if replica_count > 0 => {
+            Some(format!("other stores to take over {replica_count} replicas"))
+        }
+        _ => disk_reason,
     };
     let (node, zone) = (store.node.name.clone(), store.node.zone.clone());
     StoreStatus { node, zone, state, replica_count, leader_count, waiting_for }
@@ -67,7 +71,8 @@ fn describe_shard(id: ShardId, record: &ShardRecord, state: &RegionState, livene
     };
     let replicas = known.report.replicas.iter().map(|replica| ReplicaStatus {
         node: get_name(state, replica.node),
-        state: replica.state,
+        // Placement learns of a store's shutdown before the leaders' reports show it.
+        state: if liveness.is_stopping(replica.node) { ReplicaState::Down } else { replica.state },
         lag_entries: replica.lag_entries,
         is_suspended: replica.is_suspended,
     });
@@ -108,6 +113,7 @@ fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState)
         let action = match replicas.iter().find(|replica| replica.node == *node).map(|replica| replica.state) {
             Some(ReplicaState::Healthy) => return None,
             Some(ReplicaState::Recovering) => "catch up",
+            Some(ReplicaState::Blocked) => "accept new entries; see its /ready",
             Some(ReplicaState::Down) => "return or be replaced",
             Some(ReplicaState::Learner) | None => "receive a copy",
         };
