@@ -4,6 +4,7 @@ mod archive;
 mod definitions;
 mod disk_space;
 mod dump;
+mod existing_database;
 mod fill;
 #[cfg(test)]
 mod fuzz_tests;

@@ -264,7 +264,10 @@ pub fn attach_schema(header: &mut DatabaseHeader, name: &str, collections: &RawD
         own.indexes.retain(|index| !view.declares_counterpart(to_document(index)));
         if view.declaration.get("validator").as_document().is_some_and(|validator| !validator.is_empty()) {
             let mut options = Writer::default();
-            options.append("collation", to_document(&own.options).get("collation"));
+            let fields = to_document(&own.options).iter_named();
+            fields
+                .filter(|(name, _)| !matches!(*name, "validator" | "validationLevel" | "validationAction"))
+                .for_each(|(name, value)| options.append(name, value));
             own.options = RawDocumentBuf::from_bytes(options.into_bytes()).expect("the writer produces a document");
         }
         own

@@ -1,7 +1,8 @@
 //! `restore --archive`: creates the databases of a region's archive in a cluster. The stores read the data themselves.
 //!
-//! Each database appears atomically, so a repetition skips those that exist and thereby resumes.
+//! Each database appears atomically, so a repetition skips those that it has restored and thereby resumes.
 
+use super::existing_database::verify_existing_database;
 use super::users::{build_user_record, create_missing_users};
 use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
@@ -11,7 +12,7 @@ use anyhow::{Context, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, DateTime, Document, doc};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hearthdb_archive::{ArchiveError, ArchivedDatabase, CatalogBackup, RegionReader};
+use hearthdb_archive::{ArchivedDatabase, ArchivedState, CatalogBackup, RegionReader};
 use hearthdb_client::{Error, retry_request};
 use hearthdb_document::ErrorCode;
 use hearthdb_front::build_user_description;
@@ -32,7 +33,7 @@ pub struct ArchiveSourceArgs {
         long,
         value_name = "URL",
         requires_all = ["key_file", "region"],
-        conflicts_with_all = ["input", "new_name", "backup_regions", "drop", "without_schemas", "schema", "accept_ttl"],
+        conflicts_with_all = ["input", "new_name", "backup_regions", "drop", "without_schemas", "schema"],
     )]
     pub archive: Option<String>,
     /// The master key of the archive
@@ -57,17 +58,24 @@ pub struct RegionRestoreOptions<'a> {
     /// `None` selects all.
     pub names: Option<BTreeSet<String>>,
     pub with_users: bool,
+    pub accepts_ttl: bool,
     pub concurrency: usize,
 }
 
 #[derive(Default, serde::Serialize)]
 struct Summary {
     databases: i64,
-    /// The databases that existed, and are unchanged.
+    /// The databases that the cluster already had, which are unchanged.
     skipped: i64,
     schemas: i64,
     users: i64,
     failed: i64,
+}
+
+enum Outcome {
+    Restored,
+    Skipped,
+    Failed(String),
 }
 
 impl Summary {
@@ -77,7 +85,9 @@ impl Summary {
     }
 }
 
-async fn run_blocking<T: Send + 'static, E>(run: impl FnOnce() -> Result<T, E> + Send + 'static) -> anyhow::Result<T>
+pub async fn run_blocking<T: Send + 'static, E>(
+    run: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T>
 where
     E: std::error::Error + Send + Sync + 'static,
 {
@@ -95,21 +105,22 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         "there is no region {target_region:?}; the regions are {}, and --to-region selects one",
         region_names.join(", ")
     );
-    let (location, now_ms) = ((url.clone(), options.region.to_owned()), bson::DateTime::now().timestamp_millis());
+    let (location, now_ms) = ((url.clone(), options.region.to_owned()), DateTime::now().timestamp_millis());
     let reader = run_blocking(move || {
-        RegionReader::open(&ObjectStorage::default(), &location.0, &location.1, master_key, now_ms)
+        RegionReader::open(&ObjectStorage::default(), (&location.0, &location.1), &region_names, master_key, now_ms)
     });
-    let reader = Arc::new(reader.await?);
-    let catalogs = run_blocking({
-        let reader = reader.clone();
-        move || reader.read_catalogs()
-    });
-    let (catalogs, summary) = (catalogs.await?, RefCell::new(Summary::default()));
-    summary.borrow_mut().schemas = create_missing_schemas(connection, &catalogs).await?;
+    let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
+    let (catalogs, catalog_errors) = reader.get_catalogs();
+    catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
+    summary.borrow_mut().schemas = create_missing_schemas(connection, catalogs).await?;
 
     let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
-    let arguments =
-        doc! {"atTime": at, "region": target_region, "source": {"url": url, "region": options.region, "key": key}};
+    let arguments = doc! {
+        "atTime": at,
+        "region": target_region,
+        "source": {"url": url, "region": options.region, "key": key},
+        "acceptTtl": options.accepts_ttl.then_some(true),
+    };
     let point = at.map_or(RestorePoint::Latest, |time| RestorePoint::Time(time.timestamp_millis()));
     let listings = stream::iter(0..RegionReader::PARTITION_COUNT).map(|partition| {
         let reader = reader.clone();
@@ -121,22 +132,19 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         .try_flatten();
     let (missing_names, progress) =
         (RefCell::new(options.names.clone().unwrap_or_default()), indicatif::ProgressBar::no_length());
-    let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, plan }| {
+    let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, state }| {
         if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
             return Ok(());
         }
-        let result = match plan {
-            Ok(_) => restore_missing_database(connection, &name, &arguments).await,
-            Err(ArchiveError::NotFound(_)) if options.names.is_none() => {
-                eprintln!("warning: database {name:?} had just moved away; if no other region restores it, use an earlier --at");
-                return Ok(());
-            }
-            Err(error) => Ok(Err(error.to_string())),
+        let result = match state {
+            Ok(ArchivedState::Departed { reason, .. }) if options.names.is_some() => Ok(Outcome::Failed(reason)),
+            Ok(state) => restore_missing_database(connection, &reader, &name, (state, point), &arguments).await,
+            Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
         match result.with_context(|| format!("stopped at database {name:?}; repeat the command to resume"))? {
-            Ok(true) => summary.borrow_mut().databases += 1,
-            Ok(false) => summary.borrow_mut().skipped += 1,
-            Err(reason) => summary.borrow_mut().report_failure(&format!("database {name:?}"), reason),
+            Outcome::Restored => summary.borrow_mut().databases += 1,
+            Outcome::Skipped => summary.borrow_mut().skipped += 1,
+            Outcome::Failed(reason) => summary.borrow_mut().report_failure(&format!("database {name:?}"), reason),
         }
         progress.inc(1);
         Ok(())
@@ -148,10 +156,15 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     for name in missing_names.into_inner() {
         summary.report_failure(&format!("database {name:?}"), "the archive does not have it at that time");
     }
-    if options.names.is_none() && !reader.has_all_databases() {
-        summary.report_failure("all databases", "the archive was still receiving the first copies of some");
+    if let Some(reason) = reader.explain_omissions(point).filter(|_| options.names.is_none()) {
+        summary.report_failure("all databases", reason);
     }
-    if let Some(catalog) = catalogs.first().filter(|_| options.with_users) {
+    // A cluster has at least one user, so a copy without any has only schemas.
+    let catalog = catalogs.first().filter(|catalog| !catalog.users.is_empty());
+    if options.with_users && catalog.is_none() {
+        summary.report_failure("the users", "the newest copy of the catalog in the archive does not have them");
+    }
+    if let Some(catalog) = catalog.filter(|_| options.with_users) {
         for users in catalog.users.chunks(USER_BATCH_SIZE) {
             let documents = users.iter().map(|user| build_user_record(&build_user_description(user, true).try_into()?));
             let map_region = |region: &str| if region == options.region { target_region } else { region }.to_owned();
@@ -198,24 +211,34 @@ async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBack
     Ok(created_count)
 }
 
-/// Returns whether the database was missing, or why it still is. The outer error would affect all databases.
+fn is_transient_error(error: &Error) -> bool {
+    is_retryable_error(error) || has_error_code(error, &[ErrorCode::HostUnreachable])
+}
+
+/// An error would affect all databases.
 async fn restore_missing_database(
     connection: &Connection,
+    reader: &Arc<RegionReader>,
     name: &str,
+    (state, point): (ArchivedState, RestorePoint),
     arguments: &Document,
-) -> Result<Result<bool, String>, Error> {
-    if connection.find_database(name).await?.is_some() {
-        return Ok(Ok(false));
+) -> Result<Outcome, Error> {
+    let mut description = connection.find_database(name).await?;
+    if description.is_none() && matches!(state, ArchivedState::Restorable { .. }) {
+        let mut command = doc! {"restoreDatabase": name};
+        command.extend(remove_null_fields(arguments.clone()));
+        match retry_request(is_transient_error, async || connection.run_admin_command(command.clone()).await).await {
+            Ok(_) => return Ok(Outcome::Restored),
+            // An attempt whose reply was lost, or another run of this command, may have restored it.
+            Err(error) if has_error_code(&error, &[ErrorCode::NamespaceExists, ErrorCode::WriteConflict]) => {
+                description = connection.find_database(name).await?;
+            }
+            Err(error) if is_transient_error(&error) || has_error_code(&error, &[ErrorCode::Unauthorized]) => {
+                return Err(error);
+            }
+            Err(error) => return Ok(Outcome::Failed(error.to_string())),
+        }
     }
-    let mut command = doc! {"restoreDatabase": name};
-    command.extend(remove_null_fields(arguments.clone()));
-    let is_transient =
-        |error: &Error| is_retryable_error(error) || has_error_code(error, &[ErrorCode::HostUnreachable]);
-    match retry_request(is_transient, async || connection.run_admin_command(command.clone()).await).await {
-        Ok(_) => Ok(Ok(true)),
-        // An attempt whose reply was lost, or another run of this command, has restored it.
-        Err(error) if has_error_code(&error, &[ErrorCode::NamespaceExists]) => Ok(Ok(false)),
-        Err(error) if is_transient(&error) || has_error_code(&error, &[ErrorCode::Unauthorized]) => Err(error),
-        Err(error) => Ok(Err(error.to_string())),
-    }
+    let result = verify_existing_database(connection, reader, name, description, (state, point)).await;
+    Ok(result.map_or_else(|error| Outcome::Failed(format!("{error:#}")), |()| Outcome::Skipped))
 }

@@ -42,17 +42,14 @@ use tokio::sync::Mutex;
 const MAX_CONFLICT_COUNT: usize = 2;
 /// The checksum of a larger entry is verified on another thread, so that the other databases keep their leases.
 const MAX_INLINE_CHECKSUM_BYTES: u64 = 1 << 20;
-/// The errors of an insert that an index of the schema can cause, if the database had not adopted that index. 17280 is
-/// a key that is too long.
-const INDEX_ERRORS: [ErrorCode; 4] = [
-    ErrorCode::DuplicateKey,
-    ErrorCode::Location(17280),
-    ErrorCode::CannotIndexParallelArrays,
-    ErrorCode::OutOfDiskSpace,
-];
-
 /// The errors of an insert whose document has more index entries than one statement may add.
 const DOCUMENT_SIZE_ERRORS: [ErrorCode; 2] = [ErrorCode::ExceededMemoryLimit, ErrorCode::TransactionTooLarge];
+
+/// Returns whether an index of the schema may have caused the `error` of an insert. The database had then not adopted it.
+fn may_violate_index(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Server(error)) if error.is_write_error)
+        || has_cause(error, &[ErrorCode::OutOfDiskSpace])
+}
 
 /// The order in which a copy is filled. A restore tries each one that applies, from the first.
 #[derive(Clone, Copy, PartialEq)]
@@ -248,7 +245,9 @@ pub async fn restore_backup(connection: &Connection, mut args: RestoreArgs) -> a
     );
     if let (Some(_), Some(region)) = (&args.source.archive, &args.region) {
         let (source, with_users, concurrency) = (&args.source, args.with_users, args.concurrency.get());
-        let options = RegionRestoreOptions { source, region, names: selected_names, with_users, concurrency };
+        let accepts_ttl = args.accept_ttl;
+        let options =
+            RegionRestoreOptions { source, region, names: selected_names, with_users, accepts_ttl, concurrency };
         return restore_region(connection, options).await;
     }
     let archive = open_archive(&args)?;
@@ -472,10 +471,10 @@ impl Restorer<'_> {
                     conflict_count += 1;
                     continue;
                 }
-                FillOrder::SchemaFirst if has_cause(&error, &INDEX_ERRORS) => FillOrder::IndexesFirst,
                 FillOrder::SchemaFirst | FillOrder::IndexesFirst if has_cause(&error, &DOCUMENT_SIZE_ERRORS) => {
                     FillOrder::IndexesLast
                 }
+                FillOrder::SchemaFirst if may_violate_index(&error) => FillOrder::IndexesFirst,
                 FillOrder::IndexesFirst if has_cause(&error, &[ErrorCode::OutOfDiskSpace]) => FillOrder::IndexesLast,
                 _ => return Err(error),
             };

@@ -12,10 +12,10 @@ mod spool;
 pub use spool::CopyChange;
 
 use crate::object_store::ArchiveSettings;
-use crate::state::ShardRoot;
+use crate::state::{NAMED_TAG, ShardRoot, build_stream_key, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, JobId, JobOutput};
-use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, StreamId};
+use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan, StreamId};
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, ReadError, Snapshot, WriteBatch};
@@ -46,14 +46,20 @@ pub struct ListedCopy {
 /// Up to a given number of copies, and the first database of the next page.
 pub type CopyPage = (Vec<ListedCopy>, Option<DatabaseId>);
 
+type NewTtlResult = Result<Option<String>, ReadError>;
+
 /// What the archive must know about the rows of a data shard.
 #[derive(Clone, Copy)]
 pub struct ShardFormat {
     pub record_keyspace: KeyspaceId,
     /// Reads a page of `record_keyspace`, from a database on. Blocks.
     pub list_copies: fn(&dyn Snapshot, DatabaseId, usize) -> Result<CopyPage, ReadError>,
-    /// Adapts an archived row, given as a key and a value, to a new database.
-    pub adapt_row: fn(&[u8], &mut Bytes),
+    /// Adapts an archived row, given as a key and a value, to a new database. Returns the reason if it cannot.
+    pub adapt_row: fn(&RestorePlan, &[u8], &mut Bytes) -> Result<(), String>,
+    /// The key of a restored database's `RestoreSource`. It is not archived.
+    pub source_key: &'static [u8],
+    /// Describes a TTL that the `collections` of a schema would add to the documents of a database, or shorten. Blocks.
+    pub find_new_ttl: fn(&dyn Snapshot, &[u8]) -> NewTtlResult,
 }
 
 fn send_response(context: &mut dyn LeaderContext, caller: Caller, response: ArchiveResponse) {
@@ -70,7 +76,7 @@ pub struct Archiver {
     rounds: rounds::Rounds,
     bases: bases::BaseUploader,
     expiry: expiry::Expiry,
-    catalog_copy: catalog_copy::CatalogCopy,
+    catalog_copies: [catalog_copy::CatalogCopy; 2],
     requests: requests::RequestJobs,
     restores: restores::Restores,
     next_tick_at: Instant,
@@ -90,7 +96,7 @@ impl Archiver {
             rounds: Default::default(),
             bases: Default::default(),
             expiry: Default::default(),
-            catalog_copy: Default::default(),
+            catalog_copies: catalog_copy::CatalogCopy::create_copies(),
             requests: Default::default(),
             restores: Default::default(),
             next_tick_at: Instant::default(),
@@ -135,6 +141,18 @@ impl Archiver {
         rows
     }
 
+    /// Returns the rows for the proposal at `time` that gives its name to the staged copy with `stream`.
+    pub fn prepare_naming(
+        &mut self,
+        context: &dyn LeaderContext,
+        stream: StreamId,
+        time: CommitTime,
+    ) -> CopyChangeRows {
+        self.rounds.request_early_round(context);
+        let rows = self.spool.get_log().map(|log| (log.rows, build_stream_key(NAMED_TAG, stream), encode_value(&time)));
+        CopyChangeRows(Vec::from_iter(rows))
+    }
+
     pub fn handle_request(
         &mut self,
         context: &mut dyn LeaderContext,
@@ -150,7 +168,12 @@ impl Archiver {
                 send_response(context, caller, ArchiveResponse::Status(status.into()));
             }
             ArchiveRequest::Flush => self.rounds.add_flush(context, clock, &mut self.spool, caller),
-            ArchiveRequest::Restore(database, plan) => self.restores.handle_request(context, caller, database, plan),
+            ArchiveRequest::Restore(database, plan) => {
+                self.restores.handle_request(context, caller, database, plan, None)
+            }
+            ArchiveRequest::RestoreWithTtlCheck { database, plan, schema_collections } => {
+                self.restores.handle_request(context, caller, database, plan, Some(schema_collections))
+            }
             request => self.requests.start_request(context, self.spool.settings.clone(), caller, request),
         }
         self.advance_work(context, clock);
@@ -178,8 +201,8 @@ impl Archiver {
             self.configuration.handle_response(context, &mut self.spool, response);
         } else if self.rounds.owns_call(call) {
             self.rounds.handle_routes(context, clock, &self.spool, response);
-        } else if self.catalog_copy.owns_call(call) {
-            self.catalog_copy.handle_page(context, &self.spool, response);
+        } else if let Some(copy) = self.catalog_copies.iter_mut().find(|copy| copy.owns_call(call)) {
+            copy.handle_page(context, &self.spool, response);
         }
         self.advance_work(context, clock);
     }
@@ -199,8 +222,8 @@ impl Archiver {
             self.rounds.database_sizes.extend(self.bases.handle_job(context, clock, &mut self.spool, output));
         } else if self.expiry.owns_job(job) {
             self.expiry.handle_job(output);
-        } else if self.catalog_copy.owns_job(job) {
-            self.catalog_copy.handle_job(output);
+        } else if let Some(copy) = self.catalog_copies.iter_mut().find(|copy| copy.owns_job(job)) {
+            copy.handle_job(output);
         } else if self.requests.owns_job(job) {
             self.requests.handle_job(context, job, output);
         } else {
@@ -217,7 +240,7 @@ impl Archiver {
             self.spool.limit_size(context, self.rounds.is_failing());
             if !self.rounds.is_failing() {
                 self.expiry.handle_timer(context, &self.spool);
-                self.catalog_copy.handle_timer(context, &self.spool);
+                self.catalog_copies.iter_mut().for_each(|copy| copy.handle_timer(context, &self.spool));
             }
             self.rounds.publish_gauges(context, &self.spool);
             self.advance_work(context, clock);
@@ -244,7 +267,8 @@ impl Archiver {
     }
 
     /// Must directly precede the proposal that makes the restored copy serve, whose batch must get the result's rows.
-    pub fn prepare_installation(&mut self, database: DatabaseId) -> CopyChangeRows {
+    /// Also returns the name of the database's schema.
+    pub fn prepare_installation(&mut self, database: DatabaseId) -> (CopyChangeRows, Option<String>) {
         self.restores.prepare_installation(&mut self.spool, database)
     }
 

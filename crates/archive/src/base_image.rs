@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Part 0 is uploaded last, and only its part count is meaningful. An image has the commits before its time and no others,
-//! and the later commits are in the segments from the first sequence number on.
+//! and the later commits are in the segments from the first sequence number on. An image that is not its stream's first is
+//! followed by a receipt, by which a restore detects its loss.
 
 use crate::crypto::{Cipher, Nonces, build_decoding_error};
 use crate::error::Result;
@@ -15,6 +16,7 @@ use crate::record::{Row, decode_rows, is_archived_key, put_row};
 use crate::state::visit_rows;
 use bytes::{Buf, BufMut, Bytes};
 use hearthdb_base::CommitTime;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{LogId, StreamId};
 use hearthdb_storage::Snapshot;
 
@@ -40,11 +42,13 @@ pub(crate) struct BaseWriter<'a> {
     log: LogId,
     objects: Vec<(String, Bytes)>,
     size_bytes: usize,
+    /// Those of the images whose last part is in `objects`.
+    receipt_paths: Vec<String>,
 }
 
 impl<'a> BaseWriter<'a> {
     pub fn new(bucket: &'a Bucket, nonces: &'a mut Nonces, log: LogId) -> Self {
-        Self { bucket, nonces, log, objects: Vec::new(), size_bytes: 0 }
+        Self { bucket, nonces, log, objects: Vec::new(), size_bytes: 0, receipt_paths: Vec::new() }
     }
 
     /// `snapshot` is `None` for an empty database.
@@ -90,6 +94,9 @@ impl<'a> BaseWriter<'a> {
         if part_count > 1 {
             self.upload_batch()?;
         }
+        if position.time > descriptor.start && is_version_5_active() {
+            self.receipt_paths.push(path.build_path(StreamObject::BaseReceipt(position.time)));
+        }
         add_part(self, first_part, 0, part_count)
     }
 
@@ -97,6 +104,8 @@ impl<'a> BaseWriter<'a> {
     pub fn upload_batch(&mut self) -> Result {
         let size_bytes = std::mem::take(&mut self.size_bytes);
         self.bucket.store.put_objects(std::mem::take(&mut self.objects), PutMode::Create)?;
+        let receipts = self.receipt_paths.drain(..).map(|path| (path, Bytes::new()));
+        self.bucket.store.put_objects(receipts.collect(), PutMode::Create)?;
         metrics::counter!("hearthdb_archive_base_bytes_total").increment(size_bytes as u64);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The schemas and users of a cluster, which the restore of a region needs besides its databases.
 
+use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{Schema, User};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -8,4 +9,11 @@ use std::sync::Arc;
 pub struct CatalogBackup {
     pub schemas: Vec<(String, Schema)>,
     pub users: Vec<Arc<User>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SchemaBackup {
+    pub schemas: Vec<(String, Schema)>,
+    /// Those of all regions.
+    pub archives: Vec<RegionArchive>,
 }

@@ -21,6 +21,9 @@ pub enum ArchiveError {
     /// The database may have existed, but the archive does not have its state at that time.
     #[error("{0}")]
     NotCovered(String),
+    /// The restored database would lose documents.
+    #[error("{0}")]
+    Refused(String),
 }
 
 impl ArchiveError {
@@ -34,6 +37,7 @@ impl ArchiveError {
             Self::Misconfigured(_) => ErrorCode::InvalidOptions,
             Self::Corrupt { .. } => ErrorCode::OperationFailed,
             Self::NotFound(_) => ErrorCode::NamespaceNotFound,
+            Self::Refused(_) => ErrorCode::IllegalOperation,
             Self::NotCovered(_) => ErrorCode::SnapshotUnavailable,
         };
         Rejection { code: code.get_number(), message: self.to_string() }

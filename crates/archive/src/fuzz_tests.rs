@@ -2,12 +2,13 @@
 
 use crate::base_image::BasePart;
 use crate::crypto::{Cipher, Nonces, decompress_block, derive_master_key};
-use crate::layout::{StreamObject, StreamPath};
+use crate::layout::{StreamObject, StreamPath, build_expired_path, parse_expired_path};
 use crate::record::{decode_group, put_commit_header, put_field, put_part, put_row};
+use crate::restore::RestoreSource;
 use crate::segment::Header;
 use crate::state::{ShardRoot, decode_value, encode_value};
 use bytes::Bytes;
-use hearthdb_base::CommitTime;
+use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_fuzz::run_target;
 use hearthdb_protocol::archive::{LogId, StreamId};
 use hearthdb_storage::{KeyspaceId, decode_commit_parts, encode_commit_parts};
@@ -64,7 +65,13 @@ fn fuzz_archive_sealed_values() {
 fn fuzz_archive_paths() {
     let path =
         StreamPath::new(&derive_master_key("secret"), "user_1", LogId(3), StreamId { keyspace: 1 << 40, epoch: 2 });
-    let objects = [StreamObject::Key, StreamObject::End(CommitTime(5)), StreamObject::Base(CommitTime(9), 17)];
+    let objects = [
+        StreamObject::Key,
+        StreamObject::End(CommitTime(5)),
+        StreamObject::EndCopy(CommitTime(5)),
+        StreamObject::BaseReceipt(CommitTime(9)),
+        StreamObject::Base(CommitTime(9), 17),
+    ];
     run_target(objects.map(|object| path.build_path(object)), |input| {
         str::from_utf8(input).ok().and_then(StreamPath::parse_path).is_some()
     });
@@ -73,10 +80,25 @@ fn fuzz_archive_paths() {
 #[test]
 fn fuzz_archive_shard_roots() {
     let root = ShardRoot {
+        former_logs: Vec::new(),
         configuration_position: (1, 2),
         log: None,
         closed_logs: vec![LogId(4)],
         partial_copies: vec![KeyspaceId(3)],
     };
     run_target([encode_value(&root)], |input| decode_value::<ShardRoot>(input).is_ok());
+}
+
+#[test]
+fn fuzz_archive_expiry_paths() {
+    let path = build_expired_path(CommitTime(1 << 60));
+    assert_eq!(parse_expired_path(&path), Some(CommitTime(1 << 60)));
+    run_target([path], |input| str::from_utf8(input).ok().and_then(parse_expired_path).is_some());
+}
+
+#[test]
+fn fuzz_archive_restore_sources() {
+    let source = RestoreSource { database: DatabaseId(300), epoch: 2, cutoff: CommitTime(4) };
+    assert_eq!(encode_value(&source), [1, 0xac, 2, 2, 4]);
+    run_target([encode_value(&source)], |input| RestoreSource::decode_row(input).is_some());
 }

@@ -9,7 +9,7 @@ use crate::layout::{
 use crate::object_store::{ArchiveSettings, Bucket, PutMode};
 use crate::stream_order::sort_streams;
 use crate::undated::{UndatedPeriods, read_undated_periods};
-use hearthdb_base::CommitTime;
+use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{ArchiveQuery, LogId, RegionArchive, RestorePlan, RestorePoint};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,7 +49,7 @@ impl Stream {
         let key_paths = objects.iter().map(|(path, _)| path.build_path(StreamObject::Key));
         let descriptors = bucket.read_values::<Option<Descriptor>>(key_paths.collect())?;
         let end_paths =
-            objects.iter().filter_map(|(path, objects)| Some(path.build_path(StreamObject::End(objects.find_end()?))));
+            objects.iter().filter_map(|(path, objects)| Some(path.build_path(objects.find_end_object()?.1)));
         let mut reasons = bucket.read_values::<EndReason>(end_paths.collect())?.into_iter();
         let streams = objects.into_iter().zip(descriptors).filter_map(|((path, objects), descriptor)| {
             // An object that has vanished since the listing belongs to an expired stream.
@@ -209,11 +209,34 @@ impl History {
         }
     }
 
-    /// Returns whether the database has left this archive's region so close to `time_ms` that the other
-    /// region's archive may not have it at that time either.
-    pub fn was_moving(&self, time_ms: i64) -> bool {
-        let is_near = |time: CommitTime| time.to_unix_ms().abs_diff(time_ms) <= MOVE_MARGIN_MS;
-        self.streams.iter().any(|stream| matches!(stream.end, Some((time, EndReason::Moved)) if is_near(time)))
+    /// Returns the plan for the state of `database` at its drop.
+    pub fn build_drop_plan(mut self, database: DatabaseId, now_ms: i64) -> Result<RestorePlan> {
+        let has_streams = !self.streams.is_empty();
+        self.streams.retain(|stream| stream.descriptor.database == database);
+        match self.build_plan(RestorePoint::Drop, now_ms) {
+            Err(ArchiveError::NotFound(_)) if has_streams => Err(ArchiveError::NotCovered(format!(
+                "the archive has only earlier databases '{}' than that of its latest drop",
+                self.name
+            ))),
+            result => result,
+        }
+    }
+
+    pub fn get_stream(&self, plan: &RestorePlan) -> &Stream {
+        let is_selected = |stream: &&Stream| (stream.path.log, stream.path.stream) == (plan.log, plan.stream);
+        self.streams.iter().find(is_selected).expect("the plan is one of this history")
+    }
+
+    /// Returns the least database and epoch that continue the name after a move or a switch, unless it has no such end.
+    pub fn find_successor(&self, point: RestorePoint) -> Option<(DatabaseId, u64)> {
+        let precedes_point =
+            |time: CommitTime| !matches!(point, RestorePoint::Time(time_ms) if time.to_unix_ms() > time_ms);
+        let stream = self.streams.iter().rfind(|stream| precedes_point(stream.descriptor.start))?;
+        match stream.end.filter(|(time, _)| precedes_point(*time))?.1 {
+            EndReason::Moved => Some((stream.descriptor.database, stream.path.stream.epoch + 1)),
+            EndReason::Replaced(database) => Some((database, 1)),
+            EndReason::Dropped | EndReason::MovedWithinRegion => None,
+        }
     }
 
     /// Returns whether `plan` restores the source of a move, although the target should have uploaded the database by
@@ -255,7 +278,7 @@ impl History {
         let reject = |message| Err(ArchiveError::NotFound(message));
         let (stream, cutoff) = match (point, latest.end) {
             (RestorePoint::Time(time_ms), _) => self.select_stream_at(time_ms)?,
-            (RestorePoint::Drop, Some((time, EndReason::Dropped))) => (latest, time),
+            (RestorePoint::Drop, Some((time, EndReason::Dropped | EndReason::Replaced(_)))) => (latest, time),
             (RestorePoint::Drop, _) => {
                 return Err(ArchiveError::NotCovered(format!(
                     "the archive has no drop of the latest database '{name}'"
@@ -263,6 +286,12 @@ impl History {
             }
             (RestorePoint::Latest, Some((_, EndReason::Dropped))) => {
                 return reject(format!("database '{name}' was dropped"));
+            }
+            (RestorePoint::Latest, Some((time, EndReason::Replaced(_)))) => {
+                return reject(format!(
+                    "database '{name}' was replaced by a restore at {}",
+                    format_time(time.to_unix_ms())
+                ));
             }
             (RestorePoint::Latest, Some((time, EndReason::Moved))) => {
                 return reject(format!("database '{name}' has moved away at {}", format_time(time.to_unix_ms())));
@@ -317,6 +346,7 @@ impl History {
             (_, _, Some(next)) if next.may_have_served_early(cutoff) => Ok((next, cutoff)),
             (Some(stream), Some((_, EndReason::MovedWithinRegion)), _) => Ok((stream, cutoff)),
             (_, Some((_, EndReason::Moved)), _) => describe_absence("was in a region whose archive does not have it"),
+            (_, Some((_, EndReason::Replaced(_))), _) => describe_absence("had been replaced by a restore"),
             (_, Some((_, EndReason::Dropped)), _) => describe_absence("had been dropped"),
             (None, ..) => describe_absence("did not exist in an archived region, or was older than the retention"),
         }
@@ -340,7 +370,6 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hearthdb_base::DatabaseId;
     use hearthdb_protocol::archive::{SecretKey, StreamId};
 
     const WATERMARK_MS: i64 = 100_000;

@@ -2,14 +2,18 @@
 //!
 //! ```text
 //! manifest                                 empty; proves the master key
+//! expired/TIME                             no bytes; a stream that had served until then has expired
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
+//! logs/LOG/schemas                         a Unix time and a `SchemaBackup`; beside it, since cluster version 5
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure
 //! databases/HA/HASH/STREAM.end-TIME        `EndReason`
+//! databases/HA/HASH/STREAM.last-TIME       a second copy of the end, since cluster version 5
 //! databases/HA/HASH/STREAM.base-TIME-PART  a part of a base image (`base_image`)
+//! databases/HA/HASH/STREAM.receipt-TIME    no bytes; that base image was complete; since cluster version 5
 //! ```
 //!
 //! `HASH` is a MAC of the database's name, and `STREAM` is `LOG-KEYSPACE-EPOCH`. Base images and groups are sealed with
@@ -23,6 +27,9 @@ use std::collections::BTreeMap;
 
 pub(crate) const MANIFEST_PATH: &str = "manifest";
 pub(crate) const LOGS_DIRECTORY: &str = "logs";
+pub(crate) const EXPIRED_DIRECTORY: &str = "expired";
+pub(crate) const CATALOG_OBJECT: &str = "catalog";
+pub(crate) const SCHEMAS_OBJECT: &str = "schemas";
 /// The values of `HA`.
 pub(crate) const PARTITION_COUNT: u64 = 256;
 
@@ -67,10 +74,20 @@ pub enum EndReason {
     Moved,
     /// To another shard of the region, so this archive must have a successor of the stream.
     MovedWithinRegion,
+    /// Dropped by the switch to this staged database, in any region. Since cluster version 5.
+    Replaced(DatabaseId),
 }
 
 pub(crate) fn build_log_path(log: LogId, name: &str) -> String {
     format!("{LOGS_DIRECTORY}/{:016x}/{name}", log.0)
+}
+
+pub(crate) fn build_expired_path(time: CommitTime) -> String {
+    format!("{EXPIRED_DIRECTORY}/{:x}", time.0)
+}
+
+pub(crate) fn parse_expired_path(path: &str) -> Option<CommitTime> {
+    parse_number(path.strip_prefix(EXPIRED_DIRECTORY)?.strip_prefix('/')?).map(CommitTime)
 }
 
 pub(crate) fn parse_log_id(name: &str) -> Option<LogId> {
@@ -103,7 +120,9 @@ pub(crate) struct StreamPath {
 pub(crate) enum StreamObject {
     Key,
     End(CommitTime),
+    EndCopy(CommitTime),
     Base(CommitTime, u64),
+    BaseReceipt(CommitTime),
 }
 
 impl StreamPath {
@@ -115,6 +134,8 @@ impl StreamPath {
         let suffix = match object {
             StreamObject::Key => "key".to_owned(),
             StreamObject::End(time) => format!("end-{:x}", time.0),
+            StreamObject::EndCopy(time) => format!("last-{:x}", time.0),
+            StreamObject::BaseReceipt(time) => format!("receipt-{:x}", time.0),
             StreamObject::Base(time, part_index) => format!("base-{:x}-{part_index:x}", time.0),
         };
         format!("{}/{:016x}-{:x}-{:x}.{suffix}", self.directory, self.log.0, self.stream.keyspace, self.stream.epoch)
@@ -128,6 +149,8 @@ impl StreamPath {
         let object = match Vec::from_iter(suffix.split('-'))[..] {
             ["key"] => StreamObject::Key,
             ["end", time] => StreamObject::End(CommitTime(parse_number(time)?)),
+            ["last", time] => StreamObject::EndCopy(CommitTime(parse_number(time)?)),
+            ["receipt", time] => StreamObject::BaseReceipt(CommitTime(parse_number(time)?)),
             ["base", time, part_index] => {
                 StreamObject::Base(CommitTime(parse_number(time)?), parse_number(part_index)?)
             }
@@ -161,7 +184,21 @@ impl StreamObjects {
     }
 
     pub fn find_end(&self) -> Option<CommitTime> {
-        self.0.iter().find_map(|object| if let StreamObject::End(time) = object { Some(*time) } else { None })
+        self.find_end_object().map(|(time, _)| time)
+    }
+
+    pub fn find_end_object(&self) -> Option<(CommitTime, StreamObject)> {
+        self.0.iter().find_map(|object| match *object {
+            StreamObject::End(time) | StreamObject::EndCopy(time) => Some((time, *object)),
+            _ => None,
+        })
+    }
+
+    /// Returns the time of the newest base image up to `cutoff` that has a receipt.
+    pub fn find_base_receipt(&self, cutoff: CommitTime) -> Option<CommitTime> {
+        let get_time =
+            |object: &StreamObject| if let StreamObject::BaseReceipt(time) = object { Some(*time) } else { None };
+        self.0.iter().filter_map(get_time).filter(|time| *time <= cutoff).max()
     }
 
     /// Iterates over the times of the complete base images.

@@ -40,5 +40,6 @@ pub use error::ArchiveError;
 pub use layout::EndReason;
 pub use memory_store::MemoryObjectStore;
 pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PutMode, ReadRequest};
-pub use region_reader::{ArchivedDatabase, RegionReader};
+pub use region_reader::{ArchivedDatabase, ArchivedState, RegionReader};
+pub use restore::RestoreSource;
 pub use state::{ROOT_KEYSPACE, ShardRoot};

@@ -128,11 +128,14 @@ impl Bucket {
     }
 
     pub fn read_values<T: DeserializeOwned>(&self, paths: Vec<String>) -> Result<Vec<Option<T>>> {
+        self.try_read_values(paths)?.into_iter().map(Option::transpose).collect()
+    }
+
+    /// Like `read_values`, with an error for each damaged object.
+    pub fn try_read_values<T: DeserializeOwned>(&self, paths: Vec<String>) -> Result<Vec<Option<Result<T>>>> {
         let requests = Vec::from_iter(paths.into_iter().map(|path| ReadRequest { path, range: None }));
         let objects = self.store.read_objects(&requests)?.into_iter().zip(&requests);
-        objects
-            .map(|(object, request)| object.map(|data| self.cipher.open_value(&request.path, &data)).transpose())
-            .collect()
+        Ok(objects.map(|(object, request)| object.map(|data| self.cipher.open_value(&request.path, &data))).collect())
     }
 
     /// Like `ObjectStore::read_objects`, for objects that must exist.

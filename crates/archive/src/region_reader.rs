@@ -1,62 +1,139 @@
-//! Lists what the archive of a region holds, without a cluster.
+//! Lists what the archive of a region holds, without a cluster. A damaged object fails only what needs it.
 
-use crate::catalog_backup::CatalogBackup;
+use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
-use crate::history::{History, Stream, read_heads};
-use crate::layout::{LogHead, PARTITION_COUNT, StreamObjects, build_log_path, build_partition_path};
+use crate::history::{History, Stream, read_streams};
+use crate::layout::{
+    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_log_path, build_partition_path,
+};
 use crate::object_store::{Bucket, ObjectStoreFactory};
-use crate::retention::{list_logs, select_closed_logs};
+use crate::restore::{RestoreReader, RestoreSource};
+use crate::retention::{list_logs, read_expired_time};
 use crate::undated::{UndatedPeriods, read_undated_periods};
+use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
+use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct ArchivedDatabase {
     /// The directory of its objects if they are too corrupt to tell.
     pub name: String,
-    /// `NotFound` if it has just moved to another region, whose archive may lack it too.
-    pub plan: Result<RestorePlan>,
+    pub state: Result<ArchivedState>,
+}
+
+pub enum ArchivedState {
+    Restorable {
+        plan: Box<RestorePlan>,
+        source: RestoreSource,
+    },
+    /// The name has passed to `database` at `epoch`, by a move or a switch, and no known archive has that copy at that point.
+    Departed {
+        database: DatabaseId,
+        epoch: u64,
+        reason: String,
+    },
 }
 
 pub struct RegionReader {
     bucket: Bucket,
     archive: RegionArchive,
     heads: BTreeMap<LogId, LogHead>,
+    damaged_heads: BTreeMap<LogId, ArchiveError>,
+    /// Includes those whose marker is damaged.
     closed_logs: BTreeSet<LogId>,
     undated_periods: UndatedPeriods,
+    expired_time: CommitTime,
+    /// The copies that the clusters which have used the archive have left, the newest first.
+    catalogs: Vec<CatalogBackup>,
+    damaged_catalogs: Vec<ArchiveError>,
+    /// The archives of the other regions that can be read.
+    siblings: Vec<(RegionArchive, Bucket)>,
+}
+
+/// Reads the object `name` of each of `logs` that has one. An inner error is that of a damaged object.
+fn read_log_objects<T: DeserializeOwned>(
+    bucket: &Bucket,
+    logs: &[LogId],
+    name: &str,
+) -> Result<BTreeMap<LogId, Result<T>>> {
+    let values = bucket.try_read_values(logs.iter().map(|log| build_log_path(*log, name)).collect())?;
+    Ok(logs.iter().zip(values).filter_map(|(log, value)| Some((*log, value?))).collect())
+}
+
+fn split_results<T>(results: BTreeMap<LogId, Result<T>>) -> (BTreeMap<LogId, T>, BTreeMap<LogId, ArchiveError>) {
+    let errors = results.iter().filter_map(|(log, result)| Some((*log, result.as_ref().err()?.clone()))).collect();
+    (results.into_iter().filter_map(|(log, result)| Some((log, result.ok()?))).collect(), errors)
 }
 
 impl RegionReader {
     pub const PARTITION_COUNT: u64 = PARTITION_COUNT;
 
+    /// An archive that does not list the other regions' may have them at the same URL, among `candidate_regions`.
     pub fn open(
         factory: &dyn ObjectStoreFactory,
-        url: &str,
-        region: &str,
+        (url, region): (&str, &str),
+        candidate_regions: &[String],
         master_key: SecretKey,
         now_ms: i64,
     ) -> Result<Self> {
-        // Whatever has not been deleted can be restored.
-        let archive = RegionArchive { region: region.to_owned(), url: url.to_owned(), retention_seconds: u64::MAX };
-        let bucket = Bucket::with_factory(factory, &archive, master_key)?;
-        bucket.verify_manifest()?;
+        let open_archive = |url: &str, region: &str| {
+            // Whatever has not been deleted can be restored.
+            let archive = RegionArchive { region: region.to_owned(), url: url.to_owned(), retention_seconds: u64::MAX };
+            let bucket = Bucket::with_factory(factory, &archive, master_key)?;
+            bucket.verify_manifest().map(|()| (archive, bucket))
+        };
+        let (archive, bucket) = open_archive(url, region)?;
         let logs = list_logs(&bucket)?;
-        let (closed_logs, heads) = (select_closed_logs(&bucket, &logs)?, read_heads(&bucket, logs)?);
-        let undated_periods = read_undated_periods(&bucket, heads.clone(), now_ms)?;
-        Ok(Self { bucket, archive, heads, closed_logs, undated_periods })
+        let closed_logs = read_log_objects::<()>(&bucket, &logs, "closed")?.into_keys().collect();
+        let (heads, damaged_heads) = split_results(read_log_objects(&bucket, &logs, "head")?);
+        let (mut catalogs, damaged_catalogs) =
+            split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
+        let (schema_copies, damaged_schemas) =
+            split_results::<(i64, SchemaBackup)>(read_log_objects(&bucket, &logs, SCHEMAS_OBJECT)?);
+        let mut locations =
+            BTreeSet::from_iter(candidate_regions.iter().map(|region| (url.to_owned(), region.clone())));
+        for (log, (time_ms, SchemaBackup { schemas, archives })) in schema_copies {
+            locations.extend(archives.into_iter().map(|archive| (archive.url, archive.region)));
+            let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
+            (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
+        }
+        let mut catalogs = Vec::from_iter(catalogs.into_values());
+        catalogs.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
+        let other_locations = locations.iter().filter(|(_, other_region)| other_region != region);
+        Ok(Self {
+            siblings: other_locations.filter_map(|(url, region)| open_archive(url, region).ok()).collect(),
+            undated_periods: read_undated_periods(&bucket, heads.clone(), now_ms)?,
+            expired_time: read_expired_time(&bucket)?,
+            catalogs: catalogs.into_iter().map(|(_, backup)| backup).collect(),
+            damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
+            bucket,
+            archive,
+            heads,
+            damaged_heads,
+            closed_logs,
+        })
     }
 
-    /// Returns false if a shard has databases that the archive does not know yet.
-    pub fn has_all_databases(&self) -> bool {
-        self.heads.iter().all(|(log, head)| head.has_all_databases || self.closed_logs.contains(log))
+    /// Returns why `list_databases` may omit a database that existed at `point`.
+    pub fn explain_omissions(&self, point: RestorePoint) -> Option<String> {
+        let mut open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
+        let expired_time_ms = self.expired_time.to_unix_ms();
+        if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
+            let time = bson::DateTime::from_millis(expired_time_ms);
+            Some(format!("some that existed before {time} have expired from the archive"))
+        } else if open_heads.any(|(_, head)| !head.has_all_databases) {
+            Some("the archive was still receiving the first copies of some".to_owned())
+        } else {
+            self.damaged_heads
+                .iter()
+                .find(|(log, _)| !self.closed_logs.contains(log))
+                .map(|(_, error)| error.to_string())
+        }
     }
 
-    /// Returns the copies that the clusters which have used the archive have left, the newest first.
-    pub fn read_catalogs(&self) -> Result<Vec<CatalogBackup>> {
-        let paths = self.heads.keys().map(|log| build_log_path(*log, "catalog"));
-        let copies = self.bucket.read_values::<(i64, CatalogBackup)>(paths.collect())?;
-        let mut copies = Vec::from_iter(copies.into_iter().flatten());
-        copies.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
-        Ok(copies.into_iter().map(|(_, backup)| backup).collect())
+    /// Returns the copies of the catalog, the newest first, and the errors of the damaged ones.
+    pub fn get_catalogs(&self) -> (&[CatalogBackup], &[ArchiveError]) {
+        (&self.catalogs, &self.damaged_catalogs)
     }
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.
@@ -65,14 +142,13 @@ impl RegionReader {
         let load_streams = |objects| Stream::load_streams(&self.bucket, &self.archive, objects, &self.heads);
         let mut databases = Vec::new();
         let mut streams = match load_streams(objects.clone()) {
-            // A corrupt object must not hide the other databases.
             Err(ArchiveError::Corrupt { .. }) => {
                 let mut streams = Vec::new();
                 for objects in Vec::from_iter(objects).chunk_by(|left, right| left.0.directory == right.0.directory) {
                     match load_streams(objects.iter().cloned().collect()) {
                         Ok(loaded) => streams.extend(loaded),
                         Err(error) => {
-                            databases.push(ArchivedDatabase { name: objects[0].0.directory.clone(), plan: Err(error) })
+                            databases.push(ArchivedDatabase { name: objects[0].0.directory.clone(), state: Err(error) })
                         }
                     }
                 }
@@ -80,28 +156,61 @@ impl RegionReader {
             }
             result => result?,
         };
-        let time_ms = match point {
-            RestorePoint::Time(time_ms) => time_ms,
-            _ => self.heads.values().map(|head| head.watermark.to_unix_ms()).max().unwrap_or(0),
-        };
         while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
-            let history = History::new(name.clone(), streams.split_off(other_count), &self.undated_periods);
-            match history.build_plan(point, 0) {
-                Err(ArchiveError::NotFound(_)) if !history.was_moving(time_ms) => {}
-                Ok(plan) if matches!(point, RestorePoint::Latest) && self.closed_logs.contains(&plan.log) => {
-                    let message = "its archive ends at a gap, after which it may have changed or been dropped; \
-                                   an earlier time can be restored";
-                    databases.push(ArchivedDatabase { name, plan: Err(ArchiveError::NotCovered(message.to_owned())) });
-                }
-                Ok(plan) if matches!(point, RestorePoint::Latest) && history.has_stale_move(&plan, time_ms) => {
-                    let message = "it has moved to a shard whose uploads lack it; an earlier time can be restored";
-                    databases.push(ArchivedDatabase { name, plan: Err(ArchiveError::NotCovered(message.to_owned())) });
-                }
-                plan => databases.push(ArchivedDatabase { name, plan }),
-            }
+            let state = self.find_state(&name, streams.split_off(other_count), point).transpose();
+            databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
+    }
+
+    /// Returns `None` if the name had no database at `point`, or one that the restore of another region covers.
+    fn find_state(&self, name: &str, streams: Vec<Stream>, point: RestorePoint) -> Result<Option<ArchivedState>> {
+        let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));
+        let history = History::new(name.to_owned(), streams, &self.undated_periods);
+        let plan = match (history.build_plan(point, 0), head_error) {
+            (Err(ArchiveError::NotFound(reason)), _) => {
+                let successor = history.find_successor(point);
+                let lost_successor = successor.filter(|successor| !self.has_sibling_with(name, *successor, point));
+                return Ok(lost_successor.map(|(database, epoch)| ArchivedState::Departed { database, epoch, reason }));
+            }
+            (_, Some(error)) => return Err(error.clone()),
+            (result, None) => result?,
+        };
+        let last_time_ms = self.heads.values().map(|head| head.watermark.to_unix_ms()).max().unwrap_or(0);
+        let cause = match point {
+            RestorePoint::Latest if self.closed_logs.contains(&plan.log) => {
+                "its archive ends at a gap, after which it may have changed or been dropped"
+            }
+            RestorePoint::Latest if history.has_stale_move(&plan, last_time_ms) => {
+                "it has moved to a shard whose uploads lack it"
+            }
+            _ => {
+                let database = history.get_stream(&plan).descriptor.database;
+                let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
+                return Ok(Some(ArchivedState::Restorable { plan: Box::new(plan), source }));
+            }
+        };
+        Err(ArchiveError::NotCovered(format!("{cause}; an earlier time can be restored")))
+    }
+
+    /// Returns whether another region's archive has a copy of `database` from `epoch` on that had started by `point`.
+    fn has_sibling_with(&self, name: &str, (database, epoch): (DatabaseId, u64), point: RestorePoint) -> bool {
+        let is_successor = |Stream { descriptor, path, .. }: &Stream| {
+            descriptor.database == database
+                && path.stream.epoch >= epoch
+                && !matches!(point, RestorePoint::Time(time_ms) if descriptor.start.to_unix_ms() > time_ms)
+        };
+        let mut results = self.siblings.iter().map(|(archive, bucket)| read_streams(bucket, archive, name));
+        results.any(|result| result.is_ok_and(|streams| streams.iter().any(is_successor)))
+    }
+
+    /// Returns whether a restore of the stream of `plan` up to `cutoff` has the same commits as `plan`.
+    pub fn has_same_commits(&self, plan: &RestorePlan, cutoff: CommitTime) -> Result<bool> {
+        match RestoreReader::has_commit_until(self.bucket.clone(), plan, cutoff) {
+            Err(ArchiveError::NotCovered(_)) => Ok(false),
+            result => result.map(|has_commit| !has_commit),
+        }
     }
 }

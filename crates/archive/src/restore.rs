@@ -8,12 +8,14 @@ use crate::crypto::{Cipher, build_decoding_error};
 use crate::error::{ArchiveError, Result};
 use crate::history::read_streams;
 use crate::layout::{StreamObject, StreamPath};
-use crate::object_store::Bucket;
+use crate::object_store::{Bucket, build_missing_error};
 use crate::record::{Record, Row, decode_group, is_archived_key};
 use crate::segment::{IndexEntry, find_groups};
+use crate::state::{decode_value, encode_value};
 use bytes::Bytes;
-use hearthdb_base::CommitTime;
+use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::RestorePlan;
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -26,6 +28,20 @@ const CHUNK_BYTES: usize = 6 << 20;
 const BATCH_BYTES: usize = 8 << 20;
 /// The memory of an entry of `Changes`, apart from its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// The archived state with which a database was created. The database stores it as one of its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSource {
+    pub database: DatabaseId,
+    pub epoch: u64,
+    pub cutoff: CommitTime,
+}
+
+impl RestoreSource {
+    pub fn decode_row(value: &[u8]) -> Option<Self> {
+        decode_value(value).ok()
+    }
+}
 
 /// The newest write to each key, in ascending order.
 type Changes = VecDeque<Row>;
@@ -142,13 +158,35 @@ pub(crate) struct RestoreReader {
 }
 
 impl RestoreReader {
-    pub fn open(bucket: Bucket, plan: &RestorePlan) -> Result<Self> {
+    /// The rows include the `RestoreSource`, at `source_key`.
+    pub fn open(bucket: Bucket, plan: &RestorePlan, source_key: &'static [u8]) -> Result<Self> {
+        let (mut reader, database) = Self::open_range(bucket, plan, None, plan.cutoff)?;
+        let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
+        let index = reader.base_rows.partition_point(|(key, _)| key[..] < *source_key);
+        reader.base_rows.insert(index, (Bytes::from_static(source_key), Some(encode_value(&source).into())));
+        Ok(reader)
+    }
+
+    /// Returns whether the stream of `plan` has a commit between the plan's cutoff and `other_cutoff`.
+    pub fn has_commit_until(bucket: Bucket, plan: &RestorePlan, other_cutoff: CommitTime) -> Result<bool> {
+        let (start, cutoff) = (plan.cutoff.min(other_cutoff), plan.cutoff.max(other_cutoff));
+        Ok(start < cutoff && !Self::open_range(bucket, plan, Some(start), cutoff)?.0.changes.is_empty())
+    }
+
+    /// With `start`, the reader omits the commits before it.
+    fn open_range(
+        bucket: Bucket,
+        plan: &RestorePlan,
+        start: Option<CommitTime>,
+        cutoff: CommitTime,
+    ) -> Result<(Self, DatabaseId)> {
+        let base_cutoff = start.unwrap_or(cutoff);
         let streams = read_streams(&bucket, &plan.archive, &plan.name)?;
         let stream =
             streams.into_iter().find(|stream| (stream.path.log, stream.path.stream) == (plan.log, plan.stream));
         let source = stream.and_then(|stream| {
-            let head = stream.head.filter(|head| (head.horizon..=head.watermark).contains(&plan.cutoff))?;
-            Some((stream.objects.find_base(plan.cutoff)?, head, stream))
+            let head = stream.head.filter(|head| head.horizon <= base_cutoff && cutoff <= head.watermark)?;
+            Some((stream.objects.find_base(base_cutoff)?, head, stream))
         });
         let Some((base_time, head, stream)) = source else {
             let message = format!("the archived state of database '{}' has just expired or been erased", plan.name);
@@ -157,26 +195,25 @@ impl RestoreReader {
         let (cipher, path) = (Cipher::new(&stream.descriptor.key), stream.path);
         let base_path = path.build_path(StreamObject::Base(base_time, 0));
         let BasePart { rows, first_sequence, part_count } = BasePart::read_part(&bucket, &cipher, &base_path)?;
+        // The deleted segments have no commit after the base image, unless a later one has replaced it.
+        if first_sequence < head.first_sequence
+            && let Some(time) = stream.objects.find_base_receipt(head.horizon).filter(|time| *time > base_time)
+        {
+            return Err(build_missing_error(&path.build_path(StreamObject::Base(time, 0))));
+        }
         // A large commit that follows the base image can have parts that precede it.
         for first_sequence in [first_sequence.max(head.first_sequence), head.first_sequence] {
-            let entries = find_groups(&bucket, path.log, path.stream, first_sequence..head.next_sequence, plan.cutoff)?;
+            let entries = find_groups(&bucket, path.log, path.stream, first_sequence..head.next_sequence, cutoff)?;
             let mut commits = CommitReader {
-                times: base_time..plan.cutoff,
+                times: start.unwrap_or(base_time)..cutoff,
                 unread_entries: entries.into(),
                 ..CommitReader::default()
             };
             if let Some(changes) = commits.read_batch(&bucket, &cipher, &path)? {
                 let (unread_parts, base_rows) = (1..part_count, rows.into());
-                return Ok(Self {
-                    bucket,
-                    cipher,
-                    path,
-                    unread_parts,
-                    base_rows,
-                    commits,
-                    changes,
-                    is_first_batch: true,
-                });
+                let reader =
+                    Self { bucket, cipher, path, unread_parts, base_rows, commits, changes, is_first_batch: true };
+                return Ok((reader, stream.descriptor.database));
             }
         }
         Err(build_missing_parts_error())

@@ -3,8 +3,12 @@
 
 use crate::error::Result;
 use crate::history::read_heads;
-use crate::layout::{LOGS_DIRECTORY, StreamObject, StreamObjects, build_log_path, build_partition_path, parse_log_id};
-use crate::object_store::Bucket;
+use crate::layout::{
+    EXPIRED_DIRECTORY, LOGS_DIRECTORY, StreamObject, StreamObjects, build_expired_path, build_log_path,
+    build_partition_path, parse_expired_path, parse_log_id,
+};
+use crate::object_store::{Bucket, PutMode};
+use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::LogId;
 use std::collections::BTreeSet;
@@ -15,6 +19,24 @@ const MAX_STAGING_DURATION_MS: i64 = 24 * 3600 * 1000;
 
 pub(crate) fn list_logs(bucket: &Bucket) -> Result<Vec<LogId>> {
     Ok(bucket.store.list_directories(LOGS_DIRECTORY)?.iter().filter_map(|name| parse_log_id(name)).collect())
+}
+
+/// Returns a time from which on the archive has every database that has existed, unless that was erased.
+pub(crate) fn read_expired_time(bucket: &Bucket) -> Result<CommitTime> {
+    let paths = bucket.store.list_objects(EXPIRED_DIRECTORY)?;
+    Ok(paths.iter().filter_map(|path| parse_expired_path(path)).max().unwrap_or_default())
+}
+
+/// Must precede the deletion of a stream that has ended at `time`. The time is in the path, so that a former leader
+/// cannot lower it.
+fn store_expired_time(bucket: &Bucket, time: CommitTime) -> Result {
+    let mut paths = bucket.store.list_objects(EXPIRED_DIRECTORY)?;
+    if paths.iter().any(|path| parse_expired_path(path) >= Some(time)) {
+        return Ok(());
+    }
+    bucket.store.put_objects(vec![(build_expired_path(time), Bytes::new())], PutMode::Create)?;
+    paths.retain(|path| parse_expired_path(path).is_some());
+    bucket.store.delete_objects(paths)
 }
 
 pub(crate) fn select_closed_logs(bucket: &Bucket, logs: &[LogId]) -> Result<BTreeSet<LogId>> {
@@ -30,27 +52,34 @@ pub(crate) fn delete_expired_objects(bucket: &Bucket, partitions: Range<u64>, ho
     expired_logs.retain(|log| heads.get(log).is_none_or(|head| head.watermark < horizon));
     for partition in partitions {
         let streams = StreamObjects::group_paths(&bucket.store.list_objects(&build_partition_path(partition))?);
-        let (mut key_paths, mut other_paths) = (Vec::new(), Vec::new());
+        let (mut base_paths, mut key_paths, mut end_paths) = (Vec::new(), Vec::new(), Vec::new());
+        let mut expired_time = None;
         for (path, objects) in streams {
             let is_expired = objects.find_end().is_some_and(|time| time < horizon) || expired_logs.contains(&path.log);
             let first_needed_base = match objects.has_key() {
                 true => objects.find_base(horizon).unwrap_or_default(),
                 false => CommitTime::from_unix_ms(horizon_ms - MAX_STAGING_DURATION_MS),
             };
+            if is_expired && objects.has_key() {
+                expired_time = expired_time.max(Some(objects.find_end().unwrap_or(horizon)));
+            }
             for object in objects.0 {
-                match object {
-                    StreamObject::Key if is_expired => key_paths.push(path.build_path(object)),
-                    StreamObject::Base(time, _) if time < first_needed_base => {
-                        other_paths.push(path.build_path(object))
+                let paths = match object {
+                    StreamObject::Base(time, _) | StreamObject::BaseReceipt(time) => {
+                        (is_expired || time < first_needed_base).then_some(&mut base_paths)
                     }
-                    _ if is_expired => other_paths.push(path.build_path(object)),
-                    _ => {}
-                }
+                    StreamObject::Key => is_expired.then_some(&mut key_paths),
+                    StreamObject::End(_) | StreamObject::EndCopy(_) => is_expired.then_some(&mut end_paths),
+                };
+                paths.into_iter().for_each(|paths| paths.push(path.build_path(object)));
             }
         }
+        // The base images go first, which frees space for the next step in a full archive.
+        bucket.store.delete_objects(base_paths)?;
+        expired_time.map_or(Ok(()), |time| store_expired_time(bucket, time))?;
         // A stream that has lost its end and kept its key would appear to be open.
         bucket.store.delete_objects(key_paths)?;
-        bucket.store.delete_objects(other_paths)?;
+        bucket.store.delete_objects(end_paths)?;
     }
     // The marker stays, for the streams in the other partitions.
     for log in expired_logs.into_iter().filter(|log| heads.contains_key(log)) {

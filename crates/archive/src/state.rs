@@ -2,9 +2,12 @@
 //!
 //! ```text
 //! ROOT_KEYSPACE   "root"                  `ShardRoot`
+//!                 "former_logs"           `ShardRoot::former_logs`
 //!                 'r', database           empty; a restore has filled this database
-//! a log's rows    's', stream             `Descriptor`, without the schema
+//! a log's rows    's', stream             `Descriptor`; without the schema if the copy has arrived by a move
 //!                 'u', stream             its first sequence number; the descriptor is not uploaded yet
+//!                 'c', stream             empty; the copy was staged without data, and gets a base image with its descriptor
+//!                 'n', stream             the `CommitTime` at which the staged copy has taken its name
 //!                 'e', stream             `(CommitTime, EndReason)`, until it is uploaded
 //!                 'q', period, stream     the changed bytes, or 0; the stream needs a base image
 //!                 'q', 0, time, stream    0; it needs one after the commit at that time
@@ -23,8 +26,11 @@ use std::collections::VecDeque;
 
 pub const ROOT_KEYSPACE: KeyspaceId = KeyspaceId(16);
 pub(crate) const ROOT_KEY: &[u8] = b"root";
+pub(crate) const FORMER_LOGS_KEY: &[u8] = b"former_logs";
 pub(crate) const STREAM_TAG: u8 = b's';
 pub(crate) const UNPUBLISHED_TAG: u8 = b'u';
+pub(crate) const EMPTY_TAG: u8 = b'c';
+pub(crate) const NAMED_TAG: u8 = b'n';
 pub(crate) const END_TAG: u8 = b'e';
 const QUEUE_TAG: u8 = b'q';
 pub(crate) const STREAM_ID_BYTES: usize = 16;
@@ -42,16 +48,21 @@ pub struct ShardRoot {
     /// The history and the control sequence number at which the shard has last changed its configuration.
     pub(crate) configuration_position: (u64, u64),
     pub(crate) log: Option<Log>,
-    /// The logs that have ended since the last upload, while the shard has no log.
+    /// The logs that have ended since the last upload, while the shard has no log. The previous release needs them.
     pub(crate) closed_logs: Vec<LogId>,
     /// The keyspaces of unfinished restores, which the next leader drops.
     pub(crate) partial_copies: Vec<KeyspaceId>,
+    /// The logs that are not marked as closed, each with a URL that the shard has left. They have a row of their own.
+    #[serde(skip)]
+    pub(crate) former_logs: Vec<(String, LogId)>,
 }
 
 impl ShardRoot {
     /// `snapshot` is that of `ROOT_KEYSPACE`.
     pub fn read_root(snapshot: &dyn Snapshot, mode: ReadMode) -> std::result::Result<Self, ReadError> {
-        snapshot.get(ROOT_KEY, mode)?.map_or(Ok(Self::default()), |value| decode_value(&value))
+        let root = snapshot.get(ROOT_KEY, mode)?.map_or(Ok(Self::default()), |value| decode_value(&value))?;
+        let former_logs = snapshot.get(FORMER_LOGS_KEY, mode)?.map_or(Ok(Vec::new()), |value| decode_value(&value))?;
+        Ok(Self { former_logs, ..root })
     }
 }
 

@@ -11,11 +11,13 @@ use crate::object_store::{Bucket, PutMode};
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
-    END_TAG, LARGE_CHANGE_PERIOD, Log, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG, build_queue_key, build_stream_key,
-    decode_stream_id, decode_value, encode_value, get_key_stream, read_value, visit_rows,
+    EMPTY_TAG, END_TAG, LARGE_CHANGE_PERIOD, Log, NAMED_TAG, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG,
+    build_queue_key, build_stream_key, decode_stream_id, decode_value, encode_value, get_key_stream, read_value,
+    visit_rows,
 };
 use crate::undated::store_undated_period;
 use hearthdb_base::CommitTime;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
 use hearthdb_storage::{ReadMode, Snapshot};
 use rustc_hash::FxHashMap;
@@ -61,6 +63,19 @@ impl ChangeTracker {
     }
 }
 
+/// Returns since when the copy with `stream` has had its name, unless only the directory can tell.
+fn read_name_time(rows: &dyn Snapshot, stream: StreamId) -> Result<Option<CommitTime>> {
+    let Some(Descriptor { origin, start, .. }) = read_value(rows, &build_stream_key(STREAM_TAG, stream))? else {
+        return Ok(None);
+    };
+    Ok(match origin {
+        Origin::Created | Origin::Moved => Some(start),
+        Origin::Switched | Origin::Existing => {
+            read_value(rows, &build_stream_key(NAMED_TAG, stream))?.map(|time| start.max(time))
+        }
+    })
+}
+
 pub(crate) struct Upload {
     pub log: Log,
     pub rows: Arc<dyn Snapshot>,
@@ -90,6 +105,9 @@ impl Upload {
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));
         bucket.store.put_objects(markers.collect(), PutMode::Create)?;
 
+        for (stream, descriptor) in &mut self.descriptors {
+            descriptor.start = read_name_time(&*self.rows, *stream)?.unwrap_or(descriptor.start);
+        }
         let ends = self.collect_ends()?;
         self.upload_descriptors(bucket)?;
         let mut next_sequence = self.log.next_sequence;
@@ -98,12 +116,17 @@ impl Upload {
             next_sequence += 1;
             merge_indexes(bucket, &mut self.nonces, id, self.log.horizon.sequence..next_sequence)?;
         }
-        let ends = ends.into_iter().map(|(stream, name, time, reason)| {
+        let mut end_objects = Vec::new();
+        for (stream, name, time, reason) in ends {
             self.tracker.0.remove(&stream);
-            let path = StreamPath::new(&bucket.master_key, &name, id, stream).build_path(StreamObject::End(time));
-            bucket.seal_value(&mut self.nonces, path, &reason)
-        });
-        bucket.store.put_objects(ends.collect(), PutMode::Create)?;
+            let path = StreamPath::new(&bucket.master_key, &name, id, stream);
+            // A stream that has lost its only end would appear to be open.
+            let copy = is_version_5_active().then_some(StreamObject::EndCopy(time));
+            let objects = copy.into_iter().chain([StreamObject::End(time)]);
+            end_objects
+                .extend(objects.map(|object| bucket.seal_value(&mut self.nonces, path.build_path(object), &reason)));
+        }
+        bucket.store.put_objects(end_objects, PutMode::Create)?;
         let head = self.log.build_head(self.watermark, next_sequence, self.has_all_databases);
         if let Some(now_ms) = self.now_ms {
             store_undated_period(bucket, &mut self.nonces, (id, &head), now_ms)?;
@@ -129,13 +152,16 @@ impl Upload {
             if time >= self.watermark || (descriptor.is_none() && self.log.scan_position.is_some()) {
                 return Ok(());
             }
-            self.writes.extend([END_TAG, STREAM_TAG, UNPUBLISHED_TAG].map(|tag| (build_stream_key(tag, stream), None)));
+            self.writes.extend(
+                [END_TAG, STREAM_TAG, UNPUBLISHED_TAG, EMPTY_TAG, NAMED_TAG]
+                    .map(|tag| (build_stream_key(tag, stream), None)),
+            );
             let Some(descriptor) = descriptor else { return Ok(()) };
             let is_published = rows.get(&build_stream_key(UNPUBLISHED_TAG, stream), ReadMode::Blocking)?.is_none()
                 || self.descriptors.iter().any(|(confirmed, _)| *confirmed == stream);
             // A former leader may have published the others, so they get an end too.
-            if !is_published && matches!(descriptor.origin, Origin::Created | Origin::Moved) {
-                self.descriptors.push((stream, descriptor.clone()));
+            if !is_published && let Some(start) = read_name_time(&*rows, stream)? {
+                self.descriptors.push((stream, Descriptor { start, ..descriptor.clone() }));
             }
             ends.push((stream, descriptor.name, time, reason));
             Ok(())
@@ -145,12 +171,24 @@ impl Upload {
 
     fn upload_descriptors(&mut self, bucket: &Bucket) -> Result {
         let mut writer = BaseWriter::new(bucket, &mut self.nonces, self.log.id);
-        for (stream, descriptor) in
-            self.descriptors.iter().filter(|(_, descriptor)| descriptor.origin == Origin::Created)
-        {
-            // Its commits can be in segments that were uploaded while the directory was unreachable.
-            let first_sequence = read_value(&*self.rows, &build_stream_key(UNPUBLISHED_TAG, *stream))?.unwrap_or(0);
-            writer.add_image(*stream, descriptor, BasePosition { time: descriptor.start, first_sequence }, None)?;
+        for (stream, _) in &self.descriptors {
+            // It has the time of the creation, which precedes the start of a staged copy's stream.
+            let Some(descriptor) = read_value::<Descriptor>(&*self.rows, &build_stream_key(STREAM_TAG, *stream))?
+            else {
+                continue;
+            };
+            if descriptor.origin == Origin::Created
+                || self.rows.get(&build_stream_key(EMPTY_TAG, *stream), ReadMode::Blocking)?.is_some()
+            {
+                // Its commits can be in segments that were uploaded while the directory was unreachable.
+                let first_sequence = read_value(&*self.rows, &build_stream_key(UNPUBLISHED_TAG, *stream))?.unwrap_or(0);
+                writer.add_image(
+                    *stream,
+                    &descriptor,
+                    BasePosition { time: descriptor.start, first_sequence },
+                    None,
+                )?;
+            }
         }
         writer.upload_batch()?;
         let objects = self.descriptors.iter().map(|(stream, descriptor)| {

@@ -11,6 +11,7 @@ mod databases;
 mod dropped_sessions;
 #[cfg(test)]
 mod format_tests;
+mod last_drops;
 mod loader;
 mod location;
 mod moves;
@@ -81,6 +82,7 @@ enum Work {
     DropStaged(String),
     MergeLostChanges(RegionId),
     EndLostDrops,
+    ExpireLastDrops,
     ResumeMove(ShardId, UnusedCopy),
 }
 
@@ -89,6 +91,7 @@ struct Catalog {
     max_running_moves_per_region_pair: usize,
     state: State,
     tasks: Tasks,
+    drop_period: last_drops::DropPeriod,
     regions: Regions,
     region_removal: RegionRemoval,
     waiters: Waiters,
@@ -134,6 +137,7 @@ impl Catalog {
                 self.blocked_move_queues.remove(regions);
             }),
             Work::EndLostDrops => self.end_lost_drops(context).map(|()| self.lost_shards.has_pending_work = false),
+            Work::ExpireLastDrops => self.expire_last_drops(context),
             Work::DropStaged(name) => self.drop_expired_database(context, name),
             Work::ResumeMove(shard, copy) => self.resume_move(context, *shard, copy),
             Work::MergeLostChanges(region) => self.merge_lost_changes(context, *region),
@@ -360,6 +364,7 @@ impl Catalog {
             self.state.drop_table(Table::Outcomes { generation: self.state.metadata.generation - 1 });
             self.state.metadata.generation += 1;
             self.expire_drop_records();
+            self.run_work(context, Work::ExpireLastDrops);
         }
         record_metrics(&self.get_status(now));
     }

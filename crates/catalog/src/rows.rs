@@ -64,6 +64,10 @@ pub enum Table {
     DroppedSessions {
         period: u64,
     },
+    /// The latest database that has lost each name in `period`.
+    LastDrops {
+        period: u64,
+    },
 }
 
 impl Table {
@@ -81,6 +85,7 @@ impl Table {
             Self::SchemaFailures => (9, 0),
             Self::ResolvedSchemaFailures => (10, 0),
             Self::DroppedSessions { period } => (11, period),
+            Self::LastDrops { period } => (12, period),
         };
         KeyspaceId(number << 4 | kind)
     }

@@ -25,6 +25,8 @@ pub struct ServerError {
     pub code_name: String,
     pub message: String,
     pub labels: Vec<String>,
+    /// The command has run, and has failed for one of its documents.
+    pub is_write_error: bool,
     /// The base of the exponential backoff that an overloaded server requests.
     pub base_backoff_ms: Option<u64>,
 }

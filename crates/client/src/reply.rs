@@ -44,6 +44,7 @@ pub fn check_reply(reply: &RawDocument) -> Result<SessionFields<'_>> {
     let labels = reply.get_array("errorLabels").into_iter().flatten().flatten();
     Err(Error::Server(Box::new(ServerError {
         code: get_integer(failure, "code").unwrap_or(0) as i32,
+        is_write_error: is_ok,
         code_name: failure.get_str("codeName").unwrap_or("WriteError").into(),
         message: failure.get_str("errmsg").unwrap_or_default().into(),
         labels: labels.filter_map(|label| label.as_str().map(String::from)).collect(),

@@ -1,6 +1,7 @@
 //! The configuration of continuous backup, and the requests that fronts send to a data shard's archiver.
 
 use crate::catalog::Rejection;
+use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -111,6 +112,11 @@ pub enum ArchiveRequest {
     Erase { query: ArchiveQuery, current_logs: Vec<LogId> },
     /// Fills a staged database of the shard, at most once. Returns  `Pending` or `Done`.
     Restore(DatabaseId, RestorePlan),
+    /// Since cluster version 5. Like `Restore`, but fails if `schema_collections`, the definition that the database will
+    /// adopt, adds or shortens a TTL of a collection with documents.
+    RestoreWithTtlCheck { database: DatabaseId, plan: RestorePlan, schema_collections: Bytes },
+    /// Since cluster version 5. Returns the `Plan` for the state of this database at its drop.
+    LocateDrop(ArchiveQuery, DatabaseId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,6 +39,15 @@ impl Route {
     }
 }
 
+/// The latest database that has lost a name, by a drop or a switch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastDrop {
+    pub database: DatabaseId,
+    pub schema: Option<Arc<str>>,
+    /// A database that was created or staged before the drop has no higher id.
+    pub max_earlier_database: DatabaseId,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     /// Starts at 1.
@@ -163,6 +172,9 @@ pub enum Command {
     AddCatalogNode { node: Box<NodeDescriptor>, replaced_name: Option<String> },
     /// Replies `Done`. `None` stops the region's continuous backup.
     ConfigureArchive { region: String, archive: Option<Box<RegionArchive>> },
+    /// Since cluster version 5. Aborts the staged copies of `name`, deletes its `LastDrop`, and replies `Done`. Fails with
+    /// `NamespaceExists` if a database has had the name since the drop of `dropped_database`.
+    FinishErasure { name: String, dropped_database: Option<DatabaseId> },
 }
 
 impl Command {
@@ -184,6 +196,7 @@ impl Command {
             Self::StageDatabase(_)
             | Self::RenewStagedDatabase { .. }
             | Self::AbortStagedDatabase { .. }
+            | Self::FinishErasure { .. }
             | Self::AddRegion { .. } => return None,
         })
     }
@@ -263,6 +276,8 @@ pub enum Query {
     /// Replies `Resubmit`, without a reservation, if a command with `order` on one of `names` would have a conflict, and
     /// else `Done`.
     CheckOrder { order: CommandOrder, names: Vec<EntryKey> },
+    /// Since cluster version 5. Replies `LastDrop`.
+    DescribeLastDrop { name: String },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -286,6 +301,8 @@ pub enum Reply {
     /// `None` means that the database is dropped or being dropped.
     Location(Option<DatabaseLocation>),
     Archives(Vec<RegionArchive>),
+    /// `None` if the name has had no drop, or the catalog no longer knows it.
+    LastDrop(Option<LastDrop>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

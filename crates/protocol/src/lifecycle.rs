@@ -6,7 +6,8 @@
 //! - A move: `Move` at the source until `Moved`; `CompleteMove` at the target, and the new home in the catalog; `Release`
 //!   at the source.
 //! - A cancellation: `CancelMove` at the source. On `Moved`, finish the move. On `Done`, `Discard` at the target.
-//! - A drop: `Drop`. After `Dropped`, `InheritSessions` at a staged database that takes the name, and `DeleteSessions`.
+//! - A switch: `TakeName` at the staged database, once its route is durable under the final name.
+//! - A drop: `Drop` or `DropNamed`. After `Dropped`, `InheritSessions` at a staged database that takes the name, and `DeleteSessions`.
 //!
 //! `Release` and `Discard` only free space. They stay safe however late they arrive, so the next operation on the
 //! database need not wait for them.
@@ -96,6 +97,25 @@ pub enum LifecycleOperation {
     },
     /// Deletes the sessions of `LifecycleResponse::Dropped`, which the catalog has stored.
     DeleteSessions,
+    /// Since cluster version 5. Like `CreateSuccessor`. A database with a staged `name` stays staged until `TakeName`.
+    CreateWithSchema {
+        name: String,
+        schema: Option<Arc<str>>,
+        sessions: Arc<DroppedSessions>,
+    },
+    /// Since cluster version 5. Gives a staged database its final name, unless another request has.
+    TakeName,
+    /// Since cluster version 5. `TakeName` and then `Drop`. `successor` is the staged database that replaces this one.
+    DropNamed {
+        successor: Option<DatabaseId>,
+    },
+}
+
+impl LifecycleOperation {
+    /// Returns whether the catalog sends it only for a database that has its final name.
+    pub fn proves_name(&self) -> bool {
+        matches!(self, Self::TakeName | Self::DropNamed { .. } | Self::Move { .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -144,6 +144,8 @@ impl Default for QueryLimits {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StatementContext<'a> {
     pub database_name: &'a str,
+    /// The database does not have its name yet, so it records no change history.
+    pub is_staged: bool,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
     /// Increases among a database's statements with the same `now_ms`, and orders their generated ObjectIds.

@@ -21,6 +21,7 @@ mod options;
 mod reader;
 mod retention;
 mod rows;
+mod start;
 mod token;
 mod update_description;
 
@@ -33,6 +34,7 @@ pub(crate) use reader::read_batch;
 pub use reader::{ChangeBatch, ChangeRequest, CollectionNames, DroppedDatabase};
 pub use rows::{HISTORY_HEAD_KEY, HistoryHead, SealedCommit, UnsealedCommit, encode_history_end};
 use serde::{Deserialize, Serialize};
+pub use start::build_history_start;
 pub use token::ResumeToken;
 
 /// Part of the definitions, so a database without a history reads none of its rows. The order of the variants is stored.

@@ -57,6 +57,7 @@ pub(crate) fn find_command(name: &[u8]) -> Option<Command> {
         b"dropIndexes" | b"deleteIndexes" => (WriteExisting, false, indexes::drop_indexes),
         b"listIndexes" => (Read, true, indexes::list_indexes),
         b"getLatestTimestamp" => (Read, true, restore::get_latest_timestamp),
+        b"getRestoreSource" => (Read, false, restore::get_restore_source),
         b"restoreCollection" => (Admin, false, restore::restore_collection),
         b"restoreTimestamp" => (Admin, false, restore::restore_timestamp),
         b"dbStats" | b"dbstats" => (Read, false, statistics::report_database_statistics),

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `00 03` | the latest generated timestamp, as 8 big-endian bytes |
 //! | `00 04` to `00 07` | the change history |
+//! | `00 08` | the archived state that a restore has created the database from |
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
@@ -29,6 +30,7 @@ use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
 
 pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
+pub const RESTORE_SOURCE_KEY: &[u8] = &[0x00, 0x08];
 pub const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;

@@ -8,8 +8,6 @@ mod index;
 mod progress;
 mod stored;
 
-pub use stored::remove_history_state;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

@@ -13,8 +13,9 @@ use hearthdb_archive::{
     ShardRoot,
 };
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_protocol::archive::StreamId;
+use hearthdb_protocol::archive::{RestorePlan, StreamId};
 use hearthdb_protocol::service::LeaderContext;
+use hearthdb_query::{METADATA_KEY, RESTORE_SOURCE_KEY, adapt_restored_definitions, list_new_ttls};
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
 use std::time::Duration;
 
@@ -48,13 +49,36 @@ fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: us
     Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
 }
 
-/// The archive omits the change history, so a restored database records none until a stream or its schema enables it.
-fn adapt_row(key: &[u8], value: &mut Bytes) {
-    if key == hearthdb_query::METADATA_KEY
-        && let Some(definitions) = hearthdb_query::remove_history_state(value)
-    {
-        *value = definitions.into();
+fn adapt_row(plan: &RestorePlan, key: &[u8], value: &mut Bytes) -> Result<(), String> {
+    if key == METADATA_KEY {
+        *value = adapt_restored_definitions(value, plan.schema.is_some(), plan.master_key.is_some())
+            .map_err(|error| error.message)?;
     }
+    Ok(())
+}
+
+fn find_new_ttl(rows: &dyn Snapshot, collections: &[u8]) -> Result<Option<String>, ReadError> {
+    let definitions = rows.get(METADATA_KEY, ReadMode::Blocking)?.unwrap_or_default();
+    for ttl in list_new_ttls(&definitions, collections).map_err(|error| ReadError::Unavailable(error.message))? {
+        let (start, mut first_rows) = (&ttl.document_prefix[..], Vec::new());
+        let range = ScanRange { start, end: &[u8::MAX; 3], is_reverse: false, limit: 1 };
+        rows.scan(range, ReadMode::Blocking, &mut first_rows)?;
+        if first_rows.iter().any(|(key, _)| key.starts_with(start)) {
+            return Ok(Some(ttl.description));
+        }
+    }
+    Ok(None)
+}
+
+/// What the archive needs to know about a change of a record, and the record does not store.
+#[derive(Default)]
+pub(crate) struct ChangeDetails {
+    /// The copy that starts is staged. The record says so only since cluster version 5.
+    pub is_staged: bool,
+    /// That of the copy that starts, unless it has arrived by a move.
+    pub schema: Option<String>,
+    /// The staged database that replaces the dropped one.
+    pub successor: Option<DatabaseId>,
 }
 
 impl ShardState {
@@ -64,7 +88,13 @@ impl ShardState {
             self.commit_clock.load_ceiling(context)?;
             let snapshot = context.get_snapshot(ROOT_KEYSPACE);
             let root = read_or_prefetch(&snapshot, |snapshot, mode| ShardRoot::read_root(&**snapshot, mode))?;
-            let format = ShardFormat { record_keyspace: RECORD_KEYSPACE, list_copies, adapt_row };
+            let format = ShardFormat {
+                record_keyspace: RECORD_KEYSPACE,
+                list_copies,
+                adapt_row,
+                source_key: RESTORE_SOURCE_KEY,
+                find_new_ttl,
+            };
             self.archiver = Some(Box::new(Archiver::start(context, resources.archive.get().cloned(), format, root)));
         }
         Ok(())
@@ -125,17 +155,21 @@ impl Shard<'_> {
         &mut self,
         previous: &DatabaseRecord,
         record: &DatabaseRecord,
-        is_staged: bool,
+        ChangeDetails { is_staged, schema, successor }: ChangeDetails,
         seal_time: Option<CommitTime>,
     ) -> CopyChangeRows {
         let seal_time = seal_time.filter(|_| matches!(record.ownership_state, OwnershipState::Moved(_)));
         let time = seal_time.unwrap_or(self.state.commit_clock.get_latest_time());
-        let archiver = self.state.get_recording_archiver();
-        let Some(archiver) = archiver.filter(|_| previous.get_serving_copy() != record.get_serving_copy()) else {
-            return CopyChangeRows::default();
-        };
+        let Some(archiver) = self.state.get_recording_archiver() else { return CopyChangeRows::default() };
+        match record.get_serving_copy() {
+            Some(copy) if record.takes_name_after(previous) => {
+                return archiver.prepare_naming(self.context, get_stream(copy), time);
+            }
+            copy if copy == previous.get_serving_copy() => return CopyChangeRows::default(),
+            _ => {}
+        }
         let end_reason = match record.ownership_state {
-            OwnershipState::Dropped => EndReason::Dropped,
+            OwnershipState::Dropped => successor.map_or(EndReason::Dropped, EndReason::Replaced),
             OwnershipState::Moved(home) if home.shard.region == self.context.get_shard().region => {
                 EndReason::MovedWithinRegion
             }
@@ -146,6 +180,8 @@ impl Shard<'_> {
             ended: previous.get_serving_copy().map(|copy| (get_stream(copy), end_reason)),
             started: list_copy(self.database, record),
             is_created: *previous == DatabaseRecord::default() && !is_staged,
+            awaits_name: *previous == DatabaseRecord::default() && record.is_staged,
+            schema,
         };
         archiver.prepare_copy_change(self.context, change)
     }
@@ -171,16 +207,21 @@ impl Database {
             };
             let mut record = self.record.clone();
             record.activate_copy(keyspace, copy.epoch, copy.start_index);
-            let rows = shard
+            let (rows, schema) = shard
                 .state
                 .archiver
                 .as_mut()
                 .expect("the archiver has restored the copy")
                 .prepare_installation(database);
-            self.propose_record_with_rows(shard, record, |batch| {
-                outcomes.iter().for_each(|(key, value)| batch.put(keyspace, key, value));
-                rows.write_rows(batch);
-            });
+            self.propose_record_with_rows(
+                shard,
+                record,
+                ChangeDetails { schema, ..ChangeDetails::default() },
+                |batch| {
+                    outcomes.iter().for_each(|(key, value)| batch.put(keyspace, key, value));
+                    rows.write_rows(batch);
+                },
+            );
         }
         shard.state.call_archiver(|archiver, _| archiver.finish_restore(shard.context, database));
         Ok(())

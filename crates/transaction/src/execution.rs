@@ -31,6 +31,8 @@ const MAX_REPAIR_DURATION: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub(crate) struct DatabaseSettings {
     pub name: Arc<str>,
+    /// See `DatabaseRecord::is_staged`.
+    pub is_staged: bool,
     pub limits: Arc<Limits>,
 }
 

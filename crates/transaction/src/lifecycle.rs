@@ -3,12 +3,14 @@
 //! A handler that changes the record blocks its task. When the change is applied the task runs again, finds nothing
 //! left to change, and responds. Repeated and delayed requests take the same path.
 
+mod naming;
 mod ownership;
 mod sweep;
 
 pub(crate) use ownership::{OwnershipCheck, build_absence_response};
 pub use sweep::OverriddenDataService;
 
+use crate::archiving::ChangeDetails;
 use crate::feed::FeedRecorder;
 use crate::serving::{ServingCopy, read_dropped_sessions, write_dropped_sessions, write_history_end};
 use crate::shard::{Shard, Validity};
@@ -18,6 +20,7 @@ use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan
 use crate::state::write_set::append_write;
 use crate::sweep::write_partial_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
+use hearthdb_base::DatabaseId;
 use hearthdb_protocol::catalog::{StagedName, get_original_name};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::dropped_sessions::DroppedSessions;
@@ -79,7 +82,7 @@ impl Database {
 
     /// Proposes `record` in place of the current one, and deletes the keyspaces that it no longer names.
     pub fn propose_record(&mut self, shard: &mut Shard<'_>, record: DatabaseRecord) {
-        self.propose_record_with_rows(shard, record, |_| {});
+        self.propose_record_with_rows(shard, record, ChangeDetails::default(), |_| {});
     }
 
     /// Like `propose_record`. What `write_rows` adds is atomic with the record.
@@ -87,11 +90,13 @@ impl Database {
         &mut self,
         shard: &mut Shard<'_>,
         mut record: DatabaseRecord,
+        details: ChangeDetails,
         write_rows: impl FnOnce(&mut WriteBatch),
     ) {
         if record.list_keyspaces().next().is_none() {
             record.name.clear();
         }
+        record.is_staged &= record.get_serving_copy().is_some_and(|copy| copy.epoch == 1);
         let previous = std::mem::replace(&mut self.record, record);
         let (database, key) = (shard.database, DatabaseRecord::build_key(shard.database));
         // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
@@ -99,7 +104,7 @@ impl Database {
         shard.state.commit_clock.allocate_commit_time(unix_time_ms);
         let feed_writes = FeedRecorder::record_ownership_state(shard, &previous, &self.record);
         let seal_time = self.copy.as_ref().and_then(|copy| copy.get_seal_time());
-        let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged, seal_time);
+        let archive_rows = shard.archive_record_change(&previous, &self.record, details, seal_time);
         self.record_proposal = Some(shard.propose_timed(unix_time_ms, |batch, _| {
             feed_writes.write_rows(batch);
             archive_rows.write_rows(batch);
@@ -114,7 +119,7 @@ impl Database {
                 }
             }
         }));
-        if previous.get_serving_copy() != self.record.get_serving_copy() {
+        if previous.get_serving_copy() != self.record.get_serving_copy() || self.record.takes_name_after(&previous) {
             shard.state.watchers.wake_when_applied(database, shard.state.last_proposal);
             self.replace_copy(shard);
         }
@@ -142,13 +147,20 @@ impl Database {
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
         let mut response = LifecycleResponse::Done;
+        if operation.proves_name() {
+            self.take_name(shard)?;
+        }
         match *operation {
             LifecycleOperation::Create { ref name } => {
-                self.create_database(shard, name, &DroppedSessions::default())?
+                self.create_database(shard, name, &DroppedSessions::default(), None, false)?
             }
             LifecycleOperation::CreateSuccessor { ref name, ref sessions } => {
-                self.create_database(shard, name, sessions)?
+                self.create_database(shard, name, sessions, None, false)?
             }
+            LifecycleOperation::CreateWithSchema { ref name, ref schema, ref sessions } => {
+                self.create_database(shard, name, sessions, schema.as_deref(), true)?
+            }
+            LifecycleOperation::TakeName => {}
             LifecycleOperation::InheritSessions { ref sessions } => match &mut self.copy {
                 Some(copy) => copy.inherit_sessions(shard, sessions, progress)?,
                 None => response = LifecycleResponse::NotHere,
@@ -157,12 +169,8 @@ impl Database {
                 let database = shard.database;
                 shard.propose(|batch| write_dropped_sessions(batch, database, &DroppedSessions::default()));
             }
-            LifecycleOperation::Drop => match self.record.ownership_state {
-                // Only a catalog that has lost the move sends `Drop` to its source, so the response names the new
-                // `home`.
-                OwnershipState::Moved(home) => response = LifecycleResponse::Moved(home),
-                _ => response = self.drop_database(shard, progress)?,
-            },
+            LifecycleOperation::Drop => response = self.drop_database(shard, None, progress)?,
+            LifecycleOperation::DropNamed { successor } => response = self.drop_database(shard, successor, progress)?,
             LifecycleOperation::CompleteMove { epoch, source } => {
                 response = self.complete_move(shard, epoch, source)?
             }
@@ -259,31 +267,45 @@ impl Database {
         Ok(LifecycleResponse::Done)
     }
 
+    /// With `awaits_name`, the catalog sends `TakeName` after the switch of a staged database.
     fn create_database(
         &mut self,
         shard: &mut Shard<'_>,
         name: &str,
         sessions: &DroppedSessions,
+        schema: Option<&str>,
+        awaits_name: bool,
     ) -> Result<(), Blocked> {
         if self.record != DatabaseRecord::default() {
             return Ok(());
         }
         let (keyspace, start_index) = (shard.allocate_keyspace(), shard.context.get_applied_index());
-        self.is_staged = StagedName::parse(name).is_some();
-        let mut record = DatabaseRecord { name: get_original_name(name).to_owned(), ..DatabaseRecord::default() };
+        let is_staged = StagedName::parse(name).is_some();
+        let details = ChangeDetails { is_staged, schema: schema.map(str::to_owned), successor: None };
+        let (name, is_staged) = (get_original_name(name).to_owned(), is_staged && awaits_name);
+        let mut record = DatabaseRecord { name, is_staged, ..DatabaseRecord::default() };
         record.activate_copy(keyspace, 1, start_index);
         let writes =
             build_inherited_records(sessions, 0..usize::MAX, DatabasePosition { epoch: 1, index: start_index }, |_| {
                 Ok(None)
             })
             .expect("a new database reads no stored row");
-        self.propose_record_with_rows(shard, record, |batch| {
+        self.propose_record_with_rows(shard, record, details, |batch| {
             writes.iter().for_each(|(key, value)| append_write(batch, keyspace, key, value.as_ref()));
         });
         Err(Blocked::Wait)
     }
 
-    fn drop_database(&mut self, shard: &mut Shard<'_>, progress: &Progress) -> Result<LifecycleResponse, Blocked> {
+    fn drop_database(
+        &mut self,
+        shard: &mut Shard<'_>,
+        successor: Option<DatabaseId>,
+        progress: &Progress,
+    ) -> Result<LifecycleResponse, Blocked> {
+        // Only a catalog that has lost the move sends `Drop` to its source, so the response names the new `home`.
+        if let OwnershipState::Moved(home) = self.record.ownership_state {
+            return Ok(LifecycleResponse::Moved(home));
+        }
         let (database, record) = (shard.database, DatabaseRecord::build_dropped_record());
         if self.record == record {
             let sessions = read_dropped_sessions(shard, progress)?;
@@ -295,12 +317,17 @@ impl Database {
         }
         let (sessions, history_end) =
             self.copy.as_mut().map(|copy| copy.prepare_drop(shard, progress)).transpose()?.unzip();
-        self.propose_record_with_rows(shard, record, |batch| {
-            history_end.flatten().inspect(|end| write_history_end(batch, database, end));
-            if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
-                write_dropped_sessions(batch, database, &sessions);
-            }
-        });
+        self.propose_record_with_rows(
+            shard,
+            record,
+            ChangeDetails { successor, ..ChangeDetails::default() },
+            |batch| {
+                history_end.flatten().inspect(|end| write_history_end(batch, database, end));
+                if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
+                    write_dropped_sessions(batch, database, &sessions);
+                }
+            },
+        );
         Err(Blocked::Wait)
     }
 
@@ -329,8 +356,10 @@ impl Database {
 
     /// Makes `copy` match the record. The previous copy's transactions and cursors end.
     fn replace_copy(&mut self, shard: &mut Shard<'_>) {
-        let copy =
-            self.record.get_serving_copy().map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into()));
+        let copy = self
+            .record
+            .get_serving_copy()
+            .map(|copy| ServingCopy::new(shard, copy, self.record.name.as_str().into(), self.record.is_staged));
         if let Some(previous) = std::mem::replace(&mut self.copy, copy) {
             previous.discard_event_parts(shard);
             self.handle_copy_replaced(shard, previous);

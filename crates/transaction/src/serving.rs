@@ -123,8 +123,8 @@ fn reject_old_number(number: u64, latest_number: u64) -> HandlerResult {
 }
 
 impl ServingCopy {
-    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: Arc<str>) -> Self {
-        let settings = DatabaseSettings { name, limits: shard.resources.limits.clone() };
+    pub fn new(shard: &Shard<'_>, identity: ActivatedCopy, name: Arc<str>, is_staged: bool) -> Self {
+        let settings = DatabaseSettings { name, is_staged, limits: shard.resources.limits.clone() };
         Self {
             identity,
             versions: Versions::new(&shard.resources.version_bytes),

@@ -32,6 +32,10 @@ fn run_request(
             let plan = History::read_history(settings, &query, now_ms).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
         }
+        ArchiveRequest::LocateDrop(query, database) => {
+            let plan = History::read_history(settings, &query, now_ms).build_drop_plan(database, now_ms)?;
+            ArchiveResponse::Plan(Box::new(plan))
+        }
         ArchiveRequest::Erase { query, current_logs } => {
             let key_counts = query.archives.iter().map(|archive| {
                 erase_streams(
@@ -43,7 +47,10 @@ fn run_request(
             });
             ArchiveResponse::Erased { key_count: key_counts.sum::<Result<_>>()? }
         }
-        ArchiveRequest::GetStatus | ArchiveRequest::Flush | ArchiveRequest::Restore(..) => {
+        ArchiveRequest::GetStatus
+        | ArchiveRequest::Flush
+        | ArchiveRequest::Restore(..)
+        | ArchiveRequest::RestoreWithTtlCheck { .. } => {
             unreachable!("{request:?} needs no job")
         }
     })

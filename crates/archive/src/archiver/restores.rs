@@ -19,6 +19,7 @@ use hearthdb_protocol::catalog::Rejection;
 use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentResult};
 use hearthdb_storage::{KeyspaceId, ReadMode, encode_commit_parts, encode_row_chunks};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Per shard. Each holds about 40 MiB, and the largest of its commits.
@@ -40,10 +41,10 @@ struct Chunk {
     reader: Option<Box<RestoreReader>>,
 }
 
-fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Option<Chunk>> {
+fn read_chunk(mut reader: Box<RestoreReader>, plan: &RestorePlan, format: ShardFormat) -> Result<Option<Chunk>> {
     let mut rows = reader.read_chunk()?;
     for (key, value) in &mut rows {
-        value.iter_mut().for_each(|value| (format.adapt_row)(key, value));
+        value.iter_mut().try_for_each(|value| (format.adapt_row)(plan, key, value)).map_err(ArchiveError::Refused)?;
     }
     let writes = match reader.is_first_batch() || rows.is_empty() {
         true => Writes::Tables(encode_row_chunks(
@@ -55,7 +56,7 @@ fn read_chunk(mut reader: Box<RestoreReader>, format: ShardFormat) -> Result<Opt
 }
 
 enum Stage {
-    Queued(Box<RestorePlan>),
+    Queued,
     Reading(JobId),
     /// Waits for the previous chunk, and for the shard's `BulkBudget`.
     Loaded(Chunk),
@@ -63,12 +64,16 @@ enum Stage {
     Replicating(JobId, Chunk),
     /// Waits until the last chunk is applied.
     Written,
+    ComparingTtls(JobId),
     Installing,
     /// The response follows once the latest proposal is applied.
     Finished(ArchiveResponse),
 }
 
 struct Restore {
+    plan: Arc<RestorePlan>,
+    /// The definition that must add no TTL, until it has been compared.
+    schema_collections: Option<Bytes>,
     stage: Stage,
     keyspace: Option<KeyspaceId>,
     last_proposal: ProposalId,
@@ -84,22 +89,31 @@ impl Restore {
         self.stage = Stage::Finished(ArchiveResponse::Rejected(rejection));
     }
 
-    fn start_reading(
-        &mut self,
-        context: &mut dyn LeaderContext,
-        spool: &Spool,
-        database: DatabaseId,
-        plan: Box<RestorePlan>,
-    ) {
+    fn start_reading(&mut self, context: &mut dyn LeaderContext, spool: &Spool, database: DatabaseId) {
+        let plan = self.plan.clone();
         let (settings, format, root) = (spool.settings.clone(), spool.format, context.get_snapshot(ROOT_KEYSPACE));
         let job = Job::new(JobClass::Archive, move || {
             if root.get(&build_restore_key(database), ReadMode::Blocking)?.is_some() {
                 return Ok(None);
             }
             let bucket = Bucket::open(settings.as_ref(), &plan.archive, plan.master_key)?;
-            read_chunk(Box::new(RestoreReader::open(bucket, &plan)?), format)
+            read_chunk(Box::new(RestoreReader::open(bucket, &plan, format.source_key)?), &plan, format)
         });
         self.stage = Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)));
+    }
+
+    fn start_comparison(&mut self, context: &mut dyn LeaderContext, format: ShardFormat, schema_collections: Bytes) {
+        let snapshot = context.get_snapshot(self.keyspace.expect("a restore writes at least one chunk"));
+        let schema_name = self.plan.schema.clone().unwrap_or_default();
+        let job = Job::new(JobClass::Read, move || -> Result {
+            (format.find_new_ttl)(&*snapshot, &schema_collections)?.map_or(Ok(()), |ttl| {
+                Err(ArchiveError::Refused(format!(
+                    "schema '{schema_name}' may be older than the database, and its {ttl} can delete documents that \
+                     the archive keeps; apply the schema's newest definition, or allow that with acceptTtl (--accept-ttl)"
+                )))
+            })
+        });
+        self.stage = Stage::ComparingTtls(context.spawn_job(job));
     }
 
     /// Large tables reach the replicas as a file, and everything else through the log.
@@ -142,9 +156,9 @@ impl Restore {
                 self.last_proposal = spool.propose(context, |batch| batch.commit_parts(keyspace, parts.len()));
             }
         }
-        let format = spool.format;
+        let (format, plan) = (spool.format, self.plan.clone());
         let start_job = |reader| {
-            let job = Job::new(JobClass::Archive, move || read_chunk(reader, format));
+            let job = Job::new(JobClass::Archive, move || read_chunk(reader, &plan, format));
             Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)))
         };
         self.stage = reader.map_or(Stage::Written, start_job);
@@ -168,9 +182,12 @@ impl Restores {
         caller: Caller,
         database: DatabaseId,
         plan: RestorePlan,
+        schema_collections: Option<Bytes>,
     ) {
         let restore = self.restores.entry(database).or_insert_with(|| Restore {
-            stage: Stage::Queued(Box::new(plan)),
+            plan: Arc::new(plan),
+            schema_collections,
+            stage: Stage::Queued,
             keyspace: None,
             last_proposal: ProposalId::default(),
             caller: None,
@@ -181,27 +198,32 @@ impl Restores {
     }
 
     pub fn handle_job(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool, job: JobId, output: JobOutput) {
-        let is_owner = |restore: &&mut Restore| matches!(restore.stage, Stage::Reading(own) | Stage::Replicating(own, _) if own == job);
+        let is_owner = |restore: &&mut Restore| match restore.stage {
+            Stage::Reading(own) | Stage::Replicating(own, _) | Stage::ComparingTtls(own) => own == job,
+            _ => false,
+        };
         let Some(restore) = self.restores.values_mut().find(is_owner) else { return };
-        if let Stage::Replicating(_, chunk) = std::mem::replace(&mut restore.stage, Stage::Written) {
-            return restore.propose_chunk(context, spool, chunk, take_output(output));
-        }
-        match take_output::<Result<Option<Chunk>>>(output) {
-            Ok(Some(chunk)) => restore.stage = Stage::Loaded(chunk),
-            Ok(None) => restore.stage = Stage::Finished(ArchiveResponse::Done),
+        let result = match std::mem::replace(&mut restore.stage, Stage::Written) {
+            Stage::Replicating(_, chunk) => return restore.propose_chunk(context, spool, chunk, take_output(output)),
+            Stage::ComparingTtls(_) => take_output::<Result>(output).map(|()| Stage::Written),
+            _ => take_output::<Result<Option<Chunk>>>(output)
+                .map(|chunk| chunk.map_or(Stage::Finished(ArchiveResponse::Done), Stage::Loaded)),
+        };
+        match result {
+            Ok(stage) => restore.stage = stage,
             Err(error) => restore.fail_restore(context, spool, error.to_rejection()),
         }
     }
 
     pub fn advance_restores(&mut self, context: &mut dyn LeaderContext, spool: &mut Spool) {
-        let is_running = |restore: &&Restore| !matches!(restore.stage, Stage::Queued(_) | Stage::Finished(_));
+        let is_running = |restore: &&Restore| !matches!(restore.stage, Stage::Queued | Stage::Finished(_));
         let (mut running_count, now) = (self.restores.values().filter(is_running).count(), context.get_time());
         self.restores.retain(|database, restore| {
             let is_applied = spool.is_applied(restore.last_proposal);
             match (std::mem::replace(&mut restore.stage, Stage::Installing), context.get_bulk_budget()) {
-                (Stage::Queued(plan), _) if running_count < MAX_RUNNING_COUNT => {
+                (Stage::Queued, _) if running_count < MAX_RUNNING_COUNT => {
                     running_count += 1;
-                    restore.start_reading(context, spool, *database, plan);
+                    restore.start_reading(context, spool, *database);
                 }
                 (Stage::Loaded(_), BulkBudget::NoDiskSpace) => {
                     let message = "the stores of the region have no disk space for the restored database".to_owned();
@@ -214,9 +236,10 @@ impl Restores {
                 (Stage::Loaded(chunk), BulkBudget::Available) if is_applied => {
                     restore.write_chunk(context, spool, chunk)
                 }
-                (Stage::Written, _) if is_applied => {
-                    self.restored_copies.extend(restore.keyspace.map(|keyspace| (*database, keyspace)))
-                }
+                (Stage::Written, _) if is_applied => match restore.schema_collections.take() {
+                    Some(collections) => restore.start_comparison(context, spool.format, collections),
+                    None => self.restored_copies.extend(restore.keyspace.map(|keyspace| (*database, keyspace))),
+                },
                 (Stage::Finished(response), _) if is_applied => {
                     restore.caller.inspect(|(caller, _)| send_response(context, *caller, response));
                     return false;
@@ -239,13 +262,17 @@ impl Restores {
         self.restored_copies.pop()
     }
 
-    /// Returns the rows for the proposal that makes the restored copy of `database` serve.
-    pub fn prepare_installation(&mut self, spool: &mut Spool, database: DatabaseId) -> CopyChangeRows {
+    /// Returns the rows for the proposal that makes the restored copy of `database` serve, and the name of its schema.
+    pub fn prepare_installation(
+        &mut self,
+        spool: &mut Spool,
+        database: DatabaseId,
+    ) -> (CopyChangeRows, Option<String>) {
         let restore = self.restores.get_mut(&database).expect("the restore waits for its installation");
         let keyspace = restore.keyspace.take();
         spool.root.partial_copies.retain(|partial| Some(*partial) != keyspace);
         let rows = [(ROOT_KEY.to_vec(), encode_value(&spool.root)), (build_restore_key(database), Vec::new())];
-        CopyChangeRows(rows.map(|(key, value)| (ROOT_KEYSPACE, key, value)).into())
+        (CopyChangeRows(rows.map(|(key, value)| (ROOT_KEYSPACE, key, value)).into()), restore.plan.schema.clone())
     }
 
     /// Drops the copy unless it has been installed.

@@ -409,10 +409,10 @@ impl Rounds {
         if is_scanning {
             log.scan_position = input.next_database;
             let start = clock.get_applied_time(context);
-            input
-                .copies
-                .into_iter()
-                .for_each(|copy| drop(start_stream(context, log, copy, Origin::Existing, start, &mut new_rows)));
+            for copy in input.copies {
+                new_rows.queue_first_base(log, copy.stream);
+                start_stream(context, log, copy, (Origin::Existing, start), None, &mut new_rows);
+            }
         }
         (self.next_unpublished_key, self.has_scanned_streams) = (input.next_key, !new_rows.0.is_empty());
         let has_backlog = !log.sealed_spools.is_empty() || log.scan_position.is_some() || self.has_scanned_streams;

@@ -9,8 +9,9 @@ use crate::layout::{Descriptor, EndReason, Origin};
 use crate::object_store::{ArchiveSettings, Bucket};
 use crate::record::{is_archived_key, put_commit_header, put_part, put_row};
 use crate::state::{
-    Checkpoint, END_TAG, FIRST_BASE_PERIOD, Log, ROOT_KEY, ROOT_KEYSPACE, STREAM_TAG, SealedSpool, ShardRoot,
-    UNPUBLISHED_TAG, build_commit_queue_key, build_queue_key, build_stream_key, encode_stream_id, encode_value,
+    Checkpoint, EMPTY_TAG, END_TAG, FIRST_BASE_PERIOD, FORMER_LOGS_KEY, Log, ROOT_KEY, ROOT_KEYSPACE, STREAM_TAG,
+    SealedSpool, ShardRoot, UNPUBLISHED_TAG, build_commit_queue_key, build_queue_key, build_stream_key,
+    encode_stream_id, encode_value,
 };
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Job, JobClass, JobId};
@@ -37,6 +38,10 @@ pub struct CopyChange {
     pub started: Option<ListedCopy>,
     /// `started` is empty, and has its name from now on.
     pub is_created: bool,
+    /// `started` is empty, and a later change will give it its name.
+    pub awaits_name: bool,
+    /// That of `started`, if the shard knows it. The directory supplies it for a stream that is still open at its upload.
+    pub schema: Option<String>,
 }
 
 pub(super) struct Spool {
@@ -177,7 +182,18 @@ impl Spool {
     pub fn replace_log(&mut self, context: &mut dyn LeaderContext, archive: Option<RegionArchive>, is_recording: bool) {
         let previous = self.root.log.take();
         let now = CommitTime::from_unix_ms(context.get_unix_time_ms());
-        self.root.closed_logs.extend(previous.iter().flat_map(|log| log.closed_logs.iter().copied().chain([log.id])));
+        if let Some(log) = &previous {
+            let ids = log.closed_logs.iter().copied().chain([log.id]);
+            self.root.former_logs.extend(ids.clone().map(|id| (log.archive.url.clone(), id)));
+            self.root.closed_logs.extend(ids.filter(|_| archive.is_none()));
+        }
+        // Only the archive that has a log can mark it as closed.
+        let is_in_archive =
+            |(url, _): &mut (String, LogId)| archive.as_ref().is_some_and(|archive| archive.url == *url);
+        self.root.closed_logs.extend(self.root.former_logs.extract_if(.., is_in_archive).map(|(_, id)| id));
+        self.root.closed_logs.sort();
+        self.root.closed_logs.dedup();
+        let former_logs = encode_value(&self.root.former_logs);
         self.root.log = archive.map(|archive| Log {
             id: LogId(context.generate_random()),
             archive,
@@ -198,6 +214,7 @@ impl Spool {
         (self.open_bytes, self.is_inherited) = (0, false);
         self.streams_with_parts.clear();
         self.propose_root(context, |batch| {
+            batch.put(ROOT_KEYSPACE, FORMER_LOGS_KEY, &former_logs);
             previous.iter().flat_map(Log::list_keyspaces).for_each(|keyspace| batch.drop_keyspace(keyspace))
         });
     }
@@ -301,9 +318,16 @@ impl Spool {
                 stream if stream.epoch == 1 => (stream, Origin::Switched),
                 stream => (stream, Origin::Moved),
             };
-            let descriptor = start_stream(context, log, copy, origin, change.time, &mut rows);
+            let descriptor = start_stream(context, log, copy, (origin, change.time), change.schema, &mut rows);
+            if change.awaits_name {
+                rows.0.push((log.rows, build_stream_key(EMPTY_TAG, stream), Vec::new()));
+            }
+            if change.is_created || change.awaits_name {
+                return (rows, None);
+            }
+            rows.queue_first_base(log, stream);
             // The keyspace is complete and applied, and has no commit of this stream yet.
-            base = (origin != Origin::Created).then(|| PendingBase {
+            base = Some(PendingBase {
                 log: log.id,
                 stream,
                 queue_key: build_queue_key(FIRST_BASE_PERIOD, stream),
@@ -326,17 +350,20 @@ pub(super) fn start_stream(
     context: &mut dyn LeaderContext,
     log: &Log,
     ListedCopy { database, name, stream }: ListedCopy,
-    origin: Origin,
-    start: CommitTime,
+    (origin, start): (Origin, CommitTime),
+    schema: Option<String>,
     rows: &mut CopyChangeRows,
 ) -> Descriptor {
-    let descriptor = Descriptor { name, database, key: generate_key(context), origin, start, schema: None };
+    let descriptor = Descriptor { name, database, key: generate_key(context), origin, start, schema };
     rows.0.push((log.rows, build_stream_key(STREAM_TAG, stream), encode_value(&descriptor)));
     rows.0.push((log.rows, build_stream_key(UNPUBLISHED_TAG, stream), encode_value(&get_open_sequence(log))));
-    if origin != Origin::Created {
-        rows.0.push((log.rows, build_queue_key(FIRST_BASE_PERIOD, stream), encode_value(&0_u64)));
-    }
     descriptor
+}
+
+impl CopyChangeRows {
+    pub(super) fn queue_first_base(&mut self, log: &Log, stream: StreamId) {
+        self.0.push((log.rows, build_queue_key(FIRST_BASE_PERIOD, stream), encode_value(&0_u64)));
+    }
 }
 
 #[cfg(test)]
@@ -366,7 +393,9 @@ mod tests {
         let format = ShardFormat {
             record_keyspace: KeyspaceId(0),
             list_copies: |_, _, _| Ok(Default::default()),
-            adapt_row: |_, _| {},
+            adapt_row: |_, _, _| Ok(()),
+            source_key: &[],
+            find_new_ttl: |_, _| Ok(None),
         };
         Spool::new(1, None, format, ShardRoot { log: Some(log), ..ShardRoot::default() })
     }

@@ -190,9 +190,12 @@ impl Catalog {
     }
 
     fn execute_command(&mut self, context: &mut dyn LeaderContext, command: &Command) -> CommandResult {
-        use Command::{AbortStagedDatabase, CancelMove, DropDatabase};
+        use Command::{AbortStagedDatabase, CancelMove, DropDatabase, FinishErasure};
         if context.get_write_pressure() == WritePressure::DiskFull
-            && !matches!(command, DropDatabase { .. } | CancelMove { .. } | AbortStagedDatabase { .. })
+            && !matches!(
+                command,
+                DropDatabase { .. } | CancelMove { .. } | AbortStagedDatabase { .. } | FinishErasure { .. }
+            )
             && !may_revoke_credential(command)
         {
             let message = "the catalog's disk is full: the command was not executed".to_owned();
@@ -223,6 +226,7 @@ impl Catalog {
             Command::ConfigureArchive { region, archive } => {
                 self.configure_archive(context, region, archive.as_deref())
             }
+            Command::FinishErasure { name, dropped_database } => self.finish_erasure(context, name, *dropped_database),
             Command::SetRegionDraining { name, is_draining } => self.set_draining(name, *is_draining),
             Command::RemoveRegion { name } => self.remove_region(context, name),
             Command::AddCatalogNode { node, replaced_name } => self.add_catalog_node(node, replaced_name.as_deref()),

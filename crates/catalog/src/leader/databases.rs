@@ -118,6 +118,7 @@ impl Catalog {
         if let Some((DropRecord { sessions, .. }, task)) = drop_record.zip(self.tasks.get_task(task)) {
             self.tasks.put_task(&mut self.state, Task { sessions, ..task.clone() });
         }
+        self.tasks.set_schema(task, route.schema.clone());
         let conditions = [Condition::TaskFinished(task), Condition::InDirectory(route.home.shard.region, sequence)];
         Outcome::new(self.build_database_reply(name, route), conditions)
     }
@@ -196,7 +197,7 @@ impl Catalog {
                 self.tasks.put_task(&mut self.state, Task { step: Step::Drop, sessions: Default::default(), ..task });
             }
             (Step::Create, Done)
-            | (Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions, Done | NotHere) => {
+            | (Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions | Step::TakeName, Done | NotHere) => {
                 self.finish_task(context, task.id, &[]);
             }
             (Step::Drop, Done | NotHere) => self.finish_drop(context, task)?,
@@ -294,6 +295,7 @@ impl Catalog {
 
     pub(super) fn finish_drop(&mut self, context: &mut dyn LeaderContext, task: Task) -> Result<(), Blocked> {
         let schema_rows = self.read_schema_rows(context, &task.name)?;
+        self.store_last_drop(context, &task.name)?;
         if !task.sessions.is_empty() {
             // A staged name is never reused, so no database could inherit `task.sessions` under it.
             if StagedName::parse(&task.name).is_none() {

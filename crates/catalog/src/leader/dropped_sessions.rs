@@ -7,7 +7,6 @@ use super::state::Blocked;
 use crate::rows::{Row, Table, define_struct_layout};
 use hearthdb_base::DatabaseId;
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::catalog::Feed;
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::dropped_sessions::DroppedSessions;
 use hearthdb_protocol::service::LeaderContext;
@@ -79,11 +78,7 @@ impl Catalog {
         let table = self.get_session_table(0);
         let older = self.state.read_row::<DropRecord>(context, table, name.as_bytes())?;
         let record = DropRecord {
-            max_earlier_database: self
-                .state
-                .metadata
-                .history
-                .build_database_id(self.state.get_last_sequence(Feed::Names)),
+            max_earlier_database: self.get_max_database(),
             sessions: Arc::new(sessions.merge_sessions(&older.map(|older| older.sessions).unwrap_or_default())),
         };
         self.state.put_row(table, name.as_bytes(), &record);

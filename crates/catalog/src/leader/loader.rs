@@ -4,6 +4,7 @@
 //! then computed again, and every move is cancelled, because the lost commits may have finished or cancelled it.
 //! The rows of schema failures are deleted: a database that still fails reports that again when it is used.
 
+use super::last_drops::{DROP_PERIOD_KEY, DropPeriod};
 use super::moves::{Move, build_lost_move_cancellation};
 use super::ordering::CommandOrdering;
 use super::recovery::lost_moves::LostMoveScan;
@@ -13,7 +14,7 @@ use super::state::{Metadata, State};
 use super::tasks::{Completion, Step, Task, Tasks};
 use super::users::is_root;
 use super::{Catalog, GENERATION_DURATION};
-use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, scan_rows};
+use crate::rows::{Row, Table, decode_value, encode_entry_key, read_entry, read_value, scan_rows};
 use crate::startup::ServiceLoader;
 use bytes::Bytes;
 use hearthdb_base::ShardId;
@@ -37,6 +38,7 @@ pub struct CatalogLoader {
 pub struct StoredCatalog {
     metadata: Metadata,
     tasks: Vec<Task>,
+    drop_period: DropPeriod,
     staged_names: Vec<String>,
     fenced_shards: Vec<ShardId>,
     /// Read only after a recovery: the routes that the tasks name, the unfinished moves, and the rows to delete.
@@ -108,8 +110,8 @@ impl ServiceLoader for CatalogLoader {
         &self,
         context: &mut dyn LeaderContext,
     ) -> impl FnOnce() -> Result<StoredCatalog, ReadError> + Send + 'static {
-        let tables = [self.metadata.get_entries_table(Feed::Names), Table::Tasks, Table::Moves];
-        let [names, tasks, moves] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
+        let tables = [self.metadata.get_entries_table(Feed::Names), Table::Tasks, Table::Moves, Table::Metadata];
+        let [names, tasks, moves, metadata_rows] = tables.map(|table| context.get_snapshot(table.get_keyspace()));
         let schema_tables = [Table::SchemaFailures, Table::ResolvedSchemaFailures]
             .map(|table| (table, context.get_snapshot(table.get_keyspace())));
         let control = context.get_snapshot(self.metadata.get_entries_table(Feed::Control).get_keyspace());
@@ -119,6 +121,11 @@ impl ServiceLoader for CatalogLoader {
             let fence_entry = read_entry(&*control, &EntryKey::FencedShards, ReadMode::Blocking)?;
             stored.fenced_shards = fence_entry.and_then(Entry::into_fenced_shards).unwrap_or_default();
             visit_rows(&*tasks, &[], |_, task| stored.tasks.push(task))?;
+            for task in stored.tasks.iter_mut().filter(|task| matches!(task.step, Step::Create)) {
+                let entry = read_entry(&*names, &EntryKey::Route(task.name.clone()), ReadMode::Blocking)?;
+                task.schema = entry.and_then(Entry::into_route).and_then(|route| route.schema);
+            }
+            stored.drop_period = read_value(&*metadata_rows, DROP_PERIOD_KEY, ReadMode::Blocking)?.unwrap_or_default();
             let prefix = encode_entry_key(&EntryKey::Route(STAGED_NAME_PREFIX.to_owned()));
             visit_rows::<Entry>(&*names, &prefix, |key, _| {
                 stored.staged_names.push(format!("{STAGED_NAME_PREFIX}{}", String::from_utf8_lossy(key)));
@@ -142,6 +149,7 @@ impl ServiceLoader for CatalogLoader {
             lost_shards: LostShards::new(stored.fenced_shards, state.get_last_sequence(Feed::Control)),
             state,
             tasks: Tasks::new(stored.tasks),
+            drop_period: stored.drop_period,
             ordering: CommandOrdering::new(first_id),
             lost_move_scan: LostMoveScan::new(context.get_time()),
             next_generation_time: context.get_time() + GENERATION_DURATION,
@@ -155,6 +163,7 @@ impl ServiceLoader for CatalogLoader {
         if metadata.has_lost_commits {
             metadata.schema_failure_count = 0;
             stored.obsolete_rows.iter().for_each(|(table, key)| catalog.state.delete_row(*table, key));
+            catalog.discard_last_drops();
             catalog.reconcile_operations(&stored.task_routes, stored.moves);
         }
         for name in stored.staged_names {

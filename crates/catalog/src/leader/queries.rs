@@ -133,6 +133,7 @@ impl Catalog {
                     Ok(build_response(Reply::Database(Box::new(description))))
                 });
             }
+            Query::DescribeLastDrop { name } => self.serve_last_drop(context, caller, name),
             Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),

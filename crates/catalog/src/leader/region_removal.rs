@@ -94,7 +94,7 @@ fn get_other_shard(task: &Task) -> ShardId {
     match task.step {
         Step::Move { target, .. } | Step::CancelMove { target, .. } | Step::Discard { target, .. } => target,
         Step::Activate { source } | Step::Release { source } => source.shard,
-        Step::Create | Step::Drop | Step::DeleteSessions => task.home.shard,
+        Step::Create | Step::Drop | Step::DeleteSessions | Step::TakeName => task.home.shard,
     }
 }
 

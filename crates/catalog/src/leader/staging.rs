@@ -5,6 +5,7 @@
 //!
 //! # Invariants
 //! - The new route is published only after the old home has logged the drop, so the two never both accept writes.
+//! - The new home is told to take the name only after the new route is durable.
 //! - A switch replaces only the database that had the name, in the same region, when the copy was staged.
 //! - A staged database has a lease, or a task that drops it. It is not dropped once its switch has started.
 
@@ -15,6 +16,7 @@ use super::state::Blocked;
 use super::tasks::{Completion, Step};
 use super::waiters::{Condition, Outcome};
 use hearthdb_base::DatabaseId;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{Entry, EntryKey, Feed, Reply, Route, STAGING_LEASE, StagedName, StagingRequest};
 use hearthdb_protocol::service::LeaderContext;
@@ -90,10 +92,10 @@ impl Catalog {
         }
         let Some(route) = self.read_route(context, name)? else { return reject_missing_database(staged_name) };
         // The copy has not inherited the sessions of a database that was both created and dropped in the meantime.
-        let has_later_drop = self
-            .read_drop_record(context, final_name)?
-            .is_some_and(|record| route.database <= record.max_earlier_database);
-        if has_later_drop
+        // Only a drop with sessions has a record before cluster version 5.
+        let session_bound = self.read_drop_record(context, final_name)?.map(|record| record.max_earlier_database);
+        let drop_bound = self.read_last_drop(context, final_name)?.map(|record| record.max_earlier_database);
+        if Some(route.database) <= session_bound.max(drop_bound)
             || live_route.as_ref().map(|live| (live.database, live.home.shard.region)) != staged_name.replaced
         {
             let message = format!("database {final_name:?} was created, dropped or moved after its copy was staged");
@@ -135,10 +137,13 @@ impl Catalog {
     /// Gives `route` the final name of the staged database `name`. Returns the condition for the command's reply.
     pub(super) fn switch_route(&mut self, name: &str, route: Route) -> Condition {
         let staged_name = StagedName::parse(name).expect("the switch has validated the name");
-        let region = route.home.shard.region;
+        let Route { database, home, .. } = route;
         self.delete_staged_routes(staged_name);
         self.state.publish_entry(EntryKey::Route(staged_name.final_name.to_owned()), Some(Entry::Route(route)));
-        Condition::InDirectory(region, self.state.get_last_sequence(Feed::Names))
+        if is_version_5_active() {
+            self.tasks.start_task(&mut self.state, staged_name.final_name, database, home, Step::TakeName);
+        }
+        Condition::InDirectory(home.shard.region, self.state.get_last_sequence(Feed::Names))
     }
 
     pub(super) fn delete_staged_routes(&mut self, staged_name: StagedName<'_>) {
@@ -169,6 +174,16 @@ impl Catalog {
             Some(route) if !self.regions.is_in_current_history(route.home.shard.region) => Ok(()),
             _ => self.drop_staged_database(context, name),
         }
+    }
+
+    /// Starts to drop the databases that are staged for `final_name`.
+    pub(super) fn drop_staged_copies(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        final_name: &str,
+    ) -> Result<(), Blocked> {
+        let names = self.staging_leases.keys().filter(|name| name.rsplit('*').next() == Some(final_name));
+        Vec::from_iter(names.cloned()).iter().try_for_each(|name| self.drop_staged_database(context, name))
     }
 
     /// Does nothing if the database is gone, or is being dropped or switched.

@@ -1,7 +1,8 @@
 //! The operations that the catalog is running on data shards. Each is stored, and a new leader resumes it.
 //!
 //! # Invariants
-//! - A database has at most one task, apart from those that only delete old copies.
+//! - A database has at most one task, apart from those that delete old copies or announce a switch. Their
+//!   steps are safe in any order with the later ones.
 //! - A step is sent only after it is durable. The exceptions are `Activate` and the inheritance before a switch,
 //!   which a data shard's log has already decided.
 //! - With two regions, `Create` is sent only after the home's directory holds the route, or for a drop.
@@ -9,8 +10,9 @@
 use super::regions::Regions;
 use super::state::{RegionPair, State};
 use crate::rows::{Layout, Row, Table, define_enum_layout, define_struct_layout};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
-use hearthdb_protocol::catalog::{Rejection, Route};
+use hearthdb_protocol::catalog::{Rejection, Route, StagedName};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::dropped_sessions::DroppedSessions;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, MoveId};
@@ -52,6 +54,8 @@ pub enum Step {
         target: ShardId,
     },
     DeleteSessions,
+    /// Since cluster version 5.
+    TakeName,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +68,8 @@ pub struct Task {
     pub completion: Completion,
     /// In `Step::Create`, those that the database inherits. In `Step::Drop`, those that the shard has reported.
     pub sessions: Arc<DroppedSessions>,
+    /// In `Step::Create`, that of the route. It is not stored.
+    pub schema: Option<Arc<str>>,
 }
 
 /// What becomes of the database once its task has created it or ended its move.
@@ -88,9 +94,10 @@ define_enum_layout!(Step {
     5 => Release { source },
     6 => Discard { move_id, target },
     7 => DeleteSessions,
+    8 => TakeName,
 });
 define_enum_layout!(Completion { 0 => Keep, 1 => Drop, 2 => Replace { staged_name, route } });
-define_struct_layout!(Task { id, name, database, home, step, completion, sessions });
+define_struct_layout!(Task { id, name, database, home, step, completion, sessions; schema });
 
 impl Row for Task {
     const VERSION: u8 = 2;
@@ -121,15 +128,16 @@ impl Task {
     }
 
     pub fn is_cleanup(&self) -> bool {
-        matches!(self.step, Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions)
+        matches!(self.step, Step::Release { .. } | Step::Discard { .. } | Step::DeleteSessions | Step::TakeName)
     }
 
     /// Returns the staged database that must inherit `sessions` before the switch, once the task's own is dropped.
     pub fn get_inheriting_route(&self) -> Option<&Route> {
-        match (&self.step, &self.completion) {
-            (Step::Drop, Completion::Replace { route, .. }) if !self.sessions.is_empty() => Some(route),
-            _ => None,
-        }
+        self.get_replacing_route().filter(|_| matches!(self.step, Step::Drop) && !self.sessions.is_empty())
+    }
+
+    fn get_replacing_route(&self) -> Option<&Route> {
+        if let Completion::Replace { route, .. } = &self.completion { Some(route) } else { None }
     }
 
     fn build_request(&self) -> (ShardId, LifecycleRequest) {
@@ -145,11 +153,19 @@ impl Task {
         let Home { shard, epoch } = self.home;
         match self.step {
             Step::Create => {
-                let name = self.name.clone();
-                match self.sessions.is_empty() {
+                let (name, schema, sessions) = (self.name.clone(), self.schema.clone(), self.sessions.clone());
+                match sessions.is_empty() {
+                    _ if is_version_5_active() => {
+                        (shard, LifecycleOperation::CreateWithSchema { name, schema, sessions })
+                    }
                     true => (shard, LifecycleOperation::Create { name }),
-                    false => (shard, LifecycleOperation::CreateSuccessor { name, sessions: self.sessions.clone() }),
+                    false => (shard, LifecycleOperation::CreateSuccessor { name, sessions }),
                 }
+            }
+            Step::TakeName => (shard, LifecycleOperation::TakeName),
+            Step::Drop if is_version_5_active() && StagedName::parse(&self.name).is_none() => {
+                let successor = self.get_replacing_route().map(|route| route.database);
+                (shard, LifecycleOperation::DropNamed { successor })
             }
             Step::DeleteSessions => (shard, LifecycleOperation::DeleteSessions),
             Step::Drop => (shard, LifecycleOperation::Drop),
@@ -235,7 +251,8 @@ impl Tasks {
 
     /// Counts the ended moves whose unused copy is not deleted yet.
     pub fn get_cleanup_count(&self) -> usize {
-        self.list_tasks().filter(|task| task.is_cleanup() || matches!(task.step, Step::Activate { .. })).count()
+        let tasks = self.list_tasks().filter(|task| !matches!(task.step, Step::TakeName));
+        tasks.filter(|task| task.is_cleanup() || matches!(task.step, Step::Activate { .. })).count()
     }
 
     pub fn get_move_count(&self, regions: RegionPair) -> usize {
@@ -287,9 +304,23 @@ impl Tasks {
         let id = TaskId(state.metadata.last_task_id);
         self.put_task(
             state,
-            Task { id, name: name.to_owned(), database, home, step, completion, sessions: Arc::default() },
+            Task {
+                id,
+                name: name.to_owned(),
+                database,
+                home,
+                step,
+                completion,
+                sessions: Arc::default(),
+                schema: None,
+            },
         );
         id
+    }
+
+    /// Must precede the first `send_new_steps` after the task's start.
+    pub fn set_schema(&mut self, id: TaskId, schema: Option<Arc<str>>) {
+        self.tasks.get_mut(&id).expect("the task has started").task.schema = schema;
     }
 
     /// Stores `task` and schedules its step. A response to its previous step is ignored.

@@ -146,7 +146,7 @@ impl FrontWorker {
         self.submit_catalog_command(context, client, command, receive);
     }
 
-    /// Sends `command` to the catalog, unless its client has stopped waiting. The reply is never `Resubmit`.
+    /// Sends `command` to the catalog, unless its client has stopped waiting or lost its credential. The reply is never `Resubmit`.
     pub(crate) fn submit_catalog_command(
         &mut self,
         context: &mut dyn Context,
@@ -168,8 +168,8 @@ impl FrontWorker {
         order: Option<CommandOrder>,
         receive: Continuation<Result<Reply>>,
     ) {
-        if self.is_command_abandoned(context, &client) {
-            return receive(self, context, Err(build_abandoned_error()));
+        if let Err(error) = self.check_next_step(context, &client) {
+            return receive(self, context, Err(error));
         }
         let correlation_id = match order {
             Some(order) => self.directory.resubmit_command(self.now, order, command.clone()),
@@ -187,9 +187,14 @@ impl FrontWorker {
         });
     }
 
-    /// After a stall, a request and the end of its connection arrive together, but are delivered as separate events.
-    fn is_command_abandoned(&mut self, context: &dyn Context, client: &ClientRequest) -> bool {
-        !self.is_client_waiting(client) || context.has_pending_disconnect(client.connection)
+    /// Must precede each step of a command that changes anything, because a step can follow the authorization by any time.
+    fn check_next_step(&mut self, context: &dyn Context, client: &ClientRequest) -> Result {
+        // After a stall, a request and the end of its connection arrive together, but are delivered as separate events.
+        if !self.is_client_waiting(client) || context.has_pending_disconnect(client.connection) {
+            let message = "the client has stopped waiting, so the command is not sent";
+            return Err(CommandError::new(ErrorCode::Interrupted, message));
+        }
+        self.recheck_credential(client).map_err(|failure| failure.error)
     }
 
     fn run_catalog_query(&mut self, query: catalog::Query, respond: Responder) {
@@ -208,10 +213,6 @@ fn build_reply_fields(reply: Reply) -> ReplyFields {
         Reply::Status(status) => regions::build_catalog_status(&status),
         _ => return Err(build_unexpected_reply_error()),
     })
-}
-
-fn build_abandoned_error() -> CommandError {
-    CommandError::new(ErrorCode::Interrupted, "the client has stopped waiting, so the command is not sent")
 }
 
 fn build_unexpected_reply_error() -> CommandError {

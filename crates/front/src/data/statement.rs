@@ -193,7 +193,8 @@ impl FrontWorker {
         let mut statement = Statement::new(body.into_bytes().into(), cursor_id, user.id, origin);
         let dump_write = super::dump_writes::DumpWrite::from_command(application_name, class, &statement.command);
         statement.needs_early_conflicts = request.driver.needs_early_conflicts;
-        statement.uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
+        let uses_staged_name = database_name.starts_with(STAGED_NAME_PREFIX);
+        statement.uses_staged_name = uses_staged_name;
         // A send queue or a wait can hold the command after its request has timed out.
         if let Some(charge) =
             self.find_connection(&request).and_then(|connection| connection.request.as_mut()?.memory_charge.take())
@@ -231,7 +232,7 @@ impl FrontWorker {
         };
         let mut operation = Operation::new(request, user, database_name, action, &generic);
         operation.continued_cursor_id = continued_cursor_id;
-        operation.requires_database = name == "getLatestTimestamp";
+        operation.requires_database = matches!(name, "getLatestTimestamp" | "getRestoreSource") || uses_staged_name;
         operation.dump_write = dump_write;
         operation.adds_data = class != CommandClass::Read && (adds_data(name) || name == "aggregate");
         match route {

@@ -175,7 +175,7 @@ impl Statement<'_> {
 
     /// Records the difference between two definitions of a collection, and starts recording if `current` requires it.
     pub fn capture_definition(&self, previous: Option<&Collection<'_>>, current: &Collection<'_>) -> Result<()> {
-        if current.record.requires_recording() {
+        if current.record.requires_recording() && !self.context.is_staged {
             self.start_recording()?;
         }
         if !self.is_capturing() {

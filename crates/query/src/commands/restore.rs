@@ -8,6 +8,7 @@ use hearthdb_document::{Document, MAX_COMMAND_DEPTH, Result, Value, Writer, vali
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
+use crate::keyspace::RESTORE_SOURCE_KEY;
 use crate::metadata::{CollectionRecord, IndexRecord, merge_options, normalize_index_specification};
 use crate::statement::Statement;
 use crate::timestamp::{read_latest_timestamp, write_latest_timestamp};
@@ -40,8 +41,7 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
         index.is_from_command |= parse_flag(fields, "isFromCommand")?;
-        // The TTLs of a declared collection delete nothing before an adoption, which may lengthen them.
-        if index.is_from_schema || (index.get_ttl_seconds().is_some() && parse_flag(command, "awaitsSchema")?) {
+        if index.is_from_schema {
             record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
         }
         match record.indexes.iter().find(|other| other.get_name() == index.get_name()) {
@@ -50,6 +50,9 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
             Some(_) => fail!(IndexKeySpecsConflict, "a different index exists with the name {:?}", index.get_name()),
         }
         check_index_count(&record)?;
+    }
+    if parse_flag(command, "awaitsSchema")? {
+        record.hold_ttls_until_adoption();
     }
     if let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))? {
         return Ok(output);
@@ -67,6 +70,13 @@ pub(super) fn get_latest_timestamp(statement: &Statement<'_>, command: Document<
     check_option_names(command, &[])?;
     let timestamp = Value::Timestamp(read_latest_timestamp(statement.keyspace)?);
     Ok(StatementOutput::from_fields(&build_document! { "timestamp" => timestamp }))
+}
+
+pub(super) fn get_restore_source(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[])?;
+    let row = statement.keyspace.get(RESTORE_SOURCE_KEY)?;
+    let source = row.as_deref().map_or(Value::Null, |row| Value::Binary(0, row));
+    Ok(StatementOutput::from_fields(&build_document! { "source" => source }))
 }
 
 /// Makes every timestamp that the database generates from now on greater than the given one.

@@ -47,13 +47,6 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Returns the definitions for a copy of the database without its change history, or `None` if `encoded` serves as it is.
-pub fn remove_history_state(encoded: &[u8]) -> Option<Vec<u8>> {
-    let definitions =
-        Definitions::decode(encoded).ok().filter(|decoded| decoded.history_state != HistoryState::Absent)?;
-    Definitions { history_state: HistoryState::Absent, ..definitions }.encode().ok()
-}
-
 impl Definitions {
     /// The state of maintenance has its own limit, so that a database at `MAX_METADATA_BYTES` can still drop definitions.
     pub fn encode(&self) -> Result<Vec<u8>> {

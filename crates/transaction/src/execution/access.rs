@@ -103,9 +103,10 @@ impl<'a> Access<'a> {
 
     /// Keeps the statement's writes only if its output has `keeps_writes`.
     pub fn run_program(&mut self, program: &Program, cache: &mut QueryCache) -> Result<StatementOutput, Interruption> {
-        let DatabaseSettings { name, limits } = self.settings;
+        let DatabaseSettings { name, is_staged, limits } = self.settings;
         let context = StatementContext {
             database_name: name,
+            is_staged: *is_staged,
             now_ms: program.now_ms,
             index_in_millisecond: program.index_in_millisecond,
             random_seed: program.random_seed,

@@ -164,7 +164,11 @@ impl FeedRecorder {
         feed.state.iter_mut().for_each(|state| state.is_unused = false);
         let source = current.incoming.is_none().then(|| feed.sources.remove(&database)).flatten();
         let (kind, database_name) = match (previous.ownership_state, current.ownership_state) {
-            _ if !feed.is_recording() || previous.get_serving_copy() == current.get_serving_copy() => {
+            _ if !feed.is_recording() => return FeedWrites::default(),
+            // No listing has had the database, so a consumer may lack the events of its earlier documents.
+            _ if current.takes_name_after(previous) => (RecordKind::LostCommit, &current.name),
+            _ if previous.get_serving_copy() == current.get_serving_copy() => return FeedWrites::default(),
+            (OwnershipState::Serving(_), OwnershipState::Serving(_)) if current.is_staged => {
                 return FeedWrites::default();
             }
             // Another keyspace has replaced the copy, without an event for its documents.

@@ -5,9 +5,11 @@
 
 use super::{ServingCopy, get_schema_hint};
 use crate::shard::Shard;
-use crate::task::Blocked;
+use crate::task::{Blocked, read_or_prefetch};
+use bytes::Bytes;
 use hearthdb_protocol::data::{DataOperation, DataResponse};
 use hearthdb_protocol::service::ProposalId;
+use hearthdb_query::{HISTORY_HEAD_KEY, METADATA_KEY, build_history_start};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 
@@ -25,6 +27,21 @@ pub(super) enum NameState {
 }
 
 impl ServingCopy {
+    /// Must directly precede the proposal that gives the copy its name, which replaces `self`. Returns the rows with which
+    /// that proposal starts the change history.
+    pub fn prepare_naming(&mut self, shard: &mut Shard<'_>) -> Result<Vec<(Bytes, Bytes)>, Blocked> {
+        let (definitions, head) = read_or_prefetch(&self.get_newest_view(shard), |view, mode| {
+            Ok((view.get(METADATA_KEY, mode)?.unwrap_or_default(), view.get(HISTORY_HEAD_KEY, mode)?))
+        })?;
+        if let Some(task) = self.write_priority.get_holder() {
+            self.release_write_priority(shard, task);
+        }
+        let now_ms = shard.context.get_unix_time_ms();
+        let (time, random) = (shard.state.commit_clock.allocate_commit_time(now_ms), shard.context.generate_random());
+        // Every statement reports definitions that cannot be decoded.
+        Ok(build_history_start(&definitions, head.as_deref(), time, (now_ms, random)).unwrap_or_default())
+    }
+
     /// Returns the response if `operation` must not run.
     pub(super) fn check_staged_name(
         &mut self,

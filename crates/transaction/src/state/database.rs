@@ -36,8 +36,6 @@ pub(crate) struct Database {
     /// The newest record, valid once `is_loaded`.
     pub record: DatabaseRecord,
     pub is_loaded: bool,
-    /// Whether the creation is that of a staged database. It is not stored, and valid only for that proposal.
-    pub is_staged: bool,
     /// The unapplied proposal that changes the record.
     pub record_proposal: Option<ProposalId>,
     pub ownership_check: OwnershipCheck,
@@ -70,7 +68,6 @@ impl Database {
         Self {
             record: DatabaseRecord::default(),
             is_loaded: false,
-            is_staged: false,
             record_proposal: None,
             ownership_check: OwnershipCheck::default(),
             copy: None,
@@ -96,7 +93,7 @@ impl Database {
             scheduler.used_us = 0;
         }
         self.scheduler.restore_summary(scheduler, shard.now);
-        let restored = self.copy.insert(ServingCopy::new(shard, copy.identity, copy.name.clone()));
+        let restored = self.copy.insert(ServingCopy::new(shard, copy.identity, copy.name.clone(), false));
         restored.restore_summary(copy, shard.now < next_cleanup_at + IDLE_TIMEOUT);
     }
 
@@ -413,6 +410,11 @@ impl Database {
         progress: &mut Progress,
     ) -> Result<(), Blocked> {
         self.activate_if_prepared(shard, request.epoch)?;
+        if self.record.is_staged
+            && request.operation.get_statement().is_some_and(|statement| !statement.uses_staged_name)
+        {
+            self.take_name(shard)?;
+        }
         let (response, validity) = match (&mut self.copy, self.record.ownership_state) {
             (Some(copy), _) if request.epoch <= copy.get_epoch() => {
                 return copy.handle_operation(shard, caller, &request.operation, progress);

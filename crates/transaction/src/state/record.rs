@@ -50,6 +50,8 @@ pub(crate) struct IncomingCopy {
 pub(crate) struct DatabaseRecord {
     /// Empty while the shard holds no copy.
     pub name: String,
+    /// The serving copy does not have `name` yet. It is false for a database that was staged before cluster version 5.
+    pub is_staged: bool,
     pub ownership_state: OwnershipState,
     /// The copy that served before the latest move away, until the catalog releases it.
     pub retired: Option<ActivatedCopy>,
@@ -83,6 +85,11 @@ impl DatabaseRecord {
             OwnershipState::Serving(copy) => Some(copy),
             _ => None,
         }
+    }
+
+    /// Returns whether this record gives its name to the staged copy of `previous`.
+    pub fn takes_name_after(&self, previous: &Self) -> bool {
+        previous.is_staged && !self.is_staged && previous.get_serving_copy() == self.get_serving_copy()
     }
 
     /// Returns the epoch and the keyspace of the incoming copy if it is complete.

@@ -1,20 +1,19 @@
-//! The commands that configure, describe and erase archives. Stores do all reading and writing of object storage.
+//! The commands that configure and describe archives. Stores do all reading and writing of object storage.
 
 mod calls;
+mod erasure;
 mod restore;
 
+pub use erasure::erase_database;
 pub use restore::restore_database;
 
-use super::databases::require_owner;
-use super::{ControlRequest, FrontWorker, Responder, Result, build_unexpected_reply_error};
+use super::{ControlRequest, FrontWorker, Responder, Result};
 use crate::authorization::require_monitor;
 use crate::commands::arguments::Arguments;
 use crate::commands::shard_calls::find_region;
 use bson::raw::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr};
 use bson::{DateTime, RawDocument, rawdoc};
-use calls::{
-    SHORT_TIMEOUT, call_any_shard, call_archiver, collect_statuses, flush_archives, list_archives, select_region,
-};
+use calls::{SHORT_TIMEOUT, call_any_shard, call_archiver, collect_statuses, list_archives};
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{
@@ -214,66 +213,4 @@ pub fn append_restore_times(
             respond(worker, context, Ok(fields));
         },
     );
-}
-
-pub fn erase_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
-    let name = Arguments::from_command(&request.command.body, &[])?.get_required::<&str>("eraseDatabase")?.to_owned();
-    require_owner(&request.user, &name, request.command.name)?;
-    let (respond, command) = (request.respond, Command::DropDatabase { name: name.clone() });
-    let erase: Responder = Box::new(move |worker, context, result| {
-        let was_dropped = match result {
-            Err(error) if error.code != ErrorCode::NamespaceNotFound => return respond(worker, context, Err(error)),
-            result => result.is_ok(),
-        };
-        let respond: Responder = Box::new(move |worker, context, result| {
-            let result = result.map_err(|error| {
-                let message = format!(
-                    "the database is dropped, but may still be in the archive; repeat the command: {}",
-                    error.message
-                );
-                CommandError::new(error.code, message)
-            });
-            respond(
-                worker,
-                context,
-                result.map(|mut fields| {
-                    fields.append(cstr!("wasDropped"), was_dropped);
-                    fields
-                }),
-            );
-        });
-        list_archives(worker, respond, |worker, context, archives, respond| {
-            erase_keys(worker, context, name, archives, respond)
-        });
-    });
-    worker.run_catalog_command(context, request.client, command, erase);
-    Ok(())
-}
-
-fn erase_keys(
-    worker: &mut FrontWorker,
-    context: &mut dyn Context,
-    name: String,
-    archives: Vec<RegionArchive>,
-    respond: Responder,
-) {
-    if archives.is_empty() {
-        return respond(worker, context, Ok(rawdoc! { "erasedKeyCount": 0_i64 }));
-    }
-    // A shard may still have to upload a key of the database, also one that it has left long ago.
-    flush_archives(worker, context, &archives.clone(), move |worker, context, result| {
-        let current_logs = match result {
-            Ok(current_logs) => current_logs,
-            Err(error) => return respond(worker, context, Err(error)),
-        };
-        let region = select_region(worker, &archives);
-        let request = ArchiveRequest::Erase { query: ArchiveQuery { name, archives, master_key: None }, current_logs };
-        call_any_shard(worker, context, region, request, |worker, context, result| {
-            let reply = result.and_then(|response| match response {
-                ArchiveResponse::Erased { key_count } => Ok(rawdoc! { "erasedKeyCount": key_count as i64 }),
-                _ => Err(build_unexpected_reply_error()),
-            });
-            respond(worker, context, reply);
-        });
-    });
 }

@@ -3,7 +3,7 @@
 //! No list of the fronts exists. But every front polls its directory's leader, every store reports to its placement leader,
 //! and every catalog node follows the catalog's. So those leaders together are connected to all running nodes.
 
-use super::{ControlRequest, FrontWorker, Result, build_abandoned_error, build_unexpected_reply_error};
+use super::{ControlRequest, FrontWorker, Result, build_unexpected_reply_error};
 use crate::authorization::require_monitor;
 use crate::commands::arguments::Arguments;
 use crate::commands::shard_calls::{CallResult, call_shard};
@@ -145,8 +145,8 @@ pub fn finalize_upgrade(worker: &mut FrontWorker, context: &mut dyn Context, req
     Arguments::from_command(&request.command.body, &[])?;
     let ControlRequest { client, respond, .. } = request;
     query_node_reports(worker, context, move |worker, context, node_reports| {
-        if worker.is_command_abandoned(context, &client) {
-            return respond(worker, context, Err(build_abandoned_error()));
+        if let Err(error) = worker.check_next_step(context, &client) {
+            return respond(worker, context, Err(error));
         }
         let version = node_reports.get_target_version();
         let result = node_reports

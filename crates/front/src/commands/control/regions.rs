@@ -1,8 +1,8 @@
 //! The operator's commands for regions, stores and the catalog.
 
 use super::{
-    ClientRequest, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_abandoned_error,
-    build_unexpected_reply_error, validate_name,
+    ClientRequest, ControlRequest, FrontWorker, ReplyFields, Responder, Result, build_unexpected_reply_error,
+    validate_name,
 };
 use crate::authorization::{CATALOG_READER_ROLES, require_monitor};
 use crate::commands::arguments::Arguments;
@@ -296,10 +296,10 @@ fn change_placement(
     respond: Responder,
 ) {
     call_placement(worker, context, region, PlacementRequest::ReserveChange, move |worker, context, result| {
+        if let Err(error) = worker.check_next_step(context, &client) {
+            return respond(worker, context, Err(error));
+        }
         let request = match result {
-            _ if worker.is_command_abandoned(context, &client) => {
-                return respond(worker, context, Err(build_abandoned_error()));
-            }
             Ok(Response::Placement(PlacementResponse::Reserved { reservation, time_us })) => {
                 let send_time = worker.find_checked_request(&client).map(|checked| checked.earliest_send_time);
                 let max_age = send_time.map_or(Duration::ZERO, |time| worker.now - time);

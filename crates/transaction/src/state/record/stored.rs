@@ -5,6 +5,7 @@
 //! | 1 | `StoredRecord` |
 //! | 2 | `StoredRecord`, `StoredRecovery` |
 //! | 3 | `StoredRecord`, `StoredRecovery`, `Option<StoredRebalancingMove>` |
+//! | 4 | The same, for a record with `is_staged`. Since cluster version 5 |
 
 use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, OwnershipState, encode_with_version};
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use hearthdb_storage::KeyspaceId;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 3;
+const STAGED_FORMAT_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct StoredRecord<'a> {
@@ -120,7 +122,8 @@ impl DatabaseRecord {
         let rebalancing_move = self.rebalancing_move.map(|(move_id, ShardId { region, index, worker })| {
             StoredRebalancingMove { move_id: move_id.0, region: region.0, shard_index: index, worker }
         });
-        encode_with_version(FORMAT_VERSION, &(record, recovery, rebalancing_move))
+        let version = if self.is_staged { STAGED_FORMAT_VERSION } else { FORMAT_VERSION };
+        encode_with_version(version, &(record, recovery, rebalancing_move))
     }
 
     /// Returns the default for a missing value.
@@ -133,11 +136,12 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
     let (record, recovery, rebalancing_move): (StoredRecord<'_>, StoredRecovery, _) = match value.split_first()? {
         (1, body) => (postcard::from_bytes(body).ok()?, StoredRecovery::default(), None),
         (2, body) => postcard::from_bytes(body).ok().map(|(record, recovery)| (record, recovery, None))?,
-        (&FORMAT_VERSION, body) => postcard::from_bytes(body).ok()?,
+        (&FORMAT_VERSION | &STAGED_FORMAT_VERSION, body) => postcard::from_bytes(body).ok()?,
         _ => return None,
     };
     Some(DatabaseRecord {
         name: record.name.to_owned(),
+        is_staged: value[0] == STAGED_FORMAT_VERSION,
         ownership_state: match record.ownership_state {
             StoredOwnershipState::Absent => OwnershipState::Absent,
             StoredOwnershipState::Serving(copy) => OwnershipState::Serving(copy.into()),
@@ -208,6 +212,10 @@ mod tests {
             let target = ShardId { region: RegionId(19), index: 20, worker: 21 };
             let record = DatabaseRecord { rebalancing_move: Some((MoveId(18), target)), ..record };
             let expected = [&[3], &body[..], &[1, 18, 19, 20, 21]].concat();
+            assert_eq!(record.encode_record(), expected);
+            assert_eq!(decode_stored_record(&expected), Some(record.clone()));
+
+            let (record, expected) = (DatabaseRecord { is_staged: true, ..record }, [&[4], &expected[1..]].concat());
             assert_eq!(record.encode_record(), expected);
             assert_eq!(decode_stored_record(&expected), Some(record));
         }

@@ -4,10 +4,11 @@ use crate::commands::control::{Responder, Result, build_unexpected_reply_error};
 use crate::commands::shard_calls::{call_shard_with_timeout, list_data_shards};
 use crate::worker::FrontWorker;
 use crate::worker::continuation::split_continuation;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, ArchiveStatus, LogId, RegionArchive};
-use hearthdb_protocol::catalog::{Query, Reply};
+use hearthdb_protocol::catalog::{LastDrop, Query, Reply};
 use hearthdb_protocol::message::{Request, Response};
 use hearthdb_protocol::worker::Context;
 use std::time::Duration;
@@ -132,5 +133,22 @@ pub fn list_archives(
     worker.continuations.await_directory_event(correlation_id, |worker, context, result| match result {
         Ok(Reply::Archives(archives)) => resume(worker, context, archives, respond),
         result => respond(worker, context, result.and(Err(build_unexpected_reply_error()))),
+    });
+}
+
+/// The result is `None` for every name before cluster version 5.
+pub fn find_last_drop(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    name: String,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<Option<LastDrop>>) + 'static,
+) {
+    if !is_version_5_active() {
+        return receive(worker, context, Ok(None));
+    }
+    let correlation_id = worker.directory.start_query(worker.now, Query::DescribeLastDrop { name });
+    worker.continuations.await_directory_event(correlation_id, |worker, context, result| match result {
+        Ok(Reply::LastDrop(last_drop)) => receive(worker, context, Ok(last_drop)),
+        result => receive(worker, context, result.and(Err(build_unexpected_reply_error()))),
     });
 }

@@ -2,29 +2,32 @@
 //! that to its name. Nothing is visible before the switch, and the catalog deletes a copy that is left behind.
 
 use super::calls::{
-    LONG_TIMEOUT, SHORT_TIMEOUT, call_any_shard, call_archiver, flush_archives, list_archives, select_region,
+    LONG_TIMEOUT, SHORT_TIMEOUT, call_any_shard, call_archiver, find_last_drop, flush_archives, list_archives,
+    select_region,
 };
 use super::parse_url;
 use crate::authorization::validate_database_name;
 use crate::commands::arguments::{Arguments, build_type_error};
 use crate::commands::control::databases::{build_description, check_not_reserved, require_owner};
-use crate::commands::control::{
-    ControlRequest, Responder, Result, build_abandoned_error, build_unexpected_reply_error, validate_name,
-};
+use crate::commands::control::{ControlRequest, Responder, Result, build_unexpected_reply_error, validate_name};
 use crate::commands::shard_calls::find_region;
 use crate::connection::reply::ClientRequest;
 use crate::worker::FrontWorker;
 use bson::raw::{RawBsonRef, cstr};
 use bson::{DateTime, RawDocument};
+use bytes::Bytes;
 use hearthdb_base::RegionId;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{
     ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestorePoint, SecretKey,
 };
-use hearthdb_protocol::catalog::{Command, DatabaseDescription, Query, Reply, Role, StagingRequest};
+use hearthdb_protocol::catalog::{
+    Command, DatabaseDescription, LastDrop, PageRequest, Query, Reply, Role, StagingRequest,
+};
 use hearthdb_protocol::worker::Context;
 
-const RESTORE_FIELDS: [&str; 5] = ["atTime", "as", "replace", "region", "source"];
+const RESTORE_FIELDS: [&str; 6] = ["atTime", "as", "replace", "region", "source", "acceptTtl"];
 
 struct Restore {
     client: ClientRequest,
@@ -34,6 +37,12 @@ struct Restore {
     should_replace: bool,
     /// That of the command, or else of the live database.
     region: Option<String>,
+    /// The archive is another cluster's, so the schema may be older than the database, and `acceptTtl` is not set.
+    should_check_ttls: bool,
+    /// With `should_check_ttls`, the definition that the database will adopt.
+    schema_collections: Option<Bytes>,
+    /// With `RestorePoint::Drop`, the catalog's record.
+    last_drop: Option<LastDrop>,
     respond: Responder,
 }
 
@@ -82,6 +91,9 @@ pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, req
         new_name: new_name.to_owned(),
         should_replace,
         region: region.map(str::to_owned),
+        should_check_ttls: !arguments.get_optional("acceptTtl")?.unwrap_or(false) && source.is_some(),
+        schema_collections: None,
+        last_drop: None,
         respond: request.respond,
     });
     match source {
@@ -139,8 +151,12 @@ impl Restore {
         let region = select_region(worker, &archives);
         self.query.archives = archives;
         match self.point {
-            // Otherwise the search could find an earlier drop of that name.
-            RestorePoint::Drop => self.flush_and_locate(worker, context, region),
+            RestorePoint::Drop => {
+                find_last_drop(worker, context, self.query.name.clone(), move |worker, context, result| match result {
+                    Ok(last_drop) => Box::new(Self { last_drop, ..*self }).flush_and_locate(worker, context, region),
+                    Err(error) => self.fail_command(worker, context, error),
+                })
+            }
             _ => self.locate_state(worker, context, region, true),
         }
     }
@@ -160,15 +176,59 @@ impl Restore {
         region: RegionId,
         may_flush: bool,
     ) {
-        let request = ArchiveRequest::Locate(self.query.clone(), self.point);
+        let request = match &self.last_drop {
+            Some(last_drop) => ArchiveRequest::LocateDrop(self.query.clone(), last_drop.database),
+            None => ArchiveRequest::Locate(self.query.clone(), self.point),
+        };
         call_any_shard(worker, context, region, request, move |worker, context, result| match result {
-            Ok(ArchiveResponse::Plan(plan)) => self.stage_database(worker, context, *plan),
+            Ok(ArchiveResponse::Plan(plan)) => self.check_plan(worker, context, *plan),
             Err(error)
                 if may_flush && matches!(error.code, ErrorCode::SnapshotUnavailable | ErrorCode::NamespaceNotFound) =>
             {
                 self.flush_and_locate(worker, context, region);
             }
             result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
+        });
+    }
+
+    fn check_plan(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, plan: RestorePlan) {
+        if matches!(self.point, RestorePoint::Drop) && self.last_drop.is_none() && is_version_5_active() {
+            let message = format!(
+                "the catalog has no record of the latest drop of '{}', because that precedes cluster version 5 or a loss \
+                 of the catalog's commits; restoreDatabase with an atTime before {} restores the latest archived one",
+                plan.name,
+                DateTime::from_millis(plan.cutoff.to_unix_ms())
+            );
+            return self.fail_command(worker, context, CommandError::new(ErrorCode::SnapshotUnavailable, message));
+        }
+        let schema = self.last_drop.as_ref().map_or(plan.schema, |record| record.schema.as_deref().map(str::to_owned));
+        let plan = RestorePlan { schema, ..plan };
+        match plan.schema.clone().filter(|_| self.should_check_ttls) {
+            None => self.stage_database(worker, context, plan),
+            Some(name) if is_version_5_active() => self.read_schema(worker, name, plan),
+            Some(name) => {
+                let message = format!(
+                    "the TTL indexes of schema '{name}' cannot be compared with those of the archive before \
+                     `hearthdb upgrade finalize`; acceptTtl (--accept-ttl) omits the comparison"
+                );
+                self.fail_command(worker, context, CommandError::new(ErrorCode::IllegalOperation, message));
+            }
+        }
+    }
+
+    fn read_schema(mut self: Box<Self>, worker: &mut FrontWorker, name: String, plan: RestorePlan) {
+        let query = Query::ListSchemas(PageRequest { prefix: name.clone(), after: None, limit: 1 });
+        let correlation_id = worker.directory.start_query(worker.now, query);
+        worker.continuations.await_directory_event(correlation_id, move |worker, context, result| {
+            let Ok(Reply::Schemas(page)) = result else {
+                return self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error));
+            };
+            let Some((_, schema)) = page.items.into_iter().find(|(other, _)| *other == name) else {
+                let message = format!("unknown schema {name:?}: define it with applySchema first");
+                return self.fail_command(worker, context, CommandError::new(ErrorCode::BadValue, message));
+            };
+            self.schema_collections = Some(schema.collections);
+            self.stage_database(worker, context, plan);
         });
     }
 
@@ -185,10 +245,31 @@ impl Restore {
             self.client,
             command,
             Box::new(|worker, context, result| match result {
+                Ok(Reply::Database(staged)) if self.last_drop.is_some() => {
+                    self.confirm_drop(worker, context, staged, plan)
+                }
                 Ok(Reply::Database(staged)) => self.fill_database(worker, context, staged, plan),
                 result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
             }),
         );
+    }
+
+    /// The switch fails after a drop that follows the staging, so this detects the earlier ones.
+    fn confirm_drop(
+        self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        staged: Box<DatabaseDescription>,
+        plan: RestorePlan,
+    ) {
+        find_last_drop(worker, context, plan.name.clone(), move |worker, context, result| match result {
+            Ok(last_drop) if last_drop == self.last_drop => self.fill_database(worker, context, staged, plan),
+            result => {
+                let message = format!("database '{}' was dropped again or erased during undropDatabase", plan.name);
+                let error = result.err().unwrap_or(CommandError::new(ErrorCode::WriteConflict, message));
+                self.abort_restore(worker, context, staged.name, error);
+            }
+        });
     }
 
     fn fill_database(
@@ -198,13 +279,19 @@ impl Restore {
         staged: Box<DatabaseDescription>,
         plan: RestorePlan,
     ) {
-        let request = ArchiveRequest::Restore(staged.route.database, plan.clone());
+        if let Err(error) = worker.check_next_step(context, &self.client) {
+            return self.abort_restore(worker, context, staged.name, error);
+        }
+        let database = staged.route.database;
+        let request = match self.schema_collections.clone() {
+            Some(schema_collections) => {
+                ArchiveRequest::RestoreWithTtlCheck { database, plan: plan.clone(), schema_collections }
+            }
+            None => ArchiveRequest::Restore(database, plan.clone()),
+        };
         call_archiver(worker, context, staged.route.home.shard, request, LONG_TIMEOUT, |worker, context, result| {
             match result {
                 Ok(ArchiveResponse::Done) => self.switch_database(worker, context, staged.name, plan),
-                Ok(ArchiveResponse::Pending) if worker.is_command_abandoned(context, &self.client) => {
-                    self.abort_restore(worker, context, staged.name, build_abandoned_error());
-                }
                 Ok(ArchiveResponse::Pending) => {
                     // If the lease expires, the shard or the switch reports it.
                     send_catalog_command(worker, Command::RenewStagedDatabase { staged_name: staged.name.clone() });
