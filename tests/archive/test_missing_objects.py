@@ -38,8 +38,6 @@ def run_region_restore(cluster: Cluster, directory: Path, key_path: Path) -> tup
     return result.returncode, " ".join((result.stdout + result.stderr).split())
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("One damaged object stops a whole region's restore")
 @pytest.mark.parametrize("object_name", ["catalog", "head"])
 @with_trigger
 def test_region_restore_beside_a_damaged_object(tmp_path: Path, object_name: str, is_triggered: bool) -> None:
@@ -65,7 +63,6 @@ def test_region_restore_beside_a_damaged_object(tmp_path: Path, object_name: str
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A restore without the newest base image succeeds without data")
 @with_trigger
 def test_restore_without_the_newest_base_image(small_cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
     """A restore has all commits or fails, although the archive has lost the database's newest base image."""
@@ -84,7 +81,6 @@ def test_restore_without_the_newest_base_image(small_cluster: Cluster, tmp_path:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore omits a database that has just been replaced")
 @with_trigger
 def test_region_restore_of_a_replaced_database(tmp_path: Path, is_triggered: bool) -> None:
     """A database that `restore --drop` has replaced just before the cluster's loss is restored or reported."""

@@ -40,7 +40,6 @@ def undrop_database(database: Database) -> list[object] | None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("undropDatabase returns a replaced database")
 @pytest.mark.parametrize("has_outage", [False, True], ids=["no_fault", "outage"])
 @with_trigger
 def test_undrop_returns_the_database_of_the_latest_drop(tmp_path: Path, is_triggered: bool, has_outage: bool) -> None:
@@ -63,8 +62,6 @@ def test_undrop_returns_the_database_of_the_latest_drop(tmp_path: Path, is_trigg
         assert_promise(restored_ids in (None, expected_ids), f"restored {restored_ids}, expected {expected_ids}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("undropDatabase returns the predecessor of an unarchived database")
 @with_trigger
 def test_undrop_does_not_return_a_predecessor_of_an_unarchived_database(tmp_path: Path, is_triggered: bool) -> None:
     """The name's second database lives in a region without an archive."""
@@ -82,8 +79,6 @@ def test_undrop_does_not_return_a_predecessor_of_an_unarchived_database(tmp_path
         assert_promise(restored_ids in (None, [OTHER_REGION]), f"restored the documents of {restored_ids}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A restore during eraseDatabase brings the database back")
 @with_trigger
 def test_erased_database_does_not_return_through_a_concurrent_restore(tmp_path: Path, is_triggered: bool) -> None:
     """`restoreDatabase` starts while `eraseDatabase` runs. In the control, it starts after that has returned."""
@@ -111,7 +106,6 @@ def test_erased_database_does_not_return_through_a_concurrent_restore(tmp_path: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore revives a database that was dropped under another URL")
 @with_trigger
 def test_region_restore_omits_a_database_dropped_under_another_url(tmp_path: Path, is_triggered: bool) -> None:
     """The archive changes to a second URL and back. In the control, it is stopped and started again."""
@@ -133,8 +127,6 @@ def test_region_restore_omits_a_database_dropped_under_another_url(tmp_path: Pat
         assert_promise(not cluster.client.list_database_names(), f"the dropped database has returned: {output}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A region restore keeps the stale copy of a moved database")
 @with_trigger
 def test_region_restores_return_the_newest_archived_copy_of_a_moved_database(
     tmp_path: Path, is_triggered: bool
@@ -164,7 +156,6 @@ def test_region_restores_return_the_newest_archived_copy_of_a_moved_database(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore silently omits a database that moved into a failing archive")
 @with_trigger
 def test_region_restores_report_a_database_that_moved_into_a_failing_archive(
     tmp_path: Path, is_triggered: bool
@@ -192,7 +183,6 @@ def test_region_restores_report_a_database_that_moved_into_a_failing_archive(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore takes an empty database for the restored one")
 @with_trigger
 def test_restored_user_does_not_take_the_name_of_a_database_of_another_region(
     tmp_path: Path, is_triggered: bool
@@ -219,7 +209,6 @@ def test_restored_user_does_not_take_the_name_of_a_database_of_another_region(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore to an expired time silently omits databases")
 @with_trigger
 def test_region_restore_to_an_expired_time_is_complete_or_fails(tmp_path: Path, is_triggered: bool) -> None:
     """The retention is 20 s, and `--at` precedes a drop that is 25 s old. In the control, the drop is 5 s old."""

@@ -31,8 +31,6 @@ def insert_old_entries(database: Database) -> None:
     database.entries.insert_many({"_id": index, "at": datetime.now(UTC) - timedelta(days=60)} for index in range(100))
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A region restore deletes documents through an older schema")
 @with_trigger
 def test_region_restore_keeps_documents_under_an_older_schema_of_the_target(tmp_path: Path, is_triggered: bool) -> None:
     """The target cluster has version 1 of the schema, with a TTL that version 2 has removed."""
@@ -59,7 +57,6 @@ def test_region_restore_keeps_documents_under_an_older_schema_of_the_target(tmp_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore deletes documents through a lagging archived schema")
 @with_trigger
 def test_region_restore_keeps_documents_under_a_lagging_archived_schema(tmp_path: Path, is_triggered: bool) -> None:
     """With 20,000 users the archive copies the schemas every 20 s, so its commits can follow a later version."""
@@ -92,8 +89,6 @@ def test_region_restore_keeps_documents_under_a_lagging_archived_schema(tmp_path
             assert_promise(document_count == 100, f"{document_count} of 100 documents after exit status 0: {output}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A restored copy applies its own TTL before it adopts its schema")
 @with_trigger
 def test_restore_keeps_documents_whose_own_ttl_the_schema_has_lengthened(tmp_path: Path, is_triggered: bool) -> None:
     """The TTL index comes from `createIndexes`. In the control, it comes from version 1 of the schema."""
@@ -117,7 +112,6 @@ def test_restore_keeps_documents_whose_own_ttl_the_schema_has_lengthened(tmp_pat
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("undropDatabase loses the schema")
 @pytest.mark.parametrize("has_outage", [False, True], ids=["no_fault", "outage"])
 @with_trigger
 def test_undrop_keeps_the_schema(tmp_path: Path, is_triggered: bool, has_outage: bool) -> None:
@@ -139,8 +133,6 @@ def test_undrop_keeps_the_schema(tmp_path: Path, is_triggered: bool, has_outage:
         assert_promise(outcome == ("journal", ["permanent"]), f"the schema and the documents are {outcome}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A file restore fails for a database that cannot adopt a text or geospatial index")
 @pytest.mark.parametrize(
     ("key", "document"),
     [({"place": "2dsphere"}, {"place": "home"}), ({"text": "text"}, {"text": "note", "language": "ja"})],
@@ -166,8 +158,6 @@ def test_restore_a_file_of_a_database_that_cannot_adopt_an_index(
         assert database.entries.count_documents({}) == 2
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A restored database records no change history")
 @with_trigger
 def test_restored_database_records_its_change_history(tmp_path: Path, is_triggered: bool) -> None:
     """The schema has `changeStreamRetentionSeconds`. The control restores from a file instead of the archive."""
@@ -194,8 +184,6 @@ def test_restored_database_records_its_change_history(tmp_path: Path, is_trigger
         assert_promise(outcome == {"_id": "after_restore"}, f"the stream gave {outcome}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("restore --schema drops the options of change streams")
 @with_trigger
 def test_restore_with_a_schema_keeps_the_change_stream_options(tmp_path: Path, is_triggered: bool) -> None:
     """The schema of `--schema` declares a validator for the collection. In the control, it declares an index."""

@@ -13,7 +13,6 @@ REVOCATION_DEADLINE_S = 10
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A dropped user's restore replaces the live database")
 @pytest.mark.parametrize("is_sent_before_revocation", [True, False], ids=["trigger", "control"])
 def test_restore_of_a_dropped_user_replaces_nothing(is_sent_before_revocation: bool) -> None:
     """The object storage stalls for 14 s, during which the owner's `restoreDatabase` waits and root drops the owner."""

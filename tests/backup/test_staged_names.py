@@ -15,8 +15,6 @@ from harness import (
 CASES = ["trigger", "control"]
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("With autoCreateRegion, a staged name reads as empty after its switch")
 @pytest.mark.parametrize("fields", [{"autoCreateRegion": REGIONS[0]}, {}], ids=CASES)
 def test_staged_name_fails_with_26_after_the_switch(fields: dict[str, str]) -> None:
     with run_small_cluster() as cluster:

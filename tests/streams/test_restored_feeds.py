@@ -22,8 +22,6 @@ from scenarios.feed_consumers import (
 )
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A feed that opens during a restore lacks its earlier documents")
 @pytest.mark.parametrize("is_opened_during_restore", [True, False], ids=["trigger", "control"])
 def test_copy_of_a_region_has_a_restored_database(
     small_cluster: Cluster, tmp_path: Path, is_opened_during_restore: bool

@@ -31,8 +31,6 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A start time from before a restore continues in the new database")
 @pytest.mark.parametrize("has_restore", [True, False], ids=["trigger", "control"])
 def test_start_time_before_a_restore_is_refused(cluster: Cluster, tmp_path: Path, has_restore: bool) -> None:
     """A copy that is read at time T and then follows a stream from T equals the database, unless the stream ends."""
@@ -75,8 +73,6 @@ def test_start_time_before_a_restore_is_refused(cluster: Cluster, tmp_path: Path
     )
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A database that is restored from the archive stops recording")
 @pytest.mark.parametrize("has_restore", [True, False], ids=["trigger", "control"])
 def test_retention_option_records_after_a_restore_from_the_archive(cluster: Cluster, has_restore: bool) -> None:
     """A database with `changeStreamRetentionSeconds` in its schema always records."""
