@@ -1,13 +1,14 @@
 //! The exact bytes of every kind of row, and a fuzz target for their decoders. Never change the bytes of a version.
 
 use super::dropped_sessions::DropRecord;
+use super::last_drops::DropPeriod;
 use super::moves::{Move, MoveOutcome};
 use super::state::Metadata;
 use super::tasks::Task;
 use super::waiters::Outcome;
 use crate::replica::Replica;
 use crate::rows::{Row, decode_value, encode_value};
-use hearthdb_protocol::catalog::{Change, Entry, FeedBatch, History, SchemaFailure};
+use hearthdb_protocol::catalog::{Change, Entry, FeedBatch, History, LastDrop, SchemaFailure};
 use hearthdb_protocol::lifecycle::MoveId;
 use hearthdb_protocol::topology::Topology;
 use std::fmt::Debug;
@@ -122,8 +123,9 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         (format!("04 {home} 00"), format!("Activate {HOME} Keep")),
         (format!("05 {home} 00"), format!("Release {HOME} Keep")),
         ("06 09060708 00".to_owned(), format!("Discard {target} Keep")),
+        ("08 00".to_owned(), "TakeName Keep".to_owned()),
     ] {
-        let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values} DroppedSessions"#);
+        let task = format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} {values} DroppedSessions None"#);
         add_row(decode_row::<Task>, &format!("01 05 0161 ac02 {home} {step}"), &task);
         add_row(decode_row::<Task>, &format!("02 05 0161 ac02 {home} {step} 00"), &task);
     }
@@ -132,7 +134,7 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
     add_row(
         decode_row::<Task>,
         &format!("02 05 0161 ac02 {home} 07 00 {sessions}"),
-        &format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} DeleteSessions Keep {session_values}"#),
+        &format!(r#"Task TaskId 5 "a" DatabaseId 300 {HOME} DeleteSessions Keep {session_values} None"#),
     );
     add_row(
         decode_row::<DropRecord>,
@@ -144,6 +146,8 @@ fn list_rows() -> Vec<(Decoder, Vec<u8>, String)> {
         &format!("01 ac02 {sessions} 01 07 09 02f00f"),
         &format!("DropRecord DatabaseId 300 {session_values} FilterBlock 9 240 15"),
     );
+    add_row(decode_row::<LastDrop>, "01 ac02 010173 07", r#"LastDrop DatabaseId 300 Some "s" DatabaseId 7"#);
+    add_row(decode_row::<DropPeriod>, "01 05 06 01ac02", "DropPeriod 5 6 Some DatabaseId 300");
 
     let (counters, counter_values) =
         ("05060708090a0b0c0d0e0f 01 0102 0304", "5 6 7 8 9 10 11 12 13 14 15 RegionId 1 RegionId 2 3..4");

@@ -22,7 +22,7 @@ pub const DROP_PERIOD_KEY: &[u8] = b"drop_period";
 const MIN_PERIOD_SECONDS: u64 = 24 * 3600;
 
 /// A record is retained for the remainder of its period, and for the next one.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct DropPeriod {
     number: u64,
     start_generation: u64,
