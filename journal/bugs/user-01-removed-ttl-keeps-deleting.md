@@ -14,5 +14,6 @@
   every database.
 - **Test:** `test_removed_ttl_stops_after_its_repetition`, `test_removed_ttl_stops_after_a_slow_adoption`, and the seeded
   `crates/query/tests/schema_histories.rs`.
-- **Cost:** The stored schema has an optional field of at most 256 KiB, which 0.4.0 ignores. An own TTL index ends with its declaration,
+- **Cost:** Format 3 of the stored schema has a list of at most 256 KiB. A database that skips a version from before the finalization
+  is not covered. An own TTL index ends with its declaration,
   also if it was created first.

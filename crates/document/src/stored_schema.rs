@@ -2,19 +2,22 @@
 //!
 //! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
 //! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index
-//! that names no collation. It is also written once a version has removed or changed a TTL index.
+//! that names no collation. Version 3 adds `retiredTtls`. It is written under cluster version 5, once a version has
+//! removed or changed a TTL index.
 //!
 //! ```text
-//! {$format: 2, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]},
+//! {$format: 3, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]},
 //!  retiredTtls: [{collection: <name>, index: <its last declaration>, version: <the first one without it>}]}
 //! ```
 //!
 //! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a rule
 //! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL. No
-//! collection's name contains `$`. The optional `retiredTtls`, newest first, tells it which of its own TTL indexes a
-//! skipped version would have taken over. Releases up to 0.4.0 ignore that field.
+//! collection's name contains `$`. `retiredTtls`, newest first, tells it which of its own TTL indexes a
+//! skipped version would have taken over.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use hearthdb_base::cluster_version::is_version_5_active;
 
 use crate::declared_collation::{
     check_omitted_collations, find_inheriting_index, has_collation, iter_declared_indexes,
@@ -24,7 +27,8 @@ use crate::{
 };
 
 const FORMAT_FIELD: &str = "$format";
-const FORMAT_VERSION: i32 = 2;
+const FORMAT_VERSION: i32 = 3;
+const FORMAT_WITHOUT_RETIRED_TTLS: i32 = 2;
 /// Beyond this size, which is that of about 2,000 indexes, `retiredTtls` loses its oldest entries.
 const MAX_RETIRED_TTL_BYTES: usize = 256 << 10;
 
@@ -71,7 +75,7 @@ impl<'a> StoredSchema<'a> {
         let fields = parse_document(bytes);
         match (fields.get(FORMAT_FIELD), fields.get("collections"), fields.get("ttlVersions")) {
             (format, Value::Document(collections), Value::Document(rule_versions))
-                if format == FORMAT_VERSION.into() =>
+                if format == FORMAT_VERSION.into() || format == FORMAT_WITHOUT_RETIRED_TTLS.into() =>
             {
                 let retired_ttls = fields.get("retiredTtls").as_array().unwrap_or_default();
                 Self { collections: collections.as_bytes(), rule_versions, retired_ttls }
@@ -153,12 +157,13 @@ impl<'a> StoredSchema<'a> {
             }
         }
         let rule_versions = rule_versions.into_value();
-        let retired_ttls = self.list_retired_ttls(collections, version);
+        let retired_ttls =
+            if is_version_5_active() { self.list_retired_ttls(collections, version) } else { Vec::new() };
         if rule_versions.as_document().is_empty() && retired_ttls.is_empty() {
             return collections.to_vec();
         }
         let mut stored = Writer::default();
-        stored.append(FORMAT_FIELD, FORMAT_VERSION);
+        stored.append(FORMAT_FIELD, if retired_ttls.is_empty() { FORMAT_WITHOUT_RETIRED_TTLS } else { FORMAT_VERSION });
         stored.append("collections", Document::new(collections));
         stored.append("ttlVersions", rule_versions.as_value());
         if !retired_ttls.is_empty() {
