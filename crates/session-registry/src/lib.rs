@@ -229,7 +229,12 @@ impl SessionRegistry {
             Some(former_voters) if !former_voters.contains(&own_node) => {
                 let mut new_voters = voters.clone();
                 new_voters.retain(|node| *node != own_node && !former_voters.contains(node));
-                (RecoveryCause::Promotion { former_voters: former_voters.clone(), new_voters }, current_horizon)
+                // A store needs one version of the map to join, and another to leave.
+                let knows_all_voters = map_version <= previous_map.get_version() + 1;
+                (
+                    RecoveryCause::Promotion { former_voters: former_voters.clone(), new_voters, knows_all_voters },
+                    current_horizon,
+                )
             }
             // Also in a new region, where a parent can have granted claims while this store knew of no directory.
             _ if self.map.find_parent(shard.index).is_some() => (RecoveryCause::Split, current_horizon),

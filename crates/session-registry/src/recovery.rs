@@ -3,7 +3,7 @@
 //! # Invariants
 //! - A recovery ends only with copies of enough voters to intersect every majority that this process was not part of.
 //!   They are a majority of the other voters, or a majority of the former voters and all voters that are new in this map.
-//!   The latter misses a majority only if one of its stores has both joined and left between two maps of this store.
+//!   The latter counts only if no store can have both joined and left between two maps of this store.
 //! - A copy has every record that its source held at the first request. From then on the source gives each front a map
 //!   that is at least as new as the requester's, so no front counts it toward a majority of the former voters.
 
@@ -37,7 +37,8 @@ pub enum RecoveryCause {
     /// This process has seen the shard form, so the partition's parent has all of its earlier records.
     Split,
     /// The store's previous map had `former_voters`. `new_voters` are the other stores that have joined since then.
-    Promotion { former_voters: NodeList, new_voters: NodeList },
+    /// Unless `knows_all_voters`, further ones may have joined and left.
+    Promotion { former_voters: NodeList, new_voters: NodeList, knows_all_voters: bool },
 }
 
 pub struct Recovery {
@@ -101,7 +102,7 @@ impl Recovery {
         let mut voters = source.voters.clone();
         voters.retain(|node| source.shard != partition.shard || *node != context.get_address().node);
         let mut nodes = voters.clone();
-        if let RecoveryCause::Promotion { former_voters, new_voters } = &self.cause {
+        if let RecoveryCause::Promotion { former_voters, new_voters, .. } = &self.cause {
             nodes.extend(former_voters.iter().chain(new_voters).copied().filter(|node| !voters.contains(node)));
         }
         for &node in &nodes {
@@ -137,7 +138,9 @@ impl Recovery {
 
     /// A majority of a skipped membership has a new voter, or is a majority of the former voters.
     fn find_promotion_horizon(&self, source: ShardId) -> Option<Horizon> {
-        let RecoveryCause::Promotion { former_voters, new_voters } = &self.cause else { return None };
+        let RecoveryCause::Promotion { former_voters, new_voters, knows_all_voters: true } = &self.cause else {
+            return None;
+        };
         let copies = former_voters.iter().filter_map(|node| self.find_copy(source, *node));
         let horizons = copies.filter(|(_, is_partial)| !is_partial).map(|(horizon, _)| horizon);
         new_voters.iter().try_fold(find_majority_horizon(horizons, former_voters.len())?, |horizon, node| {

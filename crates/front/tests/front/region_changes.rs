@@ -71,6 +71,30 @@ fn commit_after_a_new_voter_has_received_a_copy_request_during_its_own() {
 }
 
 #[test]
+fn never_commit_after_an_abort_at_a_voter_that_has_joined_and_left_between_two_maps() {
+    let (mut front, connection) = start_open_transaction();
+    let mut other_front = front.start_other_front();
+    let other_connection = other_front.connect_driver("PyMongo");
+    // Only the stores that get a message adopt this map.
+    front.registries.borrow_mut().set_voters(0, &["local", "third", "fourth"]);
+    [&mut front, &mut other_front].into_iter().for_each(|front| front.unreachable_nodes.push("fifth"));
+    let session = doc! { "lsid": { "id": bson::Uuid::from_bytes([1; 16]) } };
+    other_front.send_command(other_connection, add_fields(begin_transaction(build_find(), 1), session));
+    assert_success(&await_reply(&mut [&mut other_front], other_connection, build_open(false)));
+    other_front.unreachable_nodes.extend(["local", "second"]);
+    other_front.send_command(other_connection, continue_transaction(build_insert(), 1));
+    let reply = await_reply(&mut [&mut other_front, &mut front], other_connection, build_open(true));
+    assert!(!reply.get_str("errmsg").unwrap().contains("have not registered"), "{reply}");
+
+    front.unreachable_nodes = vec!["third", "fourth"];
+    set_voters(&front, 0, &["local", "third", "fifth"], &["third", "fourth"]);
+    front.send_command(connection, build_commit(1));
+    advance_stores(&mut front, 2500, &["third", "fourth"]);
+    let reply = await_reply(&mut [&mut front], connection, DataResponse::Committed);
+    assert_failure(&reply, 251, &["TransientTransactionError"]);
+}
+
+#[test]
 fn await_the_slow_copy_of_a_new_shard() {
     let (mut front, connection) = start_open_transaction();
     // The session's key selects one of the two shards.
