@@ -1,7 +1,5 @@
 """Another client's `$inc` does not fail a mapper's commit."""
 
-import pytest
-
 from harness import Cluster, assert_promise
 from markers import with_trigger
 from scenarios.mongoose_programs import run_scenario
@@ -12,16 +10,12 @@ def check_shared_counter(cluster: Cluster, scenario: str, is_triggered: bool) ->
     assert_promise(outcome == {"status": "ok", "count": 2}, f"expected a commit and count=2, but {outcome=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A shared $inc fails the commit of a transaction that reads the clock")
 @with_trigger
 def test_shared_counter_before_current_date(small_cluster: Cluster, is_triggered: bool) -> None:
     """A transaction with `$inc` and then `$currentDate` commits beside another `$inc`. The control sets a date."""
     check_shared_counter(small_cluster, "clock", is_triggered)
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A shared $inc fails the commit of a transaction with an expensive statement")
 @with_trigger
 def test_shared_counter_before_aggregation(small_cluster: Cluster, is_triggered: bool) -> None:
     """The same with `$inc` and then an aggregation of 150,000 unrelated documents. The control aggregates 50."""

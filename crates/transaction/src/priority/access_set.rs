@@ -24,7 +24,11 @@ fn is_commutative_update(update: Value<'_>) -> Option<bool> {
     let is_operator = |id: Document<'_>| id.get_first_name().starts_with(b"$");
     let selects_id = filter.get_first_name() == b"_id"
         && filter.iter().all(|(name, id)| name == b"_id" && !id.as_document().is_some_and(is_operator));
-    Some(selects_id && operators.iter().any(|(name, _)| matches!(name, b"$inc" | b"$push")))
+    // With `$slice`, an array can end as it was.
+    let grows_array =
+        |operand: Value<'_>| operand.as_document().is_none_or(|operand| operand.get("$slice").is_missing());
+    let pushes_element = operators.get("$push").as_document().is_some_and(|paths| paths.iter_values().any(grows_array));
+    Some(selects_id && (pushes_element || !operators.get("$inc").is_missing()))
 }
 
 impl StatementKind {
@@ -143,6 +147,7 @@ mod tests {
             (doc! {"_id": 1, "count": {"$lt": 9}}, increment.clone(), 1, StatementKind::Write),
             (doc! {"_id": {"$gt": 1}}, increment.clone(), 1, StatementKind::Write),
             (doc! {}, increment, 1, StatementKind::Write),
+            (doc! {"_id": 1}, doc! {"$push": {"b": {"$each": [1], "$slice": 3}}}, 1, StatementKind::Write),
             (doc! {"_id": 1}, doc! {"$max": {"count": 1}}, 1, StatementKind::Write),
         ] {
             let command = doc! {"update": "habits", "updates": [{"q": filter, "u": update}]};

@@ -18,7 +18,7 @@ use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_base::cpu_cache::prefetch_memory;
-use hearthdb_document::copy_or_share;
+use hearthdb_document::{Document, copy_or_share};
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
     CursorPosition, DataOperation, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId,
@@ -29,9 +29,12 @@ use hearthdb_protocol::service::PrefetchStep;
 use hearthdb_query::{Cursor, StatementOutput, get_command_properties};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 /// A transaction whose commands and replies exceed this is not kept for repair. Its undo logs have the same limit.
 const MAX_STATEMENT_LOG_BYTES: usize = 256 << 10;
+/// A repair may need as long as the jobs of the statements have taken, and fails after twice this.
+const MAX_REPLAYABLE_JOB_DURATION: Duration = Duration::from_millis(10);
 
 pub(crate) struct Transaction {
     number: u64,
@@ -68,6 +71,9 @@ pub(crate) struct Transaction {
     cursor_bytes: usize,
     /// The task whose job runs the next statement or prepares the commit, and may have the read/write set.
     pub running_task: Option<TaskId>,
+    job_start_time: Instant,
+    /// The elapsed time of the statements that have run in jobs.
+    job_duration: Duration,
     pub is_committing: bool,
     /// A repair has advanced the snapshot, so `view` is later than `outcome`.
     pub is_repaired: bool,
@@ -109,8 +115,20 @@ impl Transaction {
         (!self.read_write_set.reads.is_merged()).then_some(self.read_count)
     }
 
-    /// Returns whether the transaction keeps its statement log if it records this statement.
+    /// Returns whether a repair will hide the commutative updates of other transactions, if this statement is recorded.
     pub(super) fn is_repairable_after(&self, program: &Program, output: &StatementOutput) -> bool {
+        // A repair takes a new time, which the reply of an `update` does not show.
+        let may_show_time = |program: &Program, reads_clock: bool| {
+            reads_clock && Document::new(&program.command).get_first_name() != b"update"
+        };
+        self.keeps_log_after(program, output)
+            && self.job_duration <= MAX_REPLAYABLE_JOB_DURATION
+            && !may_show_time(program, output.reads_clock)
+            && !self.statement_log.iter().flatten().any(|logged| may_show_time(&logged.program, logged.reads_clock))
+    }
+
+    /// Returns whether the transaction keeps its statement log if it records this statement.
+    fn keeps_log_after(&self, program: &Program, output: &StatementOutput) -> bool {
         self.statement_log.is_some()
             && output.cursor.is_none()
             && !matches!(program.kind, ProgramKind::GetMore(_))
@@ -158,7 +176,7 @@ impl Transaction {
 
     /// Returns the statement's reply.
     fn record_statement(&mut self, program: Program, output: StatementOutput) -> Bytes {
-        if !self.is_repairable_after(&program, &output) {
+        if !self.keeps_log_after(&program, &output) {
             self.statement_log = None;
         }
         self.statement_count += 1;
@@ -290,6 +308,8 @@ impl ServingCopy {
             cursors: FxHashMap::default(),
             cursor_bytes: 0,
             running_task: None,
+            job_start_time: shard.now,
+            job_duration: Duration::ZERO,
             is_committing: false,
             is_repaired: false,
             user: statement.user,
@@ -334,6 +354,7 @@ impl ServingCopy {
         let (program, output) = match finished {
             Some(finished) => {
                 (open.read_write_set, open.running_task) = (finished.read_write_set, None);
+                open.job_duration += shard.now - open.job_start_time;
                 (finished.program, finished.output)
             }
             None if statement_index.checked_add(1) == Some(open.statement_count) && open.running_task.is_none() => {
@@ -374,8 +395,9 @@ impl ServingCopy {
                 let output = if is_get_more && cursor.is_none() {
                     build_error_output(&build_cursor_not_found_error(statement.cursor_id))
                 } else {
+                    let now = shard.now;
                     let reserve = || {
-                        open.running_task = Some(progress.id);
+                        (open.running_task, open.job_start_time) = (Some(progress.id), now);
                         Reservation { pin: open.pin.clone(), has_write_priority: false }
                     };
                     self.executor.run_program(shard, &open.view, &program, &mut open.read_write_set, reserve)?
