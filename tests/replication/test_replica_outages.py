@@ -22,7 +22,10 @@ SEVEN_STORES = ("--stores", "7", "--set", "placement.replica_count=3")
 
 
 async def run_transaction(cluster: Cluster, port: int, driver_name: str, database: str, timeout_s: float) -> str:
-    """Repeat a transaction until `timeout_s`. Return "ok" or the last error."""
+    """Repeat a transaction until `timeout_s`, in a new session if its claim has no majority.
+
+    Return "ok" or the last error.
+    """
     connection, session_id = DriverConnection(port, "root", read_root_password(cluster)), create_session_id()
     connection.driver_name, deadline, number = driver_name, time.monotonic() + timeout_s, 0
     update = build_update("rows", {"_id": str(session_id)}, {"$inc": {"count": 1}}, upsert=True)
@@ -36,6 +39,8 @@ async def run_transaction(cluster: Cluster, port: int, driver_name: str, databas
         if not get_code(reply) or time.monotonic() > deadline:
             connection.close()
             return f"{driver_name} {port=}: {reply['code']} {reply['errmsg'][:90]}" if get_code(reply) else "ok"
+        if get_code(reply) == 133 and "this session's claims" in reply["errmsg"]:
+            session_id = create_session_id()
         await asyncio.sleep(0.2)
 
 
