@@ -30,17 +30,19 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
+def run_node_program(cluster: Cluster, uri_options: str) -> str:
+    arguments = [f"{cluster.get_uri()}&{uri_options}", cluster.create_database().name]
+    command = ["node", "--input-type=commonjs", "-e", NODE_PROGRAM, *arguments]
+    return subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY, text=True, timeout=60)
+
+
 def test_run_transactions_of_node_js(cluster: Cluster) -> None:
-    command = [
-        "node",
-        "--input-type=commonjs",
-        "-e",
-        NODE_PROGRAM,
-        f"{cluster.get_uri()}&replicaSet=rs",
-        cluster.create_database().name,
-    ]
-    output = subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY, text=True, timeout=60)
-    assert output == "ReplicaSetWithPrimary stored\n"
+    assert run_node_program(cluster, "replicaSet=rs") == "ReplicaSetWithPrimary stored\n"
+
+
+def test_node_accepts_a_front_with_a_replica_set_option(small_cluster: Cluster) -> None:
+    """This front lacks `front.replica_set`."""
+    assert run_node_program(small_cluster, "replicaSet=rs&directConnection=true") == "Single stored\n"
 
 
 def test_write_exactly_once_through_a_move(cluster: Cluster) -> None:

@@ -2,8 +2,6 @@
 
 from typing import Any
 
-import pytest
-
 from faults.tcp_proxy import DROP_REQUEST, FORWARD, Command
 from harness import Cluster, assert_promise, require_condition
 from markers import with_trigger
@@ -18,8 +16,6 @@ def check_atomicity(outcome: dict[str, Any]) -> None:
     assert_promise(actual == expected, f"expected (orderStatus, hasReceipt)={expected}, but {outcome=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("killCursors lets Mongoose rerun after an acknowledged write")
 @with_trigger
 def test_reset_beside_open_cursor(small_cluster: Cluster, is_triggered: bool) -> None:
     """A connection is reset after the first write, while `for await` iterates a cursor of 150 documents.
@@ -40,24 +36,18 @@ def test_reset_beside_open_cursor(small_cluster: Cluster, is_triggered: bool) ->
     check_atomicity(outcome)
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Mongoose's bulkSave loses a save at the rerun")
 @with_trigger
 def test_bulk_save_with_conflict(small_cluster: Cluster, is_triggered: bool) -> None:
     """Another client changes a document that the callback has read, before `bulkSave`. The control calls `save`."""
     check_atomicity(run_scenario(small_cluster, small_cluster.get_uri(), "bulkSave", is_triggered))
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Mongoose with setClient is not recognized")
 @with_trigger
 def test_set_client_with_conflict(small_cluster: Cluster, is_triggered: bool) -> None:
     """The same conflict with `save`, on a connection from `setClient`. The control passes the URI to Mongoose."""
     check_atomicity(run_scenario(small_cluster, small_cluster.get_uri(), "setClient", is_triggered))
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("With readConcernLevel, one conflict fails the next transactions")
 @with_trigger
 def test_new_sessions_with_read_concern_level(small_cluster: Cluster, is_triggered: bool) -> None:
     """With `readConcernLevel=majority`, uncontended transactions in new sessions commit after an earlier conflict.

@@ -27,20 +27,22 @@ def check_beanie_scenario(cluster: Cluster, scenario: str, is_triggered: bool) -
     assert_promise(actual == expected, f"expected (order_status, has_receipt)={expected}, but {outcome=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Beanie reruns after an acknowledged write if its pool is busy")
 @with_trigger
 def test_beanie_wait_queue_timeout(small_cluster: Cluster, is_triggered: bool) -> None:
     """Other requests use the whole pool for 600 ms after the first write. The control has no waitQueueTimeoutMS."""
     check_beanie_scenario(small_cluster, "wait_queue", is_triggered)
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Beanie's BulkWriter loses a save at the rerun")
 @with_trigger
 def test_beanie_bulk_writer_with_conflict(small_cluster: Cluster, is_triggered: bool) -> None:
     """Another client changes a document that the callback has read, before a BulkWriter. The control has none."""
     check_beanie_scenario(small_cluster, "bulk_writer", is_triggered)
+
+
+@pytest.mark.known_issue("The rerun of a mapper that sends no name loses a save")
+def test_unnamed_mapper_with_conflict(small_cluster: Cluster) -> None:
+    """The same conflict before `save_changes`, on a client that lacks the mapper's name, as with Bunnet."""
+    check_beanie_scenario(small_cluster, "unnamed", True)
 
 
 def check_django_atomicity(cluster: Cluster, action: str, interrupt_block: Callable[[], object]) -> None:
@@ -55,8 +57,6 @@ def check_django_atomicity(cluster: Cluster, action: str, interrupt_block: Calla
     assert_promise(balance == [100], f"an atomic block that raised has left {balance=} instead of [100]; {statuses=}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Django loses atomicity after a failed read-only commit")
 @with_trigger
 def test_django_after_failed_read_only_commit(small_cluster: Cluster, is_triggered: bool) -> None:
     """A failing `atomic` block writes nothing after the front has restarted during an earlier block of the thread.
@@ -71,8 +71,6 @@ def test_django_after_failed_read_only_commit(small_cluster: Cluster, is_trigger
     check_django_atomicity(small_cluster, "read" if is_triggered else "write_before", restart_front)
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Django loses atomicity after a caught conflict")
 @with_trigger
 def test_django_after_caught_conflict(small_cluster: Cluster, is_triggered: bool) -> None:
     """The same if the earlier block catches the conflict of its first write. The control has no conflict."""

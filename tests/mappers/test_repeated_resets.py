@@ -3,8 +3,6 @@
 import json
 import subprocess
 
-import pytest
-
 from faults.tcp_proxy import DROP_REQUEST, FORWARD, Command
 from harness import PROGRAM_DIRECTORY, Cluster, assert_promise, require_condition
 from markers import with_trigger
@@ -13,8 +11,6 @@ from scenarios.driver_programs import build_uri, start_proxy
 RESET_COUNT = 9
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("Nine connection resets outlast the mark of an acknowledged write")
 @with_trigger
 def test_rerun_after_repeated_resets(small_cluster: Cluster, is_triggered: bool) -> None:
     """Resets end an attempt after its save, and the next 8 at their starts. The control has no `readConcernLevel`."""

@@ -8,20 +8,20 @@ import importlib
 import os
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 
 import pytest
 from bson import Int64, Timestamp
-from pymongo import AsyncMongoClient
+from pymongo import AsyncMongoClient, UpdateOne
 from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.client_session import ClientSession
 from pymongo.driver_info import DriverInfo
 from pymongo.errors import DuplicateKeyError, OperationFailure
 
 from control import expect_error, generate_session_id, send_command
-from harness import REPOSITORY_DIRECTORY, BrokenPromiseError, Cluster, Database, Document, run_cluster
+from harness import REPOSITORY_DIRECTORY, Cluster, Database, Document, run_cluster
 
 WRITE_CONFLICT = 112
 TRANSIENT_LABEL = "TransientTransactionError"
@@ -97,27 +97,40 @@ def test_django_writes_nothing_in_the_session_of_a_failed_commit(cluster: Cluste
 
 
 @pytest.mark.parametrize("ending", ["commit", "abort", "exception", "duplicate_key"])
+@pytest.mark.parametrize("statement", ["find", "update_many", "update_by_id", "insert"])
 @pytest.mark.parametrize("clock_lead_s", [0, 100])
-def test_session_is_reused_after_the_applications_own_ending(
-    cluster: Cluster, database: Database, ending: str, clock_lead_s: int
+def test_session_is_reused_after_a_commit_or_an_attempt_without_a_save(
+    cluster: Cluster, database: Database, ending: str, statement: str, clock_lead_s: int
 ) -> None:
+    """A driver's rerun after an error in the client looks like the next transaction after the application's abort."""
     target = connect_library(cluster, database)
+    database.entries.insert_one({"_id": 0, "count": 0})
+    increment: Document = {"$inc": {"count": 1}}
+    statements: dict[str, Callable[[ClientSession], object]] = {
+        "find": lambda session: target.entries.find_one(session=session),
+        "update_many": lambda session: target.entries.update_many({"count": {"$gte": 0}}, increment, session=session),
+        "update_by_id": lambda session: target.entries.update_one({"_id": 0}, increment, session=session),
+        "insert": lambda session: target.entries.insert_one({"count": 1}, session=session),
+    }
 
-    def insert_entry(session: ClientSession) -> None:
-        entry_id = target.entries.insert_one({}, session=session).inserted_id
+    def run_callback(session: ClientSession) -> None:
+        statements[statement](session)
         if ending == "abort":
             session.abort_transaction()
         elif ending == "exception":
             raise KeyError("the application gives up")
         elif ending == "duplicate_key":
-            target.entries.insert_one({"_id": entry_id}, session=session)
+            target.entries.insert_one({"_id": 0}, session=session)
 
+    is_reusable = ending == "commit" or (ending != "duplicate_key" and statement in ("find", "update_many"))
     with target.client.start_session() as session:
         session.advance_operation_time(Timestamp(int(time.time()) + clock_lead_s, 1))
-        for _ in range(20):
-            with suppress(KeyError, DuplicateKeyError):
-                session.with_transaction(insert_entry)
-    assert database.entries.count_documents({}) == 20 * (ending == "commit")
+        for index in range(20):
+            is_refused = index > 0 and not is_reusable
+            with expect_error(WRITE_CONFLICT, "new session") if is_refused else suppress(KeyError, DuplicateKeyError):
+                session.with_transaction(run_callback)
+    total_count = sum(entry["count"] for entry in database.entries.find())
+    assert total_count == 20 * (ending == "commit" and statement != "find")
 
 
 @pytest.mark.parametrize(
@@ -127,13 +140,13 @@ def test_session_is_reused_after_the_applications_own_ending(
         ("abort_on_new_connection", False),
         ("abort_on_other_front", False),
         ("abort_after_socket_timeout", False),
-        ("abort_in_grown_pool", True),
-        ("abort_without_name", True),
+        ("abort_in_grown_pool", False),
+        ("abort_without_name", False),
         ("commit_without_name", True),
         ("repeated_commit_on_other_front", True),
     ],
 )
-def test_next_transaction_is_rejected_only_after_a_network_error(
+def test_next_transaction_after_a_write_is_accepted_only_after_its_commit(
     cluster: Cluster, database: Database, ending: str, is_reusable: bool
 ) -> None:
     """Each client stands for one connection of a pool."""
@@ -330,7 +343,6 @@ def test_every_correct_mongoose_transaction_commits_under_contention(cluster: Cl
     subprocess.run(["node", "--test", "--test-name-pattern=contending", test_path], env=environment, check=True)
 
 
-@pytest.mark.known_issue("The abort after a lost request and a socket timeout counts as the application's own")
 def test_abort_after_a_lost_request_keeps_the_mark(cluster: Cluster, database: Database) -> None:
     """The network has lost a statement and its connection's close, and `socketTimeoutMS` has ended that statement."""
     older_client = connect_library(cluster, database).client
@@ -339,5 +351,40 @@ def test_abort_after_a_lost_request_keeps_the_mark(cluster: Cluster, database: D
     mark = send_command(target, INSERT | fields | FIRST)["operationTime"]
     time.sleep(1)
     abort_time = send_command(older_client.admin, {"abortTransaction": 1, **fields})["operationTime"]
-    if abort_time > mark:
-        raise BrokenPromiseError(f"{abort_time=} exceeds {mark=}, so the driver's rerun is accepted")
+    assert abort_time == mark
+
+
+@pytest.mark.parametrize("rerun", ["same", "other_values", "omitted", "fewer_paths", "same_after_another_conflict"])
+@pytest.mark.parametrize("is_bulk_write", [True, False])
+def test_rerun_of_beanie_commits_only_if_it_repeats_the_failed_bulk_write(
+    cluster: Cluster, database: Database, rerun: str, is_bulk_write: bool
+) -> None:
+    target, attempt_counts = connect_library(cluster, database, "beanie"), [0]
+    database.entries.insert_many([{"_id": 0}, {"_id": 1}])
+    updates: dict[str, Document] = {
+        "other_values": {"status": "new", "total": 2},
+        "omitted": {},
+        "fewer_paths": {"total": 1},
+    }
+    first_update: Document = {"status": "paid", "total": 1}
+
+    def run_callback(session: ClientSession) -> None:
+        attempt_counts[0] += 1
+        target.entries.find_one({"_id": 0}, session=session)
+        if attempt_counts[0] <= 1 + (rerun == "same_after_another_conflict"):
+            database.entries.update_one({"_id": 0}, {"$inc": {"count": 1}})
+        if update := first_update if attempt_counts == [1] else updates.get(rerun, first_update):
+            if is_bulk_write:
+                requests = [UpdateOne({"_id": 1}, {"$set": update})]
+                target.entries.bulk_write(requests, bypass_document_validation=False, session=session)
+            else:
+                target.entries.update_one({"_id": 1}, {"$set": update}, session=session)
+        target.log.insert_one({}, session=session)
+
+    is_refused = is_bulk_write and rerun in ("omitted", "fewer_paths")
+    with target.client.start_session() as session:
+        with expect_error(WRITE_CONFLICT, "has not repeated") if is_refused else nullcontext():
+            session.with_transaction(run_callback)
+        if not is_refused:
+            session.with_transaction(lambda session: target.entries.find_one(session=session))
+    assert (attempt_counts[0] > 1, database.log.count_documents({})) == (True, not is_refused)

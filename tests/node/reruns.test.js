@@ -31,6 +31,10 @@ const save = (order, session) => order.save({ session });
 /** @type {Step} */
 const bulkSave = (order, session) => order.constructor.bulkSave([order], { session });
 /** @type {Step} */
+const unorderedBulkSave = (order, session) => order.constructor.bulkSave([order], { session, ordered: false });
+/** @type {Step} */
+const makeNew = (order) => Object.assign(order.set({ _id: 2 }), { isNew: true });
+/** @type {Step} */
 const query = (order, session) => order.constructor.find().session(session);
 /** @type {Step} */
 const insertEvent = (order, session) => order.db.collection("events").insertOne({}, { session });
@@ -62,9 +66,13 @@ const UNSAFE_PROGRAMS = {
   save: { steps: [setState, save] },
   bulkSave: { steps: [setState, bulkSave] },
   deletion: { steps: [(order, session) => order.deleteOne({ session })] },
-  newDocument: { before: [(order) => Object.assign(order.set({ _id: 2 }), { isNew: true })], steps: [bulkSave] },
+  newDocument: { before: [makeNew], steps: [bulkSave] },
   earlierChange: { before: [setState], steps: [save], stock: "read" },
   conditionalSave: { before: [setState], steps: [saveIfModified], stock: "unused" },
+  bulkSaveAsFirstWrite: { steps: [setState, bulkSave], stock: "read" },
+  unorderedBulkSaveAsFirstWrite: { steps: [setState, unorderedBulkSave], stock: "read" },
+  newDocumentAsFirstWrite: { before: [makeNew], steps: [bulkSave], stock: "read" },
+  unorderedNewDocumentAsFirstWrite: { before: [makeNew], steps: [unorderedBulkSave], stock: "read" },
   onlyBulkSave: { steps: [setState, bulkSave], stock: "unused" },
   pushAsFirstWrite: { steps: [push, save], stock: "read" },
   pushAfterCountAsFirstWrite: { steps: [(order, session) => order.constructor.exists({}).session(session), push, save], stock: "read" },
@@ -98,6 +106,7 @@ const UNSAFE_PROGRAMS = {
 
 // After a conflict at the first write, these must commit.
 const RERUN_PROGRAM_NAMES = ["save", "bulkSave", "deletion", "newDocument", "earlierChange", "push", "pushAfterQuery", "addToSet", "increment"];
+RERUN_PROGRAM_NAMES.push("bulkSaveAsFirstWrite", "unorderedBulkSaveAsFirstWrite", "newDocumentAsFirstWrite");
 
 /**
  * Returns a runner with the core API, which repeats a transient failure in the session that `selectSession` returns.
@@ -275,6 +284,31 @@ test("a client whose sessions share a read concern continues after an interrupte
     await assert.rejects(interruptedTransaction, { code: 112 });
     for (const _id of [1, 2, 3]) await connection.transaction((session) => Order.create([{ _id }], { session }));
     assert.deepEqual(await Order.distinct("_id"), [1, 2, 3]);
+  });
+});
+
+test("a read concern that sessions share passes no mark to a new session", async (context) => {
+  const dbName = await createDatabase(connectClient(context, "us-east"), "us-east");
+  await useModels(regions["us-east"].uri, { dbName, readConcernLevel: "majority" }, [], async (connection, _, Order) => {
+    /** @type {(session: Session, _id: number) => Promise<unknown>} */
+    const createOrder = (session, _id) => Order.create([{ _id }], { session });
+    for (let _id = 1; _id <= 20; _id++) {
+      const abortedSession = await connection.startSession();
+      abortedSession.startTransaction();
+      await createOrder(abortedSession, -_id);
+      await abortedSession.abortTransaction();
+      // Either request stores the session's mark in the read concern.
+      if (_id % 2) await Order.findOne().session(abortedSession);
+      else await assert.rejects(abortedSession.withTransaction(() => createOrder(abortedSession, -_id)), { code: 112 });
+      await abortedSession.endSession();
+
+      const session = await connection.startSession();
+      session.startTransaction();
+      await createOrder(session, _id);
+      await session.commitTransaction();
+      await session.endSession();
+    }
+    assert.deepEqual([await Order.countDocuments({ _id: { $gt: 0 } }), await Order.countDocuments()], [20, 20]);
   });
 });
 

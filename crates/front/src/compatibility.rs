@@ -1,6 +1,7 @@
 //! Behaviour that depends on the driver or library that a connection's handshake names.
 
 pub mod driver;
-mod pending_changes;
+pub mod pending_changes;
 pub mod rerun_guard;
+pub mod saved_documents;
 pub mod session_mark;

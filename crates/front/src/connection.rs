@@ -23,7 +23,8 @@ pub mod wire;
 use crate::commands::control::RequestOrigin;
 use crate::commands::parser::{TransactionRole, find_transaction_role};
 use crate::compatibility::driver::DriverProperties;
-use crate::compatibility::rerun_guard::{ConnectionUse, SessionRequest};
+use crate::compatibility::rerun_guard::SessionRequest;
+use crate::compatibility::saved_documents::SavedDocuments;
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::{Charge, FairPool};
 use crate::quota::Reservation;
@@ -67,6 +68,8 @@ pub struct ActiveRequest {
     /// Has the claim of a first statement, which its failure awaits.
     pub checks: CheckState,
     pub session_request: SessionRequest,
+    /// Of a write in a transaction of Mongoose.
+    pub saved_documents: Option<Box<SavedDocuments>>,
 }
 
 pub struct Connection {
@@ -92,7 +95,8 @@ pub struct Connection {
     pub unsent_reply: Option<UnsentReply>,
     pub login_charge: Option<Charge>,
     pub open_time: Instant,
-    pub usage: ConnectionUse,
+    /// `compute_payload` of the last transaction whose first statement the driver was told to resend.
+    pub resent_transaction: Option<u32>,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -185,7 +189,7 @@ impl FrontWorker {
             unsent_reply: None,
             login_charge: None,
             open_time: self.now,
-            usage: ConnectionUse::default(),
+            resent_transaction: None,
             last_reply_time: self.now,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -209,8 +213,7 @@ impl FrontWorker {
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
         self.record_request_failure(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_closed, connection.input, connection.usage) =
-            (true, InputBuffer::default(), ConnectionUse::default());
+        (connection.is_closed, connection.input) = (true, InputBuffer::default());
         if connection.request.is_none() {
             self.connections.remove(&id);
         }

@@ -171,6 +171,12 @@ impl Failure {
         }
     }
 
+    /// The request has had no effect, not even on its session. The driver logs in again and resends it on its connection.
+    pub fn for_resend() -> Self {
+        Self::new(ErrorCode::ReauthenticationRequired, "the statement was not executed: send it again")
+            .with_labels(&[RETRYABLE_ERROR])
+    }
+
     /// The front is stopping, and did not run the request.
     pub fn for_shutdown(kind: RequestKind) -> Self {
         Self::new(ErrorCode::ShutdownInProgress, "the front is shutting down").with_labels(match kind {

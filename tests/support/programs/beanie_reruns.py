@@ -42,6 +42,8 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         options = {"maxPoolSize": POOL_SIZE, "waitQueueTimeoutMS": WAIT_QUEUE_TIMEOUT_MS if is_trigger else None}
     async with AsyncMongoClient(uri, **options) as client, AsyncMongoClient(uri) as observer:
         database, observed_database = client[database_name], observer[database_name]
+        if scenario == "unnamed":
+            client.append_metadata = lambda _: None  # type: ignore[method-assign, assignment]
         await init_beanie(database, document_models=[Order, Price, Receipt])
         order = await Order(status="open").insert()
         await Price(amount=10).insert()
@@ -64,10 +66,10 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
 
         async def pay_after_conflict(session: AsyncClientSession) -> None:
             price = await Price.find_one(session=session)
-            if attempt_count == 1:
+            if attempt_count == 1 and scenario != "no_conflict":
                 await observed_database.prices.update_one({}, {"$inc": {"amount": 1}})
             order.status = "paid"
-            if is_trigger:
+            if is_trigger and scenario == "bulk_writer":
                 async with BulkWriter(session=session) as bulk_writer:
                     await order.save_changes(bulk_writer=bulk_writer)
             else:
@@ -77,7 +79,7 @@ async def run_scenario(uri: str, database_name: str, scenario: str, is_trigger: 
         async def run_attempt(session: AsyncClientSession) -> None:
             nonlocal attempt_count
             attempt_count += 1
-            await {"wait_queue": pay_beside_busy_pool, "bulk_writer": pay_after_conflict}[scenario](session)
+            await (pay_beside_busy_pool if scenario == "wait_queue" else pay_after_conflict)(session)
 
         status = "ok"
         try:

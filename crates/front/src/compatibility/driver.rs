@@ -20,6 +20,9 @@ const MIN_LABEL_AWARE_VERSIONS: [(&str, [u32; 3]); 8] = [
 const MIN_RESENDING_VERSIONS: [(&str, [u32; 3]); 3] =
     [("PyMongo", [4, 4, 0]), ("nodejs", [6, 0, 0]), ("hearthdb-client", [0, 0, 0])];
 
+/// From this version, Node.js sends a first statement again as the first one if its error has `RetryableError`.
+const MIN_RESTARTING_VERSIONS: [(&str, [u32; 3]); 1] = [("nodejs", [7, 2, 0])];
+
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
@@ -53,6 +56,8 @@ fn iterate_libraries(driver_name: &str) -> impl Iterator<Item = &str> {
 pub enum ObjectMapper {
     /// Any Node.js library, because Mongoose omits its name if the application sets `driverInfo`.
     Mongoose,
+    /// Its `BulkWriter` marks a change as saved before it sends it.
+    Beanie,
     /// Like Mongoose, it may remember which changes of a document it has saved.
     Other,
     /// It saves whole documents, but sends its writes outside any transaction once a commit has failed.
@@ -74,6 +79,7 @@ impl ObjectMapper {
         })?;
         Some(match library {
             "django-mongodb-backend" => Self::Django,
+            "beanie" => Self::Beanie,
             _ if is_nodejs => Self::Mongoose,
             _ => Self::Other,
         })
@@ -89,6 +95,11 @@ pub struct DriverProperties {
     pub resends_after_reauthentication: bool,
     /// The library whose transactions get a `RerunGuard`.
     pub mapper: Option<ObjectMapper>,
+    /// Mongoose adds no name to a client that it gets from `setClient`.
+    pub may_hide_mongoose: bool,
+    /// The driver stores `afterClusterTime` in the client's read concern, so a new session object can send another's mark.
+    pub shares_read_concern: bool,
+    pub can_resend_first_statement: bool,
     /// A library of the connection mishandles a failed commit, so conflicts should be reported at a statement.
     pub needs_early_conflicts: bool,
     /// Concurrent writes of one session can have the same `txnNumber`.
@@ -108,18 +119,25 @@ impl DriverProperties {
         let version = driver.get_str("version").unwrap_or_default();
         let reuses_numbers = name.split('|').any(|part| matches!(part, "nodejs" | "async" | "Motor"));
         let has_library = |library_name| iterate_libraries(name).any(|library| library == library_name);
-        let mapper = ObjectMapper::from_driver_name(name);
+        let (mapper, is_nodejs) = (ObjectMapper::from_driver_name(name), name.split('|').next() == Some("nodejs"));
         Some(Self {
             resends_after_reauthentication: has_min_version(name, version, &MIN_RESENDING_VERSIONS) == Some(true),
             is_sequential: name == "hearthdb-client",
             has_single_first_statement: matches!(name.split('|').next(), Some("PyMongo" | "mongo-rust-driver"))
                 && !reuses_numbers,
             reuses_numbers,
-            increments_for_each_write: name.split('|').next() == Some("nodejs"),
+            increments_for_each_write: is_nodejs,
             mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),
+            may_hide_mongoose: name == "nodejs",
+            shares_read_concern: is_nodejs,
+            can_resend_first_statement: has_min_version(name, version, &MIN_RESTARTING_VERSIONS) == Some(true),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
         })
+    }
+
+    pub fn reveal_mongoose(&mut self) {
+        (self.mapper, self.needs_early_conflicts, self.may_hide_mongoose) = (Some(ObjectMapper::Mongoose), true, false);
     }
 }
 

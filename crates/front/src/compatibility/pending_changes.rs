@@ -1,14 +1,14 @@
-//! Recognizes a write that may save the changes of a Mongoose document from outside the transaction's callback.
+//! Recognizes a write that may save the changes of a mapper's document from outside the transaction's callback.
 //!
-//! An attempt that fails before such a save succeeds leaves its changes pending in the document, and a rerun of the
-//! callback adds its own again.
+//! If an attempt fails before such a save succeeds, Mongoose keeps its changes pending in the document, and a rerun of the
+//! callback adds its own again. Beanie's `BulkWriter` has already marked them as saved, and a rerun omits them.
 
 use hearthdb_document::key_encoding::encode_key;
 use hearthdb_document::{Document, Value};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const MAX_INSPECTED_UPDATES: usize = 1000;
+pub const MAX_INSPECTED_UPDATES: usize = 1000;
 /// Further documents of a transaction do not count as loaded.
 const MAX_INSPECTED_DOCUMENTS: usize = 4096;
 const ARRAY_OPERATORS: [&str; 4] = ["$push", "$addToSet", "$pull", "$pullAll"];
@@ -22,6 +22,8 @@ pub struct PendingChanges {
     pub may_be_doubled: bool,
     /// Of the first update with `$push`, or with `$inc` of a document that is not loaded. `updateOne` sends those too.
     pub amounts: Option<Amounts>,
+    /// Covers the documents that are not loaded and get a `$set` or `$unset` from a `BulkWriter`, and those paths.
+    pub assignment_hash: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +61,17 @@ fn count_elements(operand: Value<'_>) -> usize {
     first_values.take(3).find_map(Value::as_array).map_or(1, |array| array.iter_values().count())
 }
 
+fn iterate_returned_documents(reply: Document<'_>) -> impl Iterator<Item = Value<'_>> {
+    let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
+    batch.into_iter().flat_map(Document::iter_values).chain(std::iter::once_with(move || reply.get("value")))
+}
+
+/// Returns whether the first document of `reply` has the version key that Mongoose gives each of its documents.
+pub fn has_version_key(reply: Document<'_>) -> bool {
+    let document = iterate_returned_documents(reply).next().and_then(Value::as_document);
+    document.is_some_and(|document| document.get("__v").is_number())
+}
+
 impl LoadedDocuments {
     fn record_documents<'a>(&mut self, collection_hash: u64, values: impl Iterator<Item = Value<'a>>) {
         for document in values.take(MAX_INSPECTED_DOCUMENTS - self.inspected_count).filter_map(Value::as_document) {
@@ -71,20 +84,26 @@ impl LoadedDocuments {
     }
 
     pub fn record_reply(&mut self, collection_hash: u64, reply: Document<'_>) {
-        let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
-        let values = batch.into_iter().flat_map(Document::iter_values).chain([reply.get("value")]);
-        self.record_documents(collection_hash, values);
+        self.record_documents(collection_hash, iterate_returned_documents(reply));
     }
 
     pub fn inspect_command(&mut self, collection_hash: u64, command: Document<'_>) -> PendingChanges {
         let iterate_array = |name| command.get(name).as_array().into_iter().flat_map(Document::iter_values);
         self.record_documents(collection_hash, iterate_array("documents"));
         let mut changes = PendingChanges::default();
+        // `BulkWriter` sends this option also if it is false, and Beanie's other updates omit it.
+        let is_bulk_write = !command.get("bypassDocumentValidation").is_missing();
         for entry in iterate_array("updates").take(MAX_INSPECTED_UPDATES).filter_map(Value::as_document) {
             let document_hash =
                 entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));
             let Some((document_hash, update)) = document_hash.zip(entry.get("u").as_document()) else { continue };
-            let increments = update.get("$inc").as_document().filter(|_| !self.hashes.contains(&document_hash));
+            let is_outside = !self.hashes.contains(&document_hash);
+            let assignments = ["$set", "$unset"].into_iter().filter_map(|operator| update.get(operator).as_document());
+            for path in assignments.flat_map(Document::iter_elements).filter(|_| is_outside && is_bulk_write) {
+                let hash = changes.assignment_hash.get_or_insert(0);
+                *hash = hash.wrapping_add(xxh3_64_with_seed(path.name, document_hash));
+            }
+            let increments = update.get("$inc").as_document().filter(|_| is_outside);
             if increments.is_some_and(|paths| paths.get("__v").is_number()) {
                 let mut operands = ARRAY_OPERATORS.into_iter().flat_map(|operator| iterate_operands(update, operator));
                 changes.saves_outside_array = true;

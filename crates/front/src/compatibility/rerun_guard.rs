@@ -5,29 +5,23 @@
 //! error. The first is prevented by removing the label. For the second, the reply to a write has a mark in its
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
-//! The rerun after an earlier failure is permitted. With Mongoose, it is rejected at a save whose `PendingChanges` may
-//! include those of the failed attempt.
+//! The rerun after an earlier failure is permitted, and has a mark too. With Mongoose, it is rejected at a save whose
+//! `PendingChanges` may include those of the failed attempt. With Beanie, its commit is rejected unless it has
+//! repeated the assignments of the failed write.
 //!
 //! # Invariants
 //! - After an acknowledged write, or if this front cannot rule one out, no error of the transaction invites a rerun.
-//! - Only two replies in a transaction have a time above its mark: that of a successful commit, and that of an abort that
-//!   no failure of a connection or of the cluster has preceded.
+//! - Only a successful commit has a time above its transaction's mark. An abort proves nothing, because the driver sends
+//!   the same one after an error that no front has seen, such as the timeout of its pool.
 
 use super::driver::{DriverProperties, ObjectMapper, STATELESS_CALLBACKS_NAME};
 use super::pending_changes::{LoadedDocuments, PendingChanges, hash_collection_name};
+use super::saved_documents::SavedDocuments;
 use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, SHORT_MARK_RANGE, build_inexact_time, convert_unix_time};
-use crate::commands::parser::{SessionNumber, TransactionRole};
+use crate::commands::parser::{Command, SessionNumber, TransactionRole};
 use crate::failure::Failure;
 use bson::Timestamp;
-use bson::raw::RawDocument;
-use hearthdb_base::Instant;
 use hearthdb_document::{Document, ErrorCode, Value};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
-
-/// An abort beside a statement that has run for this long may follow that statement's timeout in the client.
-const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Action {
@@ -50,7 +44,15 @@ pub struct SessionRequest {
     session_time: Option<Timestamp>,
     /// It starts a transaction in a session whose previous one has ended, uncommitted, after an acknowledged write.
     follows_interruption: bool,
-    /// Set by `RerunGuard::check_statement`.
+    /// It starts a transaction in a session that has a rerun mark.
+    is_rerun: bool,
+    /// One of those two may be true only because of another session object. If the driver resends the request, it has the
+    /// time of its own object.
+    pub may_have_foreign_mark: bool,
+    /// `SavedDocuments::is_empty`.
+    saves_no_document: bool,
+    /// Mongoose may mark documents as saved although the request fails.
+    may_hide_failure: bool,
     pending_changes: PendingChanges,
     collection_hash: u64,
     /// The time of the request's commit or snapshot, if a store has reported it. It has no mark.
@@ -59,28 +61,27 @@ pub struct SessionRequest {
     pub requests_clock_time: bool,
 }
 
-/// Tells a transaction whether the connection of its latest statement is still in use. Dropped when that closes.
-#[derive(Default)]
-pub struct ConnectionUse {
-    last_request_time_us: Option<Arc<AtomicU64>>,
-}
-
 /// The state of one transaction of an object mapper.
 pub struct RerunGuard {
     mapper: ObjectMapper,
     transaction: SessionNumber,
     /// At least the time that the session had at the transaction's start.
     start_time: Timestamp,
-    /// The application's objects may differ from those before the callback, above all after an acknowledged write.
+    is_rerun: bool,
+    /// Of the rejected write of an earlier attempt.
+    previous_digest: Option<u32>,
+    /// Of this attempt's first rejected write.
+    rejected_digest: Option<u32>,
+    has_repeated_digest: bool,
+    /// The highest one that a reply has had.
+    rerun_mark: Option<Timestamp>,
+    has_acknowledged_write: bool,
+    /// The application's objects may differ from those before the callback, above all after an acknowledged save.
     has_changed_objects: bool,
     /// The transaction has failed in a way after which an application or its driver is likely to repeat it.
     is_interrupted: bool,
-    /// Only for Mongoose. Outside a rerun it is dropped at the first acknowledged write.
+    /// Only for Mongoose and Beanie. Outside a rerun it is dropped at the first acknowledged write.
     loaded_documents: Option<LoadedDocuments>,
-    /// `ConnectionUse::last_request_time_us` of the latest statement's connection.
-    last_request_time_us: Weak<AtomicU64>,
-    last_statement_time: Instant,
-    outstanding_statement_count: u32,
 }
 
 fn forbid_rerun(Failure { mut error, .. }: Failure) -> Failure {
@@ -92,36 +93,62 @@ fn forbid_rerun(Failure { mut error, .. }: Failure) -> Failure {
     error.into()
 }
 
-impl ConnectionUse {
-    pub fn record_request(&self, now: Instant) {
-        self.last_request_time_us.iter().for_each(|time_us| time_us.store(now.as_micros(), Ordering::Relaxed));
-    }
-}
-
 impl SessionRequest {
-    pub fn new(
-        action: Action,
-        role: TransactionRole,
-        driver: DriverProperties,
-        read_concern: Option<&RawDocument>,
-    ) -> Self {
-        let read_concern = read_concern.map_or(Document::EMPTY, |fields| Document::new(fields.as_bytes()));
-        let session_time = match read_concern.get("afterClusterTime") {
-            Value::Timestamp(bits) => Some(Timestamp { time: (bits >> 32) as u32, increment: bits as u32 }),
-            _ => None,
+    pub fn new(action: Action, driver: DriverProperties, command: &Command<'_>) -> Self {
+        let read_concern =
+            command.generic.read_concern.map_or(Document::EMPTY, |fields| Document::new(fields.as_bytes()));
+        let Value::Timestamp(bits) = read_concern.get("afterClusterTime") else {
+            return Self { action, ..Self::default() };
         };
-        let follows_interruption = matches!((role, session_time), (TransactionRole::First(number), Some(time)) if {
-            // A pool's older connections may lack the mapper's name. Node.js shares only a read concern with a level.
-            let has_level = read_concern.get("level").as_str().is_some();
-            let is_own_time = driver.mapper.is_some_and(|mapper| mapper != ObjectMapper::Mongoose || !has_level);
-            session_mark::follows_write(time, number, if is_own_time { LONG_MARK_RANGE } else { SHORT_MARK_RANGE })
-        });
-        Self { action, session_time, follows_interruption, ..Self::default() }
+        let time = session_mark::convert_from_bits(bits);
+        let mut request = Self { action, session_time: Some(time), ..Self::default() };
+        // Django saves whole documents, so its reruns are safe.
+        if let TransactionRole::First(number) = command.role
+            && driver.mapper != Some(ObjectMapper::Django)
+        {
+            let is_shared = driver.shares_read_concern && read_concern.get("level").as_str().is_some();
+            let [write_range, rerun_range] = match is_shared && !driver.can_resend_first_statement {
+                true => [SHORT_MARK_RANGE, 1],
+                false => [LONG_MARK_RANGE; 2],
+            };
+            request.follows_interruption = session_mark::follows_write(time, number, write_range);
+            request.is_rerun = session_mark::is_rerun(time, number, rerun_range);
+            request.may_have_foreign_mark =
+                is_shared && driver.can_resend_first_statement && (request.follows_interruption || request.is_rerun);
+        }
+        request
+    }
+
+    /// Called for each statement of a mapper's transaction, before any check can fail it. Returns what a write may save.
+    pub fn inspect_statement(&mut self, mapper: ObjectMapper, command: &Command<'_>) -> Option<SavedDocuments> {
+        let body = Document::new(command.body.as_bytes());
+        self.collection_hash = hash_collection_name(body);
+        if self.action != Action::Write || mapper == ObjectMapper::Django {
+            return None;
+        }
+        if let TransactionRole::First(_) = command.role {
+            self.pending_changes = LoadedDocuments::default().inspect_command(self.collection_hash, body);
+        }
+        let saved = SavedDocuments::from_command(command.name, &command.body);
+        let is_mongoose = mapper == ObjectMapper::Mongoose;
+        (self.saves_no_document, self.may_hide_failure) = (saved.is_empty, is_mongoose && saved.may_have_other_batch);
+        is_mongoose.then_some(saved)
+    }
+
+    pub fn is_commit(&self) -> bool {
+        matches!(self.action, Action::Commit { .. })
     }
 
     /// Returns the mapper whose guard the request's transaction needs.
     pub fn find_mapper(&self, driver: DriverProperties) -> Option<ObjectMapper> {
-        driver.mapper.or(self.follows_interruption.then_some(ObjectMapper::Other))
+        // A pool's older connections may lack the name, which Beanie adds to a client that exists.
+        let unnamed_mapper = if driver.may_hide_mongoose { ObjectMapper::Mongoose } else { ObjectMapper::Beanie };
+        driver.mapper.or((self.follows_interruption || self.is_rerun).then_some(unnamed_mapper))
+    }
+
+    /// Returns whether a failure that has preceded the creation of a `RerunGuard` must mark the session.
+    pub fn needs_failure_mark(&self, role: TransactionRole) -> bool {
+        matches!(role, TransactionRole::First(_)) && !self.follows_interruption
     }
 
     /// Returns the request's `afterClusterTime` if it is ahead of `unix_time_ms`, as the time of a shard's commit can be.
@@ -129,12 +156,14 @@ impl SessionRequest {
         self.session_time.filter(|time| *time > convert_unix_time(unix_time_ms))
     }
 
-    pub fn check_session(&self, mapper: ObjectMapper) -> Result<(), Failure> {
+    pub fn check_session(&self, role: TransactionRole, mapper: ObjectMapper) -> Result<(), Failure> {
         if self.follows_interruption {
             let message = "the previous transaction of this session was interrupted after a write";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
         }
-        if (mapper, self.action) == (ObjectMapper::Django, Action::Write) && self.has_write_mark() {
+        if (mapper, self.action, role.get_transaction()) == (ObjectMapper::Django, Action::Write, None)
+            && self.has_write_mark()
+        {
             let message = "the write was refused: Django has kept the session of a failed commit, and starts no \
                            transaction while it has one; call connection.close_pool()";
             return Err(Failure::new(ErrorCode::WriteConflict, message));
@@ -151,11 +180,15 @@ impl SessionRequest {
     pub fn get_unguarded_time(
         &self,
         role: TransactionRole,
-        is_mapper: bool,
+        mapper: Option<ObjectMapper>,
         is_success: bool,
         (unix_time_ms, past_time_s): (i64, u32),
     ) -> Timestamp {
+        let is_mapper = mapper.is_some();
         let may_hide_mark = match (self.action, role.get_transaction()) {
+            (Action::Commit { .. }, Some(number)) if !is_success && mapper == Some(ObjectMapper::Django) => {
+                return session_mark::build_write_mark(MIN_TIME, number);
+            }
             (Action::Commit { is_read_only: true }, _) if is_success && !is_mapper => return MIN_TIME,
             (Action::Commit { .. }, _) if is_success => {
                 return self.store_time.unwrap_or(build_inexact_time(convert_unix_time(unix_time_ms)));
@@ -180,14 +213,16 @@ impl SessionRequest {
 
     /// Returns the error for a request without a `RerunGuard`.
     pub fn adjust_unguarded_failure(&self, role: TransactionRole, mapper: ObjectMapper, failure: Failure) -> Failure {
+        let may_be_outside_save = self.may_hide_failure || self.pending_changes != PendingChanges::default();
         match (role, self.action) {
-            (TransactionRole::First(_), _) | (_, Action::Commit { is_read_only: true }) => failure,
+            (TransactionRole::First(_), _) if !may_be_outside_save => failure,
+            (_, Action::Commit { is_read_only: true }) => failure,
             _ => adjust_split_failure(Some(mapper), failure),
         }
     }
 }
 
-/// Returns the error for a request of a transaction in which another front may have acknowledged a write.
+/// Returns the error for a request of a transaction whose writes no guard on this front knows.
 pub fn adjust_split_failure(mapper: Option<ObjectMapper>, failure: Failure) -> Failure {
     let tracks_changes = mapper.is_some_and(|mapper| mapper != ObjectMapper::Django);
     if tracks_changes && failure.is_transient() { forbid_rerun(failure) } else { failure }
@@ -211,101 +246,112 @@ impl RerunGuard {
             mapper,
             transaction,
             start_time,
+            is_rerun: request.is_rerun,
+            previous_digest: session_mark::find_digest(start_time).filter(|_| request.is_rerun),
+            rejected_digest: None,
+            has_repeated_digest: false,
+            rerun_mark: None,
+            has_acknowledged_write: false,
             // Such a transaction is rejected. Its other statements and its abort must not permit a rerun either.
-            has_changed_objects: request.follows_interruption,
-            is_interrupted: request.follows_interruption,
-            loaded_documents: (mapper == ObjectMapper::Mongoose).then(LoadedDocuments::default),
-            last_request_time_us: Weak::new(),
-            last_statement_time: Instant::default(),
-            outstanding_statement_count: 0,
+            // Django keeps the session of any failed commit, whether or not the transaction has written.
+            has_changed_objects: request.follows_interruption || mapper == ObjectMapper::Django,
+            is_interrupted: false,
+            loaded_documents: matches!(mapper, ObjectMapper::Mongoose | ObjectMapper::Beanie)
+                .then(LoadedDocuments::default),
         }
     }
 
-    pub fn record_statement(&mut self, now: Instant, connection: &mut ConnectionUse) {
-        self.last_statement_time = now;
-        self.outstanding_statement_count += 1;
-        self.last_request_time_us = Arc::downgrade(connection.last_request_time_us.get_or_insert_default());
-        connection.record_request(now);
+    /// Returns what the rerun of a rejected write with `changes` is compared with.
+    fn compute_digest(&self, changes: PendingChanges) -> Option<u32> {
+        match self.mapper {
+            ObjectMapper::Mongoose => changes.amounts.map(session_mark::digest_amounts),
+            ObjectMapper::Beanie => changes.assignment_hash.map(session_mark::digest_assignments),
+            ObjectMapper::Other | ObjectMapper::Django => None,
+        }
     }
 
     /// Rejects a rerun's write that may add to the changes of a failed attempt.
     pub fn check_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) -> Result<(), Failure> {
         let Some(loaded_documents) = &mut self.loaded_documents else { return Ok(()) };
-        request.collection_hash = hash_collection_name(command);
         request.pending_changes = loaded_documents.inspect_command(request.collection_hash, command);
-        let PendingChanges { may_be_doubled, amounts, .. } = request.pending_changes;
-        let has_other_amounts =
-            amounts.is_some_and(|amounts| session_mark::has_other_amounts(self.start_time, amounts));
+        let digests = self.compute_digest(request.pending_changes).zip(self.previous_digest);
+        self.has_repeated_digest |= digests.is_some_and(|(digest, previous)| digest == previous);
         // The rejected write was the first one, so only the first write repeats it.
-        if self.is_rerun() && (may_be_doubled || (has_other_amounts && !self.has_changed_objects)) {
-            (self.has_changed_objects, self.is_interrupted) = (true, true);
-            let message = "this rerun's update may include the unsaved changes of the previous attempt";
-            return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
+        let has_other_amounts = !self.has_acknowledged_write
+            && digests.is_some_and(|(digest, previous)| session_mark::has_other_amounts(digest, previous));
+        if self.is_rerun
+            && self.mapper == ObjectMapper::Mongoose
+            && (request.pending_changes.may_be_doubled || has_other_amounts)
+        {
+            return Err(
+                self.reject_rerun("this rerun's update may include the unsaved changes of the previous attempt")
+            );
         }
         Ok(())
     }
 
-    fn is_rerun(&self) -> bool {
-        session_mark::is_rerun(self.start_time, self.transaction)
+    /// Rejects a rerun that may have omitted the changes of a failed attempt.
+    pub fn check_commit(&mut self) -> Result<(), Failure> {
+        match self.mapper == ObjectMapper::Beanie && self.previous_digest.is_some() && !self.has_repeated_digest {
+            true => Err(self.reject_rerun("this rerun has not repeated the failed update of the previous attempt")),
+            false => Ok(()),
+        }
+    }
+
+    fn reject_rerun(&mut self, message: &str) -> Failure {
+        self.has_changed_objects = true;
+        forbid_rerun(Failure::new(ErrorCode::WriteConflict, message))
     }
 
     pub fn adjust_failure(&mut self, request: SessionRequest, failure: Failure) -> Failure {
-        if !failure.is_transient() || request.action == Action::Abort {
+        if !failure.is_transient() || request.action == Action::Abort || self.mapper == ObjectMapper::Django {
             return failure;
         }
         self.is_interrupted = true;
-        self.has_changed_objects |= request.pending_changes.saves_outside_array;
-        if self.mapper != ObjectMapper::Django && self.has_changed_objects { forbid_rerun(failure) } else { failure }
+        self.rejected_digest = self.rejected_digest.or(self.compute_digest(request.pending_changes));
+        self.has_changed_objects |= match self.mapper {
+            ObjectMapper::Mongoose => request.pending_changes.saves_outside_array || request.may_hide_failure,
+            // A mark has room for one update that the next attempt must repeat.
+            _ => self.rejected_digest.zip(self.previous_digest).is_some_and(|(digest, previous)| digest != previous),
+        };
+        if self.has_changed_objects || self.has_acknowledged_write { forbid_rerun(failure) } else { failure }
     }
 
-    /// Returns the `operationTime`. `reply` is `None` for an error. `open_time` is that of the request's connection.
+    /// Returns the `operationTime`. `reply` is `None` for an error.
     pub fn record_reply(
         &mut self,
         request: SessionRequest,
         reply: Option<Document<'_>>,
-        (open_time, now): (Instant, Instant),
         unix_time_ms: i64,
     ) -> Timestamp {
-        self.has_changed_objects |= reply.is_some() && request.action == Action::Write;
-        let is_statement = matches!(request.action, Action::Read | Action::Write);
-        self.outstanding_statement_count = self.outstanding_statement_count.saturating_sub(is_statement.into());
-        let is_open = reply.is_some() && is_statement;
-        let needs_documents = is_open && (!self.has_changed_objects || self.is_rerun());
+        let is_acknowledged_write = reply.is_some() && request.action == Action::Write;
+        self.has_acknowledged_write |= is_acknowledged_write;
+        self.has_changed_objects |= is_acknowledged_write && !request.saves_no_document;
+        let is_open = reply.is_some() && matches!(request.action, Action::Read | Action::Write);
+        let needs_documents = is_open && (!self.has_acknowledged_write || self.is_rerun);
         match (&mut self.loaded_documents, reply.filter(|_| needs_documents)) {
             (Some(loaded_documents), Some(reply)) => loaded_documents.record_reply(request.collection_hash, reply),
             _ => self.loaded_documents = None,
         }
         let removes_mark = match request.action {
             Action::Commit { .. } => reply.is_some(),
-            Action::Abort => {
-                !(self.is_interrupted || self.may_follow_network_error(open_time) || self.may_follow_timeout(now))
-            }
+            Action::Abort => self.mapper == ObjectMapper::Django,
             Action::Read | Action::Write => false,
         };
-        let mark = session_mark::build_write_mark(self.start_time, self.transaction);
+        // A rerun mark with a digest can exceed the write mark of `start_time`, and must not hide a later one.
+        let write_mark = session_mark::build_write_mark(self.rerun_mark.unwrap_or(self.start_time), self.transaction);
         if removes_mark {
-            let min_time = session_mark::build_next_time(mark).max(convert_unix_time(unix_time_ms));
-            let commit_time = request.store_time.filter(|time| *time > mark);
-            commit_time.unwrap_or(build_inexact_time(min_time))
+            let min_time = session_mark::build_next_time(write_mark).max(convert_unix_time(unix_time_ms));
+            request.store_time.filter(|time| *time > write_mark).unwrap_or(build_inexact_time(min_time))
         } else if self.has_changed_objects {
-            mark
-        } else if self.is_interrupted && self.mapper == ObjectMapper::Mongoose {
-            session_mark::build_rerun_mark(self.start_time, self.transaction, request.pending_changes.amounts)
+            write_mark
+        } else if self.is_interrupted || self.has_acknowledged_write {
+            // The rejected write of an earlier attempt is compared until another write is rejected.
+            let digest = self.rejected_digest.or(self.previous_digest);
+            let mark = session_mark::build_rerun_mark(self.start_time, self.transaction, digest);
+            *self.rerun_mark.insert(self.rerun_mark.map_or(mark, |previous| previous.max(mark)))
         } else {
             MIN_TIME
         }
-    }
-
-    /// A driver closes the connection that has failed or timed out. After a failure it also reuses none of its other
-    /// connections, so its abort arrives on one that opened after their last requests. A pool that has only grown keeps
-    /// using them. That a connection is open proves nothing, because a reset may reach only the client.
-    fn may_follow_network_error(&self, abort_open_time: Instant) -> bool {
-        let last_request_time_us = self.last_request_time_us.upgrade();
-        last_request_time_us.is_none_or(|time_us| time_us.load(Ordering::Relaxed) < abort_open_time.as_micros())
-    }
-
-    /// After a timeout a driver keeps its other connections, and its abort can overtake the disconnect.
-    fn may_follow_timeout(&self, now: Instant) -> bool {
-        self.outstanding_statement_count > 0 && now - self.last_statement_time >= MIN_CLIENT_TIMEOUT
     }
 }

@@ -22,11 +22,11 @@ const PAYLOAD_MASK: u32 = (1 << PAYLOAD_BITS) - 1;
 const MARK_BITS: u32 = PAYLOAD_BITS + 2;
 /// The transaction has failed with a retry label.
 const RERUN_KIND: u32 = 1;
-/// The same, at a write with `Amounts`, whose hashes are in the 12 bits above the kind.
+/// The same, at a write whose digest is in the 12 bits above the kind.
 const AMOUNTS_KIND: u32 = 2;
 /// The transaction has an acknowledged write.
 const WRITE_KIND: u32 = 3;
-/// A mark that another session may have sent applies to this many later `txnNumber`s.
+/// A write mark applies to this many later `txnNumber`s if another session object may have sent it.
 pub const SHORT_MARK_RANGE: u32 = 8;
 /// Exceeds the attempts that `withTransaction` can lose to network errors within its 120 s.
 pub const LONG_MARK_RANGE: u32 = 1 << 14;
@@ -63,7 +63,7 @@ pub fn build_next_time(time: Timestamp) -> Timestamp {
 }
 
 /// Consecutive transactions of a session have consecutive results.
-fn compute_payload(transaction: SessionNumber) -> u32 {
+pub fn compute_payload(transaction: SessionNumber) -> u32 {
     xxh3_64(&transaction.session.to_le_bytes()).wrapping_add(transaction.number) as u32 & PAYLOAD_MASK
 }
 
@@ -85,28 +85,37 @@ pub fn follows_write(time: Timestamp, transaction: SessionNumber, range: u32) ->
     is_write_mark(time) && is_in_range(time, transaction, range)
 }
 
-/// Returns 4 bits for the document, and 8 for the amounts.
-fn truncate_hashes(amounts: Amounts) -> [u32; 2] {
-    [amounts.document_hash as u32 % 16, amounts.amount_hash as u32 % 256]
+/// Returns a digest with 4 bits for the document, and 8 for the amounts.
+pub fn digest_amounts(amounts: Amounts) -> u32 {
+    amounts.document_hash as u32 % 16 * 256 + amounts.amount_hash as u32 % 256
 }
 
-/// Returns the time that shows a failure with a retry label. `amounts` are those of the rejected write.
-pub fn build_rerun_mark(start_time: Timestamp, transaction: SessionNumber, amounts: Option<Amounts>) -> Timestamp {
-    let Some([document_bits, amount_bits]) = amounts.map(truncate_hashes) else {
-        return add_mark(build_next_time(start_time), RERUN_KIND, transaction);
-    };
-    let increment = (document_bits * 256 + amount_bits) << MARK_BITS;
-    add_mark(Timestamp { time: start_time.time.saturating_add(1), increment }, AMOUNTS_KIND, transaction)
+/// Returns whether two results of `digest_amounts` show the same document with other amounts.
+pub fn has_other_amounts(digest: u32, previous_digest: u32) -> bool {
+    digest / 256 == previous_digest / 256 && digest != previous_digest
 }
 
-pub fn is_rerun(time: Timestamp, transaction: SessionNumber) -> bool {
-    matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, SHORT_MARK_RANGE)
+pub fn digest_assignments(assignment_hash: u64) -> u32 {
+    assignment_hash as u32 >> MARK_BITS
 }
 
-/// Returns whether the rerun mark `time` shows a rejected write to the same document with other amounts.
-pub fn has_other_amounts(time: Timestamp, amounts: Amounts) -> bool {
-    let ([document_bits, amount_bits], previous_bits) = (truncate_hashes(amounts), time.increment >> MARK_BITS);
-    get_kind(time) == AMOUNTS_KIND && previous_bits / 256 == document_bits && previous_bits % 256 != amount_bits
+/// Returns the time that shows an attempt after which changes may be pending. `digest` is that of its rejected write.
+pub fn build_rerun_mark(start_time: Timestamp, transaction: SessionNumber, digest: Option<u32>) -> Timestamp {
+    let Some(digest) = digest else { return add_mark(build_next_time(start_time), RERUN_KIND, transaction) };
+    add_mark(
+        Timestamp { time: start_time.time.saturating_add(1), increment: digest << MARK_BITS },
+        AMOUNTS_KIND,
+        transaction,
+    )
+}
+
+/// Returns whether `time` is the rerun mark of one of the `range` transactions before `transaction`.
+pub fn is_rerun(time: Timestamp, transaction: SessionNumber, range: u32) -> bool {
+    matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, range)
+}
+
+pub fn find_digest(rerun_mark: Timestamp) -> Option<u32> {
+    (get_kind(rerun_mark) == AMOUNTS_KIND).then_some(rerun_mark.increment >> MARK_BITS)
 }
 
 #[cfg(test)]
@@ -131,14 +140,12 @@ mod tests {
             let other_transaction = SessionNumber { session: random.random(), ..advance(1) };
             foreign_count += usize::from(follows_write(mark, other_transaction, SHORT_MARK_RANGE));
 
-            let amounts = [5, 10].map(|amount_hash| Amounts { document_hash: 1, amount_hash });
-            for rejected_amounts in [None, Some(amounts[0])] {
-                let mark = build_rerun_mark(start_time, advance(0), rejected_amounts);
-                assert!(start_time < mark && !is_write_mark(mark) && is_rerun(mark, advance(1)));
-                assert_eq!(
-                    amounts.map(|amounts| has_other_amounts(mark, amounts)),
-                    [false, rejected_amounts.is_some()]
-                );
+            let digests = [5, 10].map(|amount_hash| digest_amounts(Amounts { document_hash: 1, amount_hash }));
+            assert_eq!(digests.map(|digest| has_other_amounts(digest, digests[0])), [false, true]);
+            for digest in [None, Some(digests[0]), Some(digest_assignments(random.random()))] {
+                let mark = build_rerun_mark(start_time, advance(0), digest);
+                assert!(start_time < mark && !is_write_mark(mark) && is_rerun(mark, advance(1), 1));
+                assert_eq!(find_digest(mark), digest);
             }
         }
         assert!(foreign_count < 5, "foreign_count={foreign_count}");

@@ -237,9 +237,9 @@ impl FrontWorker {
             job: None,
             checks: CheckState::default(),
             session_request: SessionRequest::default(),
+            saved_documents: None,
         });
         connection.request_count += 1;
-        connection.usage.record_request(self.now);
         connection.last_write_time_us = None;
         self.metrics.requests.increment(1);
         Some(ClientRequest {
@@ -372,6 +372,10 @@ impl FrontWorker {
         request.may_continue_stream = request.kind == RequestKind::Read
             && command.name == "getMore"
             && command.body.get_i64("getMore").is_ok_and(|id| !self.shared.cursors.has_query_cursor(user.id, id));
+        let action = classify_action(handler, &command);
+        let Some(session_request) = self.inspect_session_request(context, request, &command, action) else {
+            return Ok(());
+        };
         if self.defer_until_shutdown(request, user.id, &command) {
             let rejection_record = self.prepare_rejection_record(request, &command);
             rejection_record.inspect(|record| record.log_outcome(&Err(Failure::for_shutdown(request.kind).error)));
@@ -388,11 +392,11 @@ impl FrontWorker {
         if request.kind != RequestKind::TransactionEnd {
             request.transaction = command.role.get_transaction().map(|number| (user.id, number));
         }
+        self.admit_session_request(context, request, &command, session_request)?;
         if !self.directory.has_revocation_proof(self.now) {
             return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE));
         }
         check_transaction_role(&command, handler)?;
-        self.admit_session_request(context, request, &command, classify_action(handler, &command))?;
         self.apply_generic_fields(*request, &command)?;
         if let (TransactionRole::First(number), None) = (command.role, id) {
             (command.role, request.kind) = (TransactionRole::Later(number), RequestKind::LaterStatement);

@@ -288,7 +288,7 @@ impl FrontWorker {
             || request.transaction.is_some())
             && matches!(connection.login, Login::Revoked)
             && !connection.is_closed;
-        let mut failure = self.adjust_mapper_failure(request, failure);
+        let mut failure = self.adjust_mapper_failure(context, request, failure);
         if request.kind == RequestKind::RetryableWrite && request.driver.reports_retry_rejection {
             failure = failure.replace_temporary_rejection();
         }

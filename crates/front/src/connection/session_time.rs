@@ -1,15 +1,17 @@
 //! Connects requests and replies to the `RerunGuard` of their transaction, and selects the `operationTime` of a reply.
 
-use super::ActiveRequest;
 use super::reply::{ClientRequest, is_success};
-use crate::commands::parser::Command;
+use crate::commands::parser::{Command, SessionNumber};
+use crate::compatibility::driver::ObjectMapper;
+use crate::compatibility::pending_changes::has_version_key;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
-use crate::compatibility::session_mark::{MIN_TIME, convert_from_bits};
+use crate::compatibility::session_mark::{MIN_TIME, compute_payload, convert_from_bits};
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use bson::Timestamp;
 use hearthdb_base::CommitTime;
 use hearthdb_document::Document;
+use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::Context;
 
 /// Covers `ShardTime::MAX_LAG_MS`, the delay of a leader's clock readings, and the difference between correct clocks.
@@ -23,18 +25,42 @@ impl FrontWorker {
         ((time_ms / 1000).max(0) as u32).max(MIN_TIME.time)
     }
 
+    /// Called before any check can fail `command`. Returns `None` if the driver has been told to resend it.
+    pub(super) fn inspect_session_request(
+        &mut self,
+        context: &mut dyn Context,
+        request: &ClientRequest,
+        command: &Command<'_>,
+        action: Action,
+    ) -> Option<SessionRequest> {
+        let session_request = SessionRequest::new(action, request.driver, command);
+        let Some(connection) = self.find_connection(request) else { return Some(session_request) };
+        let active = connection.request.as_mut().expect("find_connection requires a request in progress");
+        active.session_request = session_request;
+        let Some((number, mapper)) = command.role.get_transaction().zip(session_request.find_mapper(request.driver))
+        else {
+            return Some(session_request);
+        };
+        let payload = Some(compute_payload(number));
+        if session_request.may_have_foreign_mark
+            && std::mem::replace(&mut connection.resent_transaction, payload) != payload
+        {
+            // The reply has the lowest time. A new session object adopts that, and one with a mark keeps its mark.
+            self.send_reply(context, request, &Failure::for_resend().build_reply(request.driver), |_| {});
+            return None;
+        }
+        active.saved_documents = active.session_request.inspect_statement(mapper, command).map(Box::new);
+        Some(active.session_request)
+    }
+
     /// The session must have been advanced to the request's `txnNumber`.
     pub(super) fn admit_session_request(
         &mut self,
         context: &dyn Context,
         request: &ClientRequest,
         command: &Command<'_>,
-        action: Action,
+        mut session_request: SessionRequest,
     ) -> Result<(), Failure> {
-        let connection = self.connections.get_mut(&request.connection);
-        let Some(connection) = connection.filter(|connection| connection.is_awaiting(request)) else { return Ok(()) };
-        let Some(ActiveRequest { session_request, .. }) = &mut connection.request else { return Ok(()) };
-        *session_request = SessionRequest::new(action, request.role, request.driver, command.generic.read_concern);
         let Some(mapper) = session_request.find_mapper(request.driver) else {
             // A later statement may reveal a mapper, whose marks must exceed the session's time.
             if let Some((user, number)) = request.transaction
@@ -44,41 +70,80 @@ impl FrontWorker {
             }
             return Ok(());
         };
-        if let Some((user, number)) = request.transaction {
-            let unix_time_ms = context.get_unix_time_ms();
-            let result = self.sessions.update_attempt(user, number, |attempt| {
-                let future_time = attempt.future_session_time;
-                let create_guard = || {
-                    Box::new(RerunGuard::new(mapper, number, request.role, session_request, future_time, unix_time_ms))
-                };
-                let guard = attempt.rerun_guard.get_or_insert_with(create_guard);
-                guard.record_statement(self.now, &mut connection.usage);
-                guard.check_statement(session_request, Document::new(command.body.as_bytes()))
-            });
+        if request.transaction.is_some() {
+            let body = Document::new(command.body.as_bytes());
+            self.create_guard(context, request, mapper);
+            let result = self.update_guard(request, |guard| guard.check_statement(&mut session_request, body));
+            self.find_session_request(request).into_iter().for_each(|stored| *stored = session_request);
             result.transpose()?;
+        } else if session_request.is_commit()
+            && let Some(Err(failure)) = self.update_guard(request, RerunGuard::check_commit)
+        {
+            if let Some((user, number)) = self.find_transaction(request) {
+                self.sessions.abort_transaction(user, number);
+            }
+            return Err(failure);
         }
-        session_request.check_session(mapper)
+        session_request.check_session(request.role, mapper)
+    }
+
+    fn find_session_request(&mut self, request: &ClientRequest) -> Option<&mut SessionRequest> {
+        Some(&mut self.find_connection(request)?.request.as_mut()?.session_request)
+    }
+
+    /// Returns `None` for a request that cannot have a guard.
+    fn find_transaction(&mut self, request: &ClientRequest) -> Option<(UserId, SessionNumber)> {
+        let number = request.role.get_transaction().filter(|_| !request.driver.is_sequential)?;
+        Some((self.find_connection(request)?.get_session_user()?.id, number))
+    }
+
+    /// Does nothing if the request's transaction has a guard, or is unknown to this front.
+    fn create_guard(&mut self, context: &dyn Context, request: &ClientRequest, mapper: ObjectMapper) {
+        let Some(((user, number), session_request)) =
+            self.find_transaction(request).zip(self.find_session_request(request).copied())
+        else {
+            return;
+        };
+        self.sessions.update_attempt(user, number, |attempt| {
+            let (future_time, unix_time_ms) = (attempt.future_session_time, context.get_unix_time_ms());
+            attempt.rerun_guard.get_or_insert_with(|| {
+                Box::new(RerunGuard::new(mapper, number, request.role, &session_request, future_time, unix_time_ms))
+            });
+        });
     }
 
     /// Returns `None` if the request's transaction has no guard on this front. A pool's older connections may lack the
     /// mapper's name, so the request's own connection does not decide that.
     fn update_guard<R>(&mut self, request: &ClientRequest, update: impl FnOnce(&mut RerunGuard) -> R) -> Option<R> {
-        let number = request.role.get_transaction().filter(|_| !request.driver.is_sequential)?;
-        let user = self.find_connection(request)?.get_session_user()?.id;
+        let (user, number) = self.find_transaction(request)?;
         self.sessions.update_attempt(user, number, |attempt| attempt.rerun_guard.as_deref_mut().map(update))?
     }
 
-    pub(super) fn adjust_mapper_failure(&mut self, request: &ClientRequest, failure: Failure) -> Failure {
-        let active = self.find_connection(request).and_then(|connection| connection.request.as_ref());
-        let Some(session_request) = active.map(|active| active.session_request) else { return failure };
-        match (
+    pub(super) fn adjust_mapper_failure(
+        &mut self,
+        context: &dyn Context,
+        request: &ClientRequest,
+        failure: Failure,
+    ) -> Failure {
+        let Some(active) = self.find_connection(request).and_then(|connection| connection.request.as_mut()) else {
+            return failure;
+        };
+        let (session_request, saved_documents) = (active.session_request, active.saved_documents.take());
+        let mapper = session_request.find_mapper(request.driver);
+        if let Some(mapper) =
+            mapper.filter(|_| failure.is_transient() && session_request.needs_failure_mark(request.role))
+        {
+            self.create_guard(context, request, mapper);
+        }
+        let failure = match (
             self.update_guard(request, |guard| guard.adjust_failure(session_request, failure.clone())),
             request.driver.mapper,
         ) {
             (Some(failure), _) => failure,
             (None, Some(mapper)) => session_request.adjust_unguarded_failure(request.role, mapper, failure),
             (None, None) => failure,
-        }
+        };
+        saved_documents.into_iter().fold(failure, |failure, documents| documents.add_write_errors(failure))
     }
 
     /// `time` is from the store's response, or 0.
@@ -96,15 +161,15 @@ impl FrontWorker {
         reply: &[u8],
     ) -> Option<Timestamp> {
         let connection = self.find_connection(request)?;
-        let (session_request, open_time) = (connection.request.as_ref()?.session_request, connection.open_time);
+        let session_request = connection.request.as_ref()?.session_request;
         let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
-        let now = self.now;
-        let time = self
-            .update_guard(request, |guard| guard.record_reply(session_request, reply, (open_time, now), unix_time_ms));
-        let is_mapper = request.driver.mapper.is_some();
-        time.or_else(|| {
+        if connection.driver.may_hide_mongoose && reply.is_some_and(has_version_key) {
+            connection.driver.reveal_mongoose();
+            self.create_guard(context, request, ObjectMapper::Mongoose);
+        }
+        self.update_guard(request, |guard| guard.record_reply(session_request, reply, unix_time_ms)).or_else(|| {
             let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
-            Some(session_request.get_unguarded_time(request.role, is_mapper, reply.is_some(), times))
+            Some(session_request.get_unguarded_time(request.role, request.driver.mapper, reply.is_some(), times))
         })
     }
 }

@@ -1,0 +1,11 @@
+# PyMongo's mixed `bulk_write` skips requests after a failed connection
+
+- **Found by** earlier model-run tests. This file covers K59 and K19, of which parts stay open.
+- **Symptom.** If its first connection attempt fails, the driver sends only the first run of requests, and reports success. Node.js
+  7.10 can wait for ever on a socket that closes as it writes.
+- **Fix.** [Streaming `hello`](clients-01-drivers-select-a-stopped-front.md) removes the ordinary trigger of the first, a stopped
+  front. By reading it also ends the periodic writes of the monitor's connection, which exposed Node.js. No test produces that hang.
+- **Why no fix is possible.** What remains happens before any byte reaches a front: a refused connection at the instant of an exit,
+  after a network fault, or with a polling monitor. The front then receives a complete bulk write of one request type, as from a
+  correct program.
+- **Test.** The cases `mixed_bulk_write_after` and `transactional_bulk_write_after` are expected failures.
