@@ -7,3 +7,5 @@
   commit's connection closes without a reply, and a retryable write's 146 has `NoWritesPerformed`.
 - **Test.** `test_commit_retry_at_connection_limit`, `deny_no_earlier_attempt_of_a_commit_or_write_at_the_memory_limit`.
 - **Cost.** A first attempt gets the unknown outcome too. Its message names the limit.
+- **Failed attempt.** Code 6 for every client broke `backup` and `restore`, which wait for a connection at 146. `hearthdb-client` keeps
+  that code, with the label (`test_restore_with_few_connections`, `test_backup_with_few_connections`).

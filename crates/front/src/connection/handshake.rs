@@ -216,7 +216,12 @@ impl FrontWorker {
         (connection.login, connection.login_charge) = (Login::None, None);
         let charge = login_pool.try_reserve(now, Account::User(conversation.user.id), 1).ok_or_else(|| {
             let message = format!("the user has reached its share of max_connections of {}", login_pool.get_limit());
-            build_temporary_login_failure(&message)
+            let failure = build_temporary_login_failure(&message);
+            match request.driver.is_sequential {
+                // `hearthdb-client` waits for a connection at this code, and takes the unknown outcome from the label.
+                true => Failure { error: CommandError::new(ErrorCode::ExceededMemoryLimit, message), ..failure },
+                false => failure,
+            }
         })?;
         (connection.login, connection.login_charge) = (Login::Active(conversation.user), Some(charge));
         Ok(build_sasl_reply(&payload, true))
