@@ -20,7 +20,6 @@ ERASURE_DEADLINE_S = 40
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Erasure is late after a backward clock step and a restart")
 @pytest.mark.cluster_settings(arguments=("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}"))
 @with_trigger
 def test_erasure_after_a_backward_step_and_a_restart(small_cluster: Cluster, is_triggered: bool) -> None:

@@ -1,9 +1,10 @@
 """Checks restores, TTL indexes and change streams beside one store whose wall clock is wrong.
 
-Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs.
+Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs. Some tests need release 0.4.0 in HEARTHDB_0_4_0.
 """
 
 import contextlib
+import os
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,12 +19,15 @@ from archives import mark_time, restore_copy
 from faults.disk_faults import describe_region, wait_until_ready
 from faults.machines import Machine, start_machines
 from harness import (
+    BINARY_PATH,
     REGIONS,
     Cluster,
     Database,
+    Document,
     assert_promise,
     poll_until,
     require_condition,
+    run_cluster,
     wait_until,
 )
 from markers import with_trigger
@@ -90,16 +94,15 @@ def count_restored_entries(database: Database) -> int | None:
 @pytest.mark.cluster_settings(arguments=("--archive",))
 @with_trigger
 def test_restore_after_a_corrected_clock(small_cluster: Cluster, is_triggered: bool) -> None:
-    """A restore to the present has all commits or fails, although a store's clock was a day ahead before."""
+    """A restore to the present has all commits, although a store's clock was a day ahead before."""
     stores, databases = start_stores(small_cluster), create_databases(small_cluster)
     with restart_beside_dead_store(small_cluster, stores, databases, DAY_S * is_triggered) as (database, *_):
         database.entries.insert_one({})
     time.sleep(5)
     restored_count = count_restored_entries(database)
-    require_condition(is_triggered or restored_count is not None, "the restore succeeds")
     description = small_cluster.client.admin.command("describeDatabase", database.name)
     assert_promise(
-        restored_count in (100, None),
+        restored_count == 100,
         f"the restored copy has {restored_count} of 100 earlier documents; now={datetime.now(UTC)} "
         f"latestRestoreTime={description.get('latestRestoreTime')} "
         f"status={small_cluster.run_cli('status', '--check', check=False)}",
@@ -118,12 +121,10 @@ def test_restore_in_another_region_after_a_move(small_cluster: Cluster, is_trigg
         database.entries.insert_one({})
     admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
     restored_counts = [count_restored_entries(neighbour) for neighbour in neighbours]
-    require_condition(is_triggered or None not in restored_counts, "the restores succeed")
-    assert_promise(set(restored_counts) <= {100, None}, f"of 100 earlier documents, {restored_counts=}")
+    assert_promise(set(restored_counts) == {100}, f"of 100 earlier documents, {restored_counts=}")
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Beside a slow clock, a restore has commits after its time")
 @pytest.mark.cluster_settings(arguments=("--archive",))
 @with_trigger
 def test_restore_to_the_time_before_a_delete(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -142,7 +143,6 @@ def test_restore_to_the_time_before_a_delete(small_cluster: Cluster, is_triggere
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Beside a slow clock, a TTL deletes renewed documents")
 @with_trigger
 def test_ttl_after_a_restart_with_a_slow_clock(small_cluster: Cluster, is_triggered: bool) -> None:
     """Documents that `$currentDate` has renewed outlive a TTL of 1 hour, although one clock was a day behind."""
@@ -169,7 +169,6 @@ def read_event_ids(database: Database, start_time: Timestamp) -> list[object] | 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Beside a slow clock, a stream from the time of hello skips a commit")
 @with_trigger
 def test_stream_from_hello_after_a_restart_with_a_slow_clock(small_cluster: Cluster, is_triggered: bool) -> None:
     """A stream that starts at the time of `hello` has a later commit of a leader whose clock is 60 s behind."""
@@ -188,7 +187,6 @@ def test_stream_from_hello_after_a_restart_with_a_slow_clock(small_cluster: Clus
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A stream from the time of another database skips a commit")
 @with_trigger
 def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_triggered: bool) -> None:
     """A stream that starts at the time of another database, whose leader is 5 s ahead, has all later commits."""
@@ -211,7 +209,6 @@ def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_tri
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Expired documents are returned beside a slow follower and a dead store")
 @with_trigger
 def test_expiry_beside_a_slow_follower_and_a_dead_store(small_cluster: Cluster, is_triggered: bool) -> None:
     """No read returns a document 15 s after its date, while one store is down and the clock of a second is behind."""
@@ -295,3 +292,108 @@ def test_restore_after_enabling_the_archive_during_moves(
         outcomes = executor.map(lambda database: capture_status(restore_copy, database, at_time), databases)
         failures = [outcome for outcome in outcomes if outcome != "ok"]
     assert_promise(not failures, f"{len(failures)} of {len(databases)} restores have failed: {failures[:2]}")
+
+
+def is_cluster_healthy(cluster: Cluster) -> bool:
+    return cluster.run_cli("status", "--check", check=False) == "ok"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("offset_s", [DAY_S, -5])
+def test_confirmed_time_outlasts_restarts(small_cluster: Cluster, offset_s: int) -> None:
+    """The store with the right clock restarts too, so neither has itself seen a majority agree."""
+    stores, databases = start_stores(small_cluster), create_databases(small_cluster)
+    with restart_beside_dead_store(small_cluster, stores, databases, offset_s):
+        stores[1].kill()
+        stores[1].start()
+        require_condition(wait_until_ready([stores[1]]), "the restarted store is ready")
+        for database in databases:
+            database.entries.update_one({}, {"$currentDate": {"at": True}}, upsert=True)
+            (document,) = database.entries.find()
+            assert abs(document["at"].replace(tzinfo=UTC) - datetime.now(UTC)) < timedelta(seconds=3)
+
+
+@pytest.fixture
+def old_cluster() -> Iterator[Cluster]:
+    with run_cluster(REGIONS[:1], ["--archive", "--fronts", 1], binary=os.environ["HEARTHDB_0_4_0"]) as cluster:
+        yield cluster
+
+
+def upgrade_stores(stores: Sequence[Machine]) -> None:
+    for store in stores:
+        store.kill()
+        store.binary = str(BINARY_PATH)
+        store.start()
+    require_condition(wait_until_ready([*stores]), "the upgraded stores are ready")
+
+
+@pytest.mark.slow
+def test_refuse_the_lead_that_release_0_4_0_has_left(old_cluster: Cluster) -> None:
+    stores, databases = start_stores(old_cluster), create_databases(old_cluster)
+    with restart_beside_dead_store(old_cluster, stores, databases, DAY_S) as (database, *_):
+        database.entries.insert_one({})
+    upgrade_stores(stores)
+    old_cluster.wait_for_replicas(REGIONS[0])
+    with pytest.raises(OperationFailure, match="wrong clock"):
+        restore_copy(database, mark_time())
+    assert not is_cluster_healthy(old_cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("offset_s", [DAY_S, -DAY_S, -5])
+def test_disputed_time_refuses_only_dates(old_cluster: Cluster, offset_s: int) -> None:
+    """Before `upgrade finalize`, no peer tells a restarted leader which of two clocks is right."""
+    stores, databases = start_stores(old_cluster), create_databases(old_cluster)
+    upgrade_stores(stores)
+    for database in databases:
+        database.create_collection("entries", changeStreamRetentionSeconds=3600)
+        database.entries.insert_one({"_id": 0})
+    time.sleep(3)
+    earlier_time = mark_time()
+    time.sleep(4)
+    with restart_beside_dead_store(old_cluster, stores, databases, offset_s) as (database, *_):
+        start_time, disputed_time = Timestamp(int(time.time()) - 1, 1), mark_time()
+        updates: list[Document | list[Document]] = [{"$currentDate": {"at": True}}, [{"$set": {"at": "$$NOW"}}]]
+        for update in updates:
+            with pytest.raises(OperationFailure, match="clocks of the shard's voters disagree"):
+                database.entries.update_one({"_id": 0}, update)
+        commit_time = database.command("insert", "entries", documents=[{"_id": 1}])["operationTime"]
+        database.entries.insert_one({"_id": 2})
+        assert read_event_ids(database, commit_time) == [1, 2]
+    wait_until(lambda: is_cluster_healthy(old_cluster), "the archive has resumed")
+    database.entries.insert_one({"_id": 3})
+    assert read_event_ids(database, start_time) in ([1, 2, 3], None)
+    with pytest.raises(OperationFailure, match="in a gap"):
+        restore_copy(database, disputed_time)
+    assert restore_copy(database, earlier_time).entries.distinct("_id") == [0]
+    assert count_restored_entries(database) == 100
+
+
+@pytest.mark.slow
+@pytest.mark.cluster_settings(region_count=2, arguments=("--archive", "--rtt-ms", "2-4"))
+def test_commit_times_that_lead_are_refused(small_cluster: Cluster) -> None:
+    """All clocks of a region were ahead, which leaves the commit times that one wrong clock could in release 0.4.0."""
+    stores, database = start_stores(small_cluster), small_cluster.create_named_database()
+    database.entries.insert_one({"_id": 0})
+    earlier_time = mark_time()
+    database.entries.insert_one({"_id": 1})
+    time.sleep(4)
+    for offset_s in [30, 0]:
+        for store in stores:
+            store.set_wall_clock_offset(offset_s)
+        time.sleep(2)
+        database.entries.insert_one({"offset_s": offset_s})
+    undated_time = mark_time()
+    with pytest.raises(OperationFailure, match="wrong clock"):
+        restore_copy(database, undated_time)
+    with pytest.raises(OperationFailure, match="wrong clock"):
+        small_cluster.client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+    assert not is_cluster_healthy(small_cluster)
+    assert restore_copy(database, earlier_time).entries.distinct("_id") == [0]
+
+    time.sleep(30)
+    assert is_cluster_healthy(small_cluster)
+    with pytest.raises(OperationFailure, match="wrong clock"):
+        restore_copy(database, undated_time)
+    assert count_restored_entries(database) == 100
+    small_cluster.client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])

@@ -6,7 +6,7 @@ import pytest
 from pymongo.errors import OperationFailure
 
 from archives import FAST_UPLOADS
-from harness import Cluster, Document, assert_promise, require_condition, run_cluster
+from harness import Cluster, Document, assert_promise, generate_name, require_condition, run_cluster, wait_until
 from scenarios.stream_positions import open_and_read, read_available_events, summarize_events
 
 
@@ -16,8 +16,6 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A transaction that starts the recording has only part of its events")
 @pytest.mark.parametrize("is_created_last", [True, False], ids=["trigger", "control"])
 def test_transaction_that_starts_recording_has_all_its_events(cluster: Cluster, is_created_last: bool) -> None:
     """A stream from the time of a read has every write of a later transaction, or fails with 286."""
@@ -36,8 +34,6 @@ def test_transaction_that_starts_recording_has_all_its_events(cluster: Cluster, 
     assert_promise(events in (None, [("insert", "first"), ("insert", "second")]), f"the stream returned {events}")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("A caught-up stream from a start time gets 286 at a drop")
 @pytest.mark.parametrize("has_start_time", [True, False], ids=["trigger", "control"])
 def test_stream_without_unread_events_is_invalidated_by_a_drop(cluster: Cluster, has_start_time: bool) -> None:
     """A stream that has read the whole history gets `drop`, `dropDatabase` and `invalidate`."""
@@ -53,3 +49,18 @@ def test_stream_without_unread_events_is_invalidated_by_a_drop(cluster: Cluster,
         except OperationFailure as error:
             outcome = error.code
     assert_promise(outcome == ["drop", "dropDatabase", "invalidate"], f"the stream ended with {outcome}")
+
+
+def test_adoption_that_starts_recording_has_all_its_events(cluster: Cluster) -> None:
+    """The schema's new version also declares a collection that precedes the one that records."""
+    admin, schema_name = cluster.client.admin, generate_name("schema")
+    admin.command("applySchema", schema_name, collections={"entries": {}})
+    database = cluster.create_named_database(schema=schema_name)
+    database.entries.insert_one({})
+    start_time = database.command("find", "entries")["operationTime"]
+    collections = {"entries": {}, "a": {}, "z": {"changeStreamRetentionSeconds": 3600}}
+    admin.command("applySchema", schema_name, collections=collections)
+    wait_until(lambda: "z" in database.list_collection_names(), "the database has adopted the schema")
+    with database.watch(start_at_operation_time=start_time, show_expanded_events=True, max_await_time_ms=100) as stream:
+        events = [(event["operationType"], event["ns"]["coll"]) for event in read_available_events(stream)]
+    assert events == [("create", "a"), ("create", "z")]

@@ -123,6 +123,14 @@ impl Archiver {
         self.spool.append_commit(batch, stream, time, appended_part_count, rows);
     }
 
+    /// Must precede a commit at a disputed time. No restore could tell whether it precedes a date, so a gap starts.
+    pub fn prepare_undated_commit(&mut self, context: &mut dyn LeaderContext) {
+        if self.is_recording() {
+            tracing::error!(shard = %context.get_shard(), "the archive has a gap, because the shard's clocks disagree");
+            self.spool.abandon_log(context);
+        }
+    }
+
     pub fn record_part(&mut self, batch: &mut WriteBatch, stream: StreamId, part_index: usize, part: &[u8]) {
         self.spool.append_part(batch, stream, part_index, part);
     }

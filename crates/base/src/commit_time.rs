@@ -8,6 +8,8 @@ const LOW_BITS: u32 = COUNTER_BITS + 2;
 const LOW_MASK: u64 = (1 << LOW_BITS) - 1;
 /// No commit or read has this counter.
 const INEXACT_COUNTER: u64 = (1 << COUNTER_BITS) - 1;
+/// The counters from here on are those of `to_undated`.
+const FIRST_UNDATED_COUNTER: u64 = 1 << (COUNTER_BITS - 1);
 const MILLISECOND_SHIFT: u32 = 22;
 
 /// The bits of a BSON timestamp: 32 for the seconds, 10 for the milliseconds, and a counter whose bits 18 and 19 are 0.
@@ -30,6 +32,22 @@ impl CommitTime {
     pub fn get_successor(self) -> Self {
         let next = self.0.saturating_add(1);
         Self(if next & LOW_MASK >= INEXACT_COUNTER { (next | LOW_MASK).saturating_add(1) } else { next })
+    }
+
+    /// Returns the least time from `self` on that `is_undated`.
+    pub fn to_undated(self) -> Self {
+        Self(self.0.max(self.0 & !LOW_MASK | FIRST_UNDATED_COUNTER))
+    }
+
+    /// Returns whether the commit may have happened at any later real time, because its shard's clocks disagreed.
+    pub fn is_undated(self) -> bool {
+        (FIRST_UNDATED_COUNTER..INEXACT_COUNTER).contains(&(self.0 & LOW_MASK))
+    }
+
+    /// Returns whether the commit at this time has provably happened before a clock or a reply gave `start_time`.
+    /// An undated `start_time` is that of another commit, and so needs no clock.
+    pub fn is_known_to_precede(self, start_time: Self) -> bool {
+        self < start_time && (!self.is_undated() || start_time.is_undated())
     }
 
     /// Returns a time without a mark that `is_inexact`. It is at least `self`, unless that has a mark.

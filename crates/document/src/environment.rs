@@ -61,7 +61,8 @@ impl<F: Fn(u64) -> Result<()>> ResourceMeter for F {
 
 /// The state of one statement.
 pub struct Environment<'a> {
-    pub now_ms: i64,
+    now_ms: i64,
+    is_time_disputed: bool,
     /// That of the document that is being filtered or pushed through a pipeline. A stage that holds documents restores it.
     pub text_score: Cell<TextScore>,
     /// That of the document that the scan of a `Filter::Near` is pushing into a pipeline.
@@ -100,6 +101,7 @@ impl<'a> Environment<'a> {
     ) -> Self {
         Self {
             now_ms,
+            is_time_disputed: false,
             text_score: Cell::default(),
             geo_distance: Cell::default(),
             nested_stage_count: Cell::new(0),
@@ -128,10 +130,28 @@ impl<'a> Environment<'a> {
         Self { timestamp_source: Some(source), ..self }
     }
 
+    /// With `is_time_disputed`, everything that needs the current date fails.
+    #[inline]
+    pub fn with_disputed_time(self, is_time_disputed: bool) -> Self {
+        Self { is_time_disputed, ..self }
+    }
+
+    pub(crate) fn get_current_date(&self) -> Result<Value<'static>> {
+        if self.is_time_disputed {
+            fail!(
+                OperationFailed,
+                "the current date is unknown, because the clocks of the shard's voters disagree; correct them, or start \
+                 the missing voter"
+            );
+        }
+        Ok(Value::Date(self.now_ms))
+    }
+
     /// Returns a timestamp above all earlier ones of the database.
     pub fn generate_timestamp(&self) -> Result<Value<'static>> {
         let Some(source) = self.timestamp_source else { fail!(InternalError, "timestamp_source is not set") };
         self.record_clock_dependency();
+        self.get_current_date()?;
         source().map(Value::Timestamp)
     }
 

@@ -127,7 +127,7 @@ impl Node<'_> {
             }
             Self::Absent | Self::Fallback(_) => Ok(CowValue::MISSING),
             Self::Root => Ok(root.into()),
-            Self::Now => Ok(Value::Date(scope.environment.now_ms).into()),
+            Self::Now => scope.environment.get_current_date().map(CowValue::from),
             Self::Variable { name, path: Some(path) } => {
                 select_path(scope.find_variable(name)?.unwrap_or_default(), path, scope)
             }

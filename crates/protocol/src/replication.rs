@@ -208,11 +208,12 @@ pub struct ReplicationMessage {
 /// The wall-clock time of a shard, on which its leader acts instead of its own clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ShardTime {
-    /// The leader's clock, or the majority's if the clocks of a majority of the voters are all far behind it, or all
-    /// ahead of it by over `MAX_LAG_MS`.
+    /// The leader's clock, or the majority's if that is over 1 s behind it, or ahead of it by over `MAX_LAG_MS`.
     pub unix_time_ms: i64,
     /// The latest time up to `unix_time_ms` that a majority of the voters has reached, or 0 if that is unknown.
     pub expiry_time_ms: i64,
+    /// The known clocks disagree, and none is confirmed. The real time may then be any later than `unix_time_ms`.
+    pub is_disputed: bool,
 }
 
 impl ShardTime {
@@ -220,6 +221,19 @@ impl ShardTime {
     pub const MAX_LAG_MS: i64 = 50;
     /// No commit time leads the real time by more while most clocks are right. A leader of release 0.4.0 was allowed 10 s.
     pub const MAX_COMMIT_LEAD_MS: i64 = 11_000;
+
+    pub fn get_date_ms(&self) -> Option<i64> {
+        (!self.is_disputed).then_some(self.unix_time_ms)
+    }
+
+    /// Returns why the commit times of the shard, which have reached `commit_time`, are no valid dates.
+    pub fn find_error(&self, commit_time: CommitTime) -> Option<String> {
+        let Some(now_ms) = self.get_date_ms() else {
+            return Some("the clocks of the shard's voters disagree; correct them, or start the missing voter".into());
+        };
+        let lead_ms = Self::find_excessive_lead_ms(commit_time, now_ms)?;
+        Some(format!("a wrong clock has advanced the shard's commit times, which lead by {} s", lead_ms / 1000))
+    }
 
     /// Returns by how much `time` leads `unix_time_ms`, if that exceeds `MAX_COMMIT_LEAD_MS`.
     pub fn find_excessive_lead_ms(time: CommitTime, unix_time_ms: i64) -> Option<i64> {
@@ -272,6 +286,10 @@ pub enum MessageBody {
     },
     LinkProbeReply {
         id: u64,
+    },
+    /// The present, by the time on which the sender has last seen a majority agree. Since cluster version 5.
+    ConfirmedTime {
+        unix_time_ms: i64,
     },
 }
 

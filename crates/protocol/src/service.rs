@@ -10,6 +10,7 @@
 
 use crate::data::DataRequest;
 use crate::message::{CallId, Request, Response};
+use crate::replication::ShardTime;
 use crate::topology::Topology;
 use crate::worker::Environment;
 use bytes::Bytes;
@@ -90,6 +91,14 @@ pub trait LeaderContext: Environment {
     /// Returns `ShardTime::expiry_time_ms`, the only time by which data may be deleted.
     fn get_expiry_time_ms(&self) -> i64 {
         self.get_unix_time_ms()
+    }
+
+    fn get_shard_time(&self) -> ShardTime {
+        ShardTime {
+            unix_time_ms: self.get_unix_time_ms(),
+            expiry_time_ms: self.get_expiry_time_ms(),
+            is_disputed: false,
+        }
     }
 
     fn get_bulk_budget(&self) -> BulkBudget {

@@ -146,11 +146,15 @@ pub struct StatementContext<'a> {
     pub database_name: &'a str,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
+    /// The real time may be any later one, so `$currentDate`, `$$NOW` and generated timestamps fail.
+    pub is_time_disputed: bool,
     /// Increases among a database's statements with the same `now_ms`, and orders their generated ObjectIds.
     pub index_in_millisecond: u16,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.
     pub random_seed: u64,
     pub in_transaction: bool,
+    /// The statement's commit also has the writes of an earlier statement.
+    pub has_earlier_writes: bool,
     pub is_retryable_write: bool,
     /// Each change causes a call of `KeyValueAccess::append_feed_event`.
     pub captures_feed: bool,

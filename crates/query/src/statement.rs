@@ -52,7 +52,8 @@ impl Statement<'_> {
         let timestamp_source = || generate_timestamp(keyspace, context.now_ms);
         let environment =
             &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace)
-                .with_timestamp_source(&timestamp_source);
+                .with_timestamp_source(&timestamp_source)
+                .with_disputed_time(context.is_time_disputed);
         let metadata =
             keyspace.read_metadata(|encoded| cache.metadata.borrow_mut().load_metadata(encoded, environment));
         let result = metadata.and_then(|metadata| {

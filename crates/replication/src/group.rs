@@ -165,6 +165,7 @@ impl Group {
                 self.handle_membership_conflict(shared, position, leader_term)
             }
             MessageBody::StaleTerm => self.observe_term(shared, term),
+            MessageBody::ConfirmedTime { .. } => {}
             MessageBody::LinkProbe { id, .. } => self.send_message(shared, from, MessageBody::LinkProbeReply { id }),
             MessageBody::LinkProbeReply { id } => {
                 shared.config.link_meter.handle_probe_reply(from, id, shared.get_node_time())

@@ -22,11 +22,12 @@ pub use replay::{ReplayedLog, replay_log};
 pub use segment::LogDirectory;
 
 use crate::ReplicationConfig;
+use crate::peer_clocks::LocalTime;
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, is_disk_full_error};
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::worker::Context;
 use pool::{SegmentPool, generate_name};
-use segment::{SegmentFile, WrittenFrame};
+use segment::{SegmentFile, SegmentName, WrittenFrame};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
@@ -54,6 +55,11 @@ struct Segment {
     has_stale_tail: bool,
     /// The frames may hold entry data.
     has_entry_data: bool,
+}
+
+/// A time in the future precedes a clock that has gone back. Its age is unknown, so it counts as expired.
+fn compute_age(unix_time_ms: i64, now_ms: i64) -> Duration {
+    u64::try_from(now_ms.saturating_sub(unix_time_ms)).map_or(Duration::MAX, Duration::from_millis)
 }
 
 /// Returns how long one segment receives entries. A lagging replica can rely on the rest of `max_log_age`.
@@ -109,6 +115,10 @@ pub struct SharedLog {
     pool: SegmentPool,
     /// When the active segment must be closed, if it holds entry data.
     rotation_time: Option<Instant>,
+    /// Since when each segment from before the start may hold entry data, until `confirm_time`.
+    inherited_times_ms: BTreeMap<SegmentName, i64>,
+    /// How far this node's wall clock is ahead of the confirmed time.
+    wall_clock_lead_ms: i64,
     /// The first frame that the receiver of a snapshot will need, with the first and last time that it was held.
     held_frames: BTreeMap<FrameNumber, (Instant, Instant)>,
     pending_records: Vec<Record>,
@@ -144,15 +154,13 @@ impl SharedLog {
         replayed.remove_tail(&directory)?;
         let mut segments = replayed.segments;
         let (now, rotation_interval, mut rotation_time) = (context.get_time(), get_rotation_interval(config), None);
+        let mut inherited_times_ms = BTreeMap::new();
         for (segment, unix_time_ms) in segments.iter_mut().zip(replayed.data_unix_times_ms) {
-            // A clock that has gone back hides the age, so the segment counts as expired.
-            let age = unix_time_ms.map(|time| {
-                u64::try_from(context.get_unix_time_ms().saturating_sub(time))
-                    .map_or(Duration::MAX, Duration::from_millis)
-            });
-            // After a long outage, the peers get one interval to fetch the entries that they lack.
-            segment.file.expiry_time =
-                age.map(|age| now + config.max_log_age.saturating_sub(age).max(rotation_interval));
+            // This wall clock may have gone back, so only `confirm_time` can show that the segment is young. Until then,
+            // the peers get one interval to fetch the entries that they lack.
+            segment.file.expiry_time = unix_time_ms.map(|_| now + rotation_interval);
+            inherited_times_ms.extend(unix_time_ms.map(|time_ms| (segment.file.name, time_ms)));
+            let age = unix_time_ms.map(|time_ms| compute_age(time_ms, context.get_unix_time_ms()));
             rotation_time = age.map(|age| now + rotation_interval.saturating_sub(age));
         }
         if segments.is_empty() {
@@ -167,6 +175,8 @@ impl SharedLog {
             retired: VecDeque::new(),
             pool,
             rotation_time,
+            inherited_times_ms,
+            wall_clock_lead_ms: 0,
             held_frames: BTreeMap::new(),
             pending_records: Vec::new(),
             pending_bytes: 0,
@@ -339,7 +349,8 @@ impl SharedLog {
         if active.file.expiry_time.is_none() && (active.has_entry_data || active.has_stale_tail) {
             active.file.expiry_time = Some(now + config.max_log_age);
             self.rotation_time = Some(now + get_rotation_interval(config));
-            self.pending_records.insert(0, Record::Time { unix_time_ms: context.get_unix_time_ms() });
+            self.pending_records
+                .insert(0, Record::Time { unix_time_ms: context.get_unix_time_ms() - self.wall_clock_lead_ms });
         }
 
         let decay = (-(now - self.write_start_time).as_secs_f64() / RATE_WINDOW_SECONDS).max(-1.0) + 1.0;
@@ -461,6 +472,18 @@ impl SharedLog {
             newer_bytes += segment.get_used_bytes();
         }
         0
+    }
+
+    /// `confirmed_ms` is the present by a majority's clocks. The inherited segments get the rest of their lifetime.
+    pub fn confirm_time(&mut self, config: &ReplicationConfig, local: LocalTime, confirmed_ms: i64) {
+        let own_ms = local.unix_time_ms;
+        self.wall_clock_lead_ms = own_ms.saturating_sub(confirmed_ms).max(0);
+        for (name, time_ms) in std::mem::take(&mut self.inherited_times_ms) {
+            let lifetime = config.max_log_age.saturating_sub(compute_age(time_ms, confirmed_ms.max(own_ms)));
+            if let Some(segment) = self.segments.iter_mut().find(|segment| segment.file.name == name) {
+                segment.file.expiry_time = segment.file.expiry_time.max(Some(local.running_time + lifetime));
+            }
+        }
     }
 
     /// Returns the last frame of the newest closed segment whose `expiry_time` has passed, or 0.

@@ -8,11 +8,13 @@ use crate::shared_state::SharedGroupState;
 use crate::truncation::truncate_log;
 use crate::{CommittedEntry, GroupStatus, LeaderError, MembershipChange, ReplicationConfig, ReplicationEvent};
 use bytes::Bytes;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::probe::{ProbeResult, TermClaim};
 use hearthdb_protocol::replication::{
-    DiskHealth, DiskLatency, DiskSpace, LogPosition, ReplicationMessage, ShardTime, SnapshotMetadata,
+    DiskHealth, DiskLatency, DiskSpace, GroupMessage, LogPosition, MessageBody, ReplicationMessage, ShardTime,
+    SnapshotMetadata,
 };
 use hearthdb_protocol::service::WritePressure;
 use hearthdb_protocol::worker::Context;
@@ -33,6 +35,10 @@ pub struct Replication {
     last_proposal_time: Instant,
     /// At the last `flush`.
     previous_space: DiskSpace,
+}
+
+fn get_voters(groups: &Groups, shard: ShardId) -> &[NodeId] {
+    groups.get(&shard).map_or(&[], |group| &group.entries.get_membership().voters)
 }
 
 impl Replication {
@@ -67,9 +73,34 @@ impl Replication {
             self.peer_clocks.add_reading(from, batch.unix_time_ms, self.shared.get_node_time(), self.shared.now);
         }
         for message in batch.messages {
+            match message.body {
+                MessageBody::ConfirmedTime { unix_time_ms } => {
+                    self.peer_clocks.add_relayed_time(unix_time_ms, self.shared.get_node_time(), self.shared.now)
+                }
+                // Each election has one of these, so its winner has the time before it serves.
+                MessageBody::VoteRequest(_) | MessageBody::VoteReply(_) => self.exchange_time(context, from, &message),
+                _ if self.peer_clocks.is_confirmation_due(self.shared.now) => {
+                    self.exchange_time(context, from, &message)
+                }
+                _ => {}
+            }
             self.update_group(message.shard, |group, shared| {
                 group.handle_message(shared, from, message.term, message.body)
             });
+        }
+    }
+
+    /// Updates the confirmed time, and sends it to `node`, the sender of `message`, if their clocks disagree.
+    fn exchange_time(&mut self, context: &dyn Context, node: NodeId, message: &GroupMessage) {
+        let local = LocalTime::read_clocks(context, self.shared.now);
+        self.peer_clocks.confirm_time(self.shared.node, get_voters(&self.groups, message.shard), local);
+        if let Some(time_ms) = self.peer_clocks.get_confirmed_time_ms(local) {
+            self.shared.log.confirm_time(&self.shared.config, local, time_ms);
+        }
+        let time_ms = self.peer_clocks.find_time_to_relay(node, local);
+        if let Some(unix_time_ms) = time_ms.filter(|_| is_version_5_active()) {
+            let body = MessageBody::ConfirmedTime { unix_time_ms };
+            self.shared.outbox.push_message(node, false, GroupMessage { body, ..*message });
         }
     }
 
@@ -280,7 +311,7 @@ impl Replication {
 
     /// Returns the time of the led `shard`.
     pub fn compute_shard_time(&self, context: &dyn Context, shard: ShardId) -> ShardTime {
-        let voters = self.groups.get(&shard).map_or(&[][..], |group| &group.entries.get_membership().voters);
+        let voters = get_voters(&self.groups, shard);
         self.peer_clocks.compute_shard_time(self.shared.node, voters, LocalTime::read_clocks(context, self.shared.now))
     }
 

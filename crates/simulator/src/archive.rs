@@ -25,6 +25,9 @@ const REJECTION_CODES: [i32; 2] = [26, 246];
 const CORRUPTION_MESSAGE: &str = "is damaged";
 /// Covers the clock skew, and the lead of commit times.
 const TIME_MARGIN_MS: i64 = 1500;
+/// A leader whose clock has jumped by no more keeps it.
+const MAX_LEADER_LEAD_MS: i64 = 1000;
+const ARCHIVE_URL: &str = "s3://bucket";
 
 pub struct RestoreRecord {
     time_ms: i64,
@@ -59,7 +62,7 @@ pub fn start_archive_clients(
     for region in REGION_NAMES {
         let mut driver = create_root_driver(simulation);
         let command =
-            doc! {"configureRegion": region, "archive": {"url": "s3://bucket", "retentionSeconds": retention_seconds}};
+            doc! {"configureRegion": region, "archive": {"url": ARCHIVE_URL, "retentionSeconds": retention_seconds}};
         simulation.spawn_task(async move { drop(driver.run_until("admin", &command, |_| true).await) });
     }
     if simulation.draw_bool(0.6) {
@@ -89,7 +92,7 @@ async fn inject_outages(simulation: Rc<Simulation>, object_store: MemoryObjectSt
 }
 
 /// Returns the lists of `name` at `time_ms`, or `None` after a rejection or a fault.
-async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64) -> Option<Lists> {
+async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64, is_final: bool) -> Option<Lists> {
     let simulation = driver.simulation.clone();
     let copy_name = format!("copy_{}", simulation.draw_number(0..u64::MAX));
     let command = doc! {"restoreDatabase": name, "atTime": DateTime::from_millis(time_ms), "as": &copy_name, "region": REGION_NAMES[0]};
@@ -99,6 +102,9 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64) -> O
         }
         let is_rejected = failure.get_code().is_some_and(|code| REJECTION_CODES.contains(&code));
         simulation.count_event(if is_rejected { "ArchiveRefused" } else { "ArchiveRestoreFailed" });
+        if is_rejected && is_final {
+            check_refusal(driver, name, time_ms, &format!("{failure:?}")).await;
+        }
         return None;
     }
     // The secondary index must agree with the documents.
@@ -130,33 +136,66 @@ async fn read_restored_lists(driver: &mut Driver, name: &str, time_ms: i64) -> O
 }
 
 async fn record_restore(driver: &mut Driver, name: &str, time_ms: i64, is_final: bool) {
-    if let Some(lists) = read_restored_lists(driver, name, time_ms).await {
+    if let Some(lists) = read_restored_lists(driver, name, time_ms, is_final).await {
         let (end_time, mut history) = (driver.simulation.get_time(), driver.simulation.history.borrow_mut());
         history.databases.get_mut(name).unwrap().restores.push(RestoreRecord { time_ms, end_time, lists, is_final });
     }
 }
 
+/// Returns whether any log has been replaced, which the archive records with a marker.
+fn has_recorded_gap(simulation: &Simulation) -> bool {
+    let factory = simulation.get_world().layout.archive.as_ref().expect("the run has an archive").factory.clone();
+    REGION_NAMES.iter().any(|region| {
+        let paths = factory.open_store(ARCHIVE_URL, region).and_then(|store| store.list_objects("logs"));
+        paths.expect("the outages have ended").iter().any(|path| path.ends_with("/closed"))
+    })
+}
+
+/// Panics if `error`, the refusal of a restore to `time_ms`, lies within the reported window but in no gap. A database that
+/// has moved can have one without a record, after a failover before its first base image.
+async fn check_refusal(driver: &mut Driver, name: &str, time_ms: i64, error: &str) {
+    let description = driver.run_until("admin", &doc! {"describeDatabase": name}, |_| true).await;
+    let get_time_ms = |field| description.get_datetime(field).ok().map(|time| time.timestamp_millis());
+    let window = get_time_ms("earliestRestoreTime").zip(get_time_ms("latestRestoreTime"));
+    let margin_ms = TIME_MARGIN_MS + MAX_LEADER_LEAD_MS;
+    let is_in_window = window.is_some_and(|(first_ms, last_ms)| (first_ms + margin_ms..last_ms).contains(&time_ms));
+    let has_moved = description.get_i64("epoch").unwrap() > 1;
+    assert!(
+        !is_in_window || has_recorded_gap(&driver.simulation) || has_moved,
+        "the restore of {name} to {time_ms} is refused outside a gap: {error}; {description}"
+    );
+}
+
 /// Restores `name` to more times, and adds all its restores to its attempts.
 pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &Lists) {
     let simulation = driver.simulation.clone();
-    let has_wrong_clock = simulation
-        .history
-        .borrow()
-        .clock_changes
-        .values()
-        .flat_map(|stores| stores.values())
-        .any(|changes| changes.len() > 1);
+    let (has_wrong_clock, margin_ms) = {
+        let history = simulation.history.borrow();
+        let regions = history.clock_changes.values();
+        let counts = regions.map(|stores| stores.values().filter(|changes| changes.len() > 1).count());
+        let wrong_clock_count = counts.max().unwrap_or(0);
+        let margin_ms = TIME_MARGIN_MS + if wrong_clock_count > 0 { MAX_LEADER_LEAD_MS } else { 0 };
+        (
+            wrong_clock_count >= history.min_majority_count
+                || (wrong_clock_count > 0 && history.find_store_loss().is_some()),
+            margin_ms,
+        )
+    };
     let description = driver.run_until("admin", &doc! {"describeDatabase": name}, |_| true).await;
     let is_archived = REGION_NAMES.contains(&description.get_str("region").unwrap());
     if is_archived && !has_wrong_clock {
-        let min_time_ms = compute_unix_time_ms(simulation.get_time()) + TIME_MARGIN_MS;
+        let min_time_ms = compute_unix_time_ms(simulation.get_time()) + margin_ms;
         let is_recent = |reply: &bson::Document| {
             reply.get_datetime("latestRestoreTime").is_ok_and(|time| time.timestamp_millis() >= min_time_ms)
         };
         let reply = driver.run_until("admin", &doc! {"describeDatabase": name}, is_recent).await;
-        let lists =
-            read_restored_lists(driver, name, reply.get_datetime("latestRestoreTime").unwrap().timestamp_millis())
-                .await;
+        let lists = read_restored_lists(
+            driver,
+            name,
+            reply.get_datetime("latestRestoreTime").unwrap().timestamp_millis(),
+            true,
+        )
+        .await;
         assert_eq!(lists.as_ref(), Some(final_lists), "the restore of {name} to its latestRestoreTime");
         simulation.count_event("ArchiveLatestChecked");
     }
@@ -181,7 +220,7 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
     for RestoreRecord { time_ms, end_time, lists, .. } in &database.restores {
         // A commit gets its time when it is proposed, and an outage can hide it from reads for any time after that. So a
         // read after `time_ms` may lack a restored commit, but no restored commit has started later.
-        let max_start_time = if has_wrong_clock { u64::MAX } else { convert_time(time_ms + TIME_MARGIN_MS) };
+        let max_start_time = if has_wrong_clock { u64::MAX } else { convert_time(time_ms + margin_ms) };
         let later_attempts = database.attempts.iter().filter(|attempt| attempt.start_time > max_start_time);
         for operation in later_attempts.flat_map(|attempt| &attempt.operations) {
             if let Operation::Append(key, value) = operation {
@@ -190,7 +229,7 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
             }
         }
         database.attempts.push(Attempt {
-            start_time: if has_wrong_clock { 0 } else { convert_time(time_ms - TIME_MARGIN_MS) },
+            start_time: if has_wrong_clock { 0 } else { convert_time(time_ms - margin_ms) },
             end_time: max_start_time.max(*end_time),
             operations: vec![Operation::Read(predicate, lists.clone())],
             outcome: Outcome::Committed,

@@ -6,7 +6,7 @@ use hearthdb_base::{Instant, Job, JobId, NodeId, ShardId, WorkClock};
 use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::{CallId, Message, Request, Response};
 use hearthdb_protocol::probe::TermClaim;
-use hearthdb_protocol::replication::QuorumOverride;
+use hearthdb_protocol::replication::{QuorumOverride, ShardTime};
 use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentContext, WritePressure};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::{Context, Environment};
@@ -116,7 +116,7 @@ impl Environment for ServiceContext<'_> {
     }
 
     fn get_unix_time_ms(&self) -> i64 {
-        self.host.replication.compute_shard_time(self.context, self.state.id.shard).unix_time_ms
+        self.get_shard_time().unix_time_ms
     }
 
     fn generate_random(&mut self) -> u64 {
@@ -142,7 +142,11 @@ impl LeaderContext for ServiceContext<'_> {
     }
 
     fn get_expiry_time_ms(&self) -> i64 {
-        self.host.replication.compute_shard_time(self.context, self.state.id.shard).expiry_time_ms
+        self.get_shard_time().expiry_time_ms
+    }
+
+    fn get_shard_time(&self) -> ShardTime {
+        self.host.replication.compute_shard_time(self.context, self.state.id.shard)
     }
 
     fn is_log_exhausted(&self) -> bool {

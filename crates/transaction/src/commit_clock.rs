@@ -73,6 +73,13 @@ impl CommitClock {
         time
     }
 
+    /// Like `allocate_commit_time`, for a commit that may really happen at any time from `unix_time_ms` on.
+    pub fn allocate_undated_time(&mut self, unix_time_ms: i64) -> CommitTime {
+        let time = self.allocate_commit_time(unix_time_ms).to_undated();
+        self.advance_past(time);
+        time
+    }
+
     /// Records that the latest time belongs to `proposal`, and adds a new ceiling to its `batch` if one is needed.
     pub fn record_proposal(&mut self, proposal: ProposalId, batch: &mut WriteBatch, unix_time_ms: i64) {
         assert!(self.is_loaded, "a commit precedes the loading of the clock's ceiling: proposal={proposal:?}");

@@ -95,8 +95,7 @@ impl Database {
         let previous = std::mem::replace(&mut self.record, record);
         let (database, key) = (shard.database, DatabaseRecord::build_key(shard.database));
         // The record may start a database, whose reads need a ceiling, or prepare a copy that has advanced the clock.
-        let unix_time_ms = shard.context.get_unix_time_ms();
-        shard.state.commit_clock.allocate_commit_time(unix_time_ms);
+        let (_, unix_time_ms) = shard.allocate_commit_time();
         let feed_writes = FeedRecorder::record_ownership_state(shard, &previous, &self.record);
         let seal_time = self.copy.as_ref().and_then(|copy| copy.get_seal_time());
         let archive_rows = shard.archive_record_change(&previous, &self.record, self.is_staged, seal_time);

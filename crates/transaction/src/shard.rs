@@ -8,8 +8,9 @@ use crate::serving::SchemaCache;
 use crate::task::TaskId;
 use crate::watchers::Watchers;
 use crate::work_meter::WorkMeter;
-use hearthdb_base::{DatabaseId, Instant, Job, JobId, WorkClock};
+use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobId, WorkClock};
 use hearthdb_protocol::message::{CallId, Response};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_protocol::transfer::AttemptId;
 use hearthdb_storage::{KeyspaceId, WriteBatch};
@@ -141,6 +142,16 @@ impl<'a> Shard<'a> {
         let (proposal, batch) = self.context.extend_proposal();
         write(batch);
         self.notify_when_applied(proposal)
+    }
+
+    /// Returns the time of a commit or of a changed record, and the `unix_time_ms` for its `propose_timed`.
+    pub fn allocate_commit_time(&mut self) -> (CommitTime, i64) {
+        let ShardTime { unix_time_ms, is_disputed, .. } = self.context.get_shard_time();
+        if !is_disputed {
+            return (self.state.commit_clock.allocate_commit_time(unix_time_ms), unix_time_ms);
+        }
+        self.state.call_archiver(|archiver, _| archiver.prepare_undated_commit(self.context));
+        (self.state.commit_clock.allocate_undated_time(unix_time_ms), unix_time_ms)
     }
 
     /// Like `propose`, for the commit that has the latest time of `ShardState::commit_clock`.

@@ -20,7 +20,6 @@ use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOu
 use hearthdb_protocol::archive::{ArchiveResponse, ArchiveStatus, LogId, StreamId};
 use hearthdb_protocol::catalog::{DirectoryResponse, Entry, EntryKey};
 use hearthdb_protocol::message::{CallId, Response};
-use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_storage::{ReadMode, Snapshot};
 use metrics::{Gauge, counter, gauge};
@@ -133,13 +132,6 @@ impl Rounds {
     pub fn build_status(&self, context: &dyn LeaderContext, spool: &Spool, has_first_bases: bool) -> ArchiveStatus {
         let Some(log) = spool.get_log() else { return ArchiveStatus::default() };
         let archived_time_ms = log.watermark.to_unix_ms() - 1;
-        let clock_error = ShardTime::find_excessive_lead_ms(log.watermark, context.get_unix_time_ms()).map(|lead_ms| {
-            format!(
-                "a wrong clock has advanced the shard's commit times, which lead by {} s; its commits are uploaded, \
-                 but no time can be restored until that lead has passed",
-                lead_ms / 1000
-            )
-        });
         ArchiveStatus {
             log: Some((log.id, log.archive.clone())),
             archived_time_ms,
@@ -147,7 +139,11 @@ impl Rounds {
             spool_bytes: spool.compute_size_bytes(),
             has_gap: !log.is_recording,
             is_initializing: log.scan_position.is_some() || self.has_scanned_streams || has_first_bases,
-            error: self.error.as_ref().map(ToString::to_string).or(clock_error),
+            error: self
+                .error
+                .as_ref()
+                .map(ToString::to_string)
+                .or_else(|| context.get_shard_time().find_error(log.watermark)),
         }
     }
 
@@ -241,7 +237,10 @@ impl Rounds {
             watermark: watermark.unwrap_or_else(|| log.sealed_spools[spool_count - 1].watermark),
             spool_count,
             // The scan pauses until the streams that it has started are published.
-            is_scanning: log.is_recording && log.scan_position.is_some() && self.next_unpublished_key.is_none(),
+            is_scanning: log.is_recording
+                && log.scan_position.is_some()
+                && self.next_unpublished_key.is_none()
+                && !context.get_shard_time().is_disputed,
             input: RoundInput::default(),
             stage: Stage::Sealing(proposal),
         });
@@ -345,7 +344,7 @@ impl Rounds {
             rows: context.get_snapshot(log.rows),
             spools: spools.map(|spool| context.get_snapshot(spool.keyspace)).collect(),
             watermark: round.watermark,
-            now_ms: Some(context.get_unix_time_ms()).filter(|_| is_version_5_active()),
+            now_ms: context.get_shard_time().get_date_ms().filter(|_| is_version_5_active()),
             descriptors,
             has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,
@@ -393,7 +392,9 @@ impl Rounds {
         counter!("hearthdb_archive_commit_bytes_total")
             .increment(uploaded_spools.iter().map(|spool| spool.size_bytes).sum());
         log.next_sequence += spool_count as u64;
-        (log.watermark, log.deleted_sequence, log.is_recording) = (watermark, deleted_sequence, true);
+        (log.watermark, log.deleted_sequence) = (watermark, deleted_sequence);
+        let is_disputed = context.get_shard_time().is_disputed;
+        log.is_recording |= !is_disputed;
         log.closed_logs.clear();
         let horizon = CommitTime::from_unix_ms(log.archive.compute_horizon_ms(context.get_expiry_time_ms()));
         while let Some(checkpoint) = log.checkpoints.pop_front_if(|checkpoint| checkpoint.time <= horizon) {
@@ -415,7 +416,8 @@ impl Rounds {
                 .for_each(|copy| drop(start_stream(context, log, copy, Origin::Existing, start, &mut new_rows)));
         }
         (self.next_unpublished_key, self.has_scanned_streams) = (input.next_key, !new_rows.0.is_empty());
-        let has_backlog = !log.sealed_spools.is_empty() || log.scan_position.is_some() || self.has_scanned_streams;
+        let can_scan = log.scan_position.is_some() && !is_disputed;
+        let has_backlog = !log.sealed_spools.is_empty() || can_scan || self.has_scanned_streams;
         let rows = log.rows;
         if has_period_ended {
             spool.streams_with_parts.clear();

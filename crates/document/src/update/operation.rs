@@ -187,7 +187,7 @@ impl Operation<'_> {
         };
         Ok(CowValue::Borrowed(match *self {
             Self::Set(value) | Self::SetOnInsert(value) => value,
-            Self::SetCurrentDate => Value::Date(scope.environment.now_ms),
+            Self::SetCurrentDate => scope.environment.get_current_date()?,
             Self::SetTimestamp => scope.environment.generate_timestamp()?,
             Self::Unset | Self::RenameSource => Value::Missing,
             Self::RenameDestination(source) => {

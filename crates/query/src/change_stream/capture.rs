@@ -1,6 +1,7 @@
 //! Adds the events of a statement to its writes.
 
 use bytes::Bytes;
+use hearthdb_base::CommitTime;
 use hearthdb_document::{Document, OwnedValue, Result, Value, Writer};
 
 use super::rows::{
@@ -236,6 +237,11 @@ impl Statement<'_> {
         })
     }
 
+    /// Must precede the definition of several `records` in one statement, so that each of them gets its events.
+    pub fn start_required_recording(&self, records: &[CollectionRecord]) -> Result<()> {
+        if records.iter().any(CollectionRecord::requires_recording) { self.start_recording() } else { Ok(()) }
+    }
+
     /// Makes this commit the first one of the history, unless the database records its changes already.
     pub(super) fn start_recording(&self) -> Result<()> {
         if self.is_recording_changes() {
@@ -246,8 +252,10 @@ impl Statement<'_> {
             was_empty = was_empty && !self.keyspace.has_rows(record.id)?;
         }
         self.change_definitions(|definitions| definitions.history_state = HistoryState::Recording)?;
+        // The earlier writes of this commit have no events, so it is itself the latest unrecorded one.
+        let previous_time = CommitTime(if self.context.has_earlier_writes { u64::MAX } else { 0 });
         self.update_draft(|draft| {
-            draft.start = Some(RecordingStart { previous_time: Default::default(), was_empty });
+            draft.start = Some(RecordingStart { previous_time, was_empty });
             Ok(())
         })
     }

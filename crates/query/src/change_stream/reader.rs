@@ -161,7 +161,7 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
             batch: ChangeBatch::default(),
         };
         let result = match &request.dropped_database {
-            Some(dropped) => reader.append_drop_events(dropped),
+            Some(dropped) => reader.append_drop_events(dropped, request.position.is_some()),
             None if !statement.is_recording_changes() && reader.position.nonce != 0 => Err(build_unrecorded_error()),
             None if !statement.is_recording_changes() => {
                 statement.request_recording()?;
@@ -243,7 +243,12 @@ impl Reader<'_, '_> {
             }
         } else {
             let mut earlier_commits = build_commit_range(CommitTime::default(), time);
-            keyspace.visit_rows(&mut earlier_commits, true, 1, |_, _| {
+            keyspace.visit_rows(&mut earlier_commits, true, 1, |key, _| {
+                if !decode_commit_key(key).is_known_to_precede(time) {
+                    return Err(build_lost_history_error(
+                        "the clocks of its shard disagreed at the last commit before its start time, which may be later",
+                    ));
+                }
                 is_contiguous = true;
                 Ok(false)
             })?;
@@ -256,7 +261,7 @@ impl Reader<'_, '_> {
                 (None, _) if is_contiguous => {}
                 (None, _) => return Err(build_trimmed_error()),
                 (Some(start), ResumeToken { nonce: 0, time: CommitTime(0), .. }) if start.was_empty => {}
-                (Some(start), ResumeToken { nonce: 0, time, .. }) if time > start.previous_time => {}
+                (Some(start), ResumeToken { nonce: 0, time, .. }) if start.previous_time.is_known_to_precede(time) => {}
                 (Some(_), _) => return Err(build_unrecorded_error()),
             }
             (is_contiguous, self.examined_bytes) = (true, self.examined_bytes + row.len());
@@ -337,12 +342,17 @@ impl Reader<'_, '_> {
         Ok(())
     }
 
-    /// Appends the events that end the stream of a database that no longer exists.
-    fn append_drop_events(&mut self, dropped: &DroppedDatabase) -> Result<()> {
+    /// Appends the events that end the stream of a database that no longer exists. With `has_read_history`, an earlier
+    /// batch has found the position within the recorded history.
+    fn append_drop_events(&mut self, dropped: &DroppedDatabase, has_read_history: bool) -> Result<()> {
         let (ResumeToken { time, offset, nonce, phase, .. }, collection_names) =
             (self.position, &dropped.collection_names);
-        if phase < Phase::DroppingDatabase && decode_row(&dropped.history_end) != Ok(HistoryEnd { time, offset, nonce })
-        {
+        // A stream from a start time keeps that position until it has read a commit.
+        let is_caught_up = decode_row::<HistoryEnd>(&dropped.history_end).is_ok_and(|end| {
+            end == HistoryEnd { time, offset, nonce }
+                || (has_read_history && nonce == 0 && end.time.is_known_to_precede(time))
+        });
+        if phase < Phase::DroppingDatabase && !is_caught_up {
             // The `invalidate` of a collection directly follows its removal, whatever the database did afterwards.
             self.append_pending_invalidation()?;
             if self.position.phase != phase {

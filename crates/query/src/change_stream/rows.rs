@@ -38,7 +38,7 @@ pub(super) struct BatchId {
 /// The first commit of a period of recording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecordingStart {
-    /// No unrecorded commit has a later time.
+    /// No commit with an unrecorded write has a later time.
     pub previous_time: CommitTime,
     /// The database had no document.
     pub was_empty: bool,
@@ -229,7 +229,7 @@ impl UnsealedCommit {
 
     /// `previous_time` is at least the time of every earlier commit of the database.
     pub fn set_previous_time(&mut self, previous_time: CommitTime) {
-        self.draft.start.iter_mut().for_each(|start| start.previous_time = previous_time);
+        self.draft.start.iter_mut().for_each(|start| start.previous_time = start.previous_time.max(previous_time));
     }
 
     pub fn set_transaction(&mut self, session: [u8; 16], number: u64) {
@@ -245,8 +245,11 @@ impl UnsealedCommit {
         max_history_bytes: u64,
     ) -> SealedCommit {
         let previous = known_head.filter(|head| head.time > self.snapshot_head.time).unwrap_or(&self.snapshot_head);
-        let commit = CommitRow { previous_bytes: previous.commit.get_total_bytes(), ..self.draft };
-        let head = HistoryHead { time: min_time.max(previous.time.get_successor()), commit };
+        let time = min_time.max(previous.time.get_successor());
+        let start =
+            self.draft.start.map(|start| RecordingStart { previous_time: start.previous_time.min(time), ..start });
+        let commit = CommitRow { previous_bytes: previous.commit.get_total_bytes(), start, ..self.draft };
+        let head = HistoryHead { time, commit };
         let rows = [
             (Bytes::from_static(HISTORY_HEAD_KEY), encode_row(&HeadRow { head, draft: None })),
             (Bytes::copy_from_slice(&build_commit_key(head.time)), encode_row(&commit)),

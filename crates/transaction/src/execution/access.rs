@@ -107,6 +107,8 @@ impl<'a> Access<'a> {
         let context = StatementContext {
             database_name: name,
             now_ms: program.now_ms,
+            is_time_disputed: program.is_time_disputed,
+            has_earlier_writes: !self.read_write_set.writes.is_empty(),
             index_in_millisecond: program.index_in_millisecond,
             random_seed: program.random_seed,
             in_transaction: program.in_transaction,
@@ -141,7 +143,8 @@ impl<'a> Access<'a> {
                 self.request_erasure(step.reply_cutoff).map(|()| output)
             }
             ProgramKind::Repair(statements) => {
-                self.repair_transaction(statements, (program.now_ms, program.captures_feed), cache)
+                let date_ms = (!program.is_time_disputed).then_some(program.now_ms);
+                self.repair_transaction(statements, (date_ms, program.captures_feed), cache)
             }
             ProgramKind::Encode => Ok(StatementOutput { keeps_writes: true, ..StatementOutput::default() }),
         });
@@ -172,16 +175,17 @@ impl<'a> Access<'a> {
     pub fn replay_statements<'s>(
         &mut self,
         statements: &'s [ExecutedStatement],
-        (now_ms, captures_feed): (i64, bool),
+        (date_ms, captures_feed): (Option<i64>, bool),
         cache: &mut QueryCache,
     ) -> Result<Option<&'s ExecutedStatement>, Interruption> {
         for statement in statements {
             // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
             // time, because the `_id` that an upsert generates depends on it.
-            let now_ms = if statement.reads_clock { now_ms } else { statement.program.now_ms };
-            if self.run_program(&Program { now_ms, captures_feed, ..statement.program.clone() }, cache)?.reply
-                != statement.reply
-            {
+            let mut program = Program { captures_feed, ..statement.program.clone() };
+            if statement.reads_clock {
+                (program.now_ms, program.is_time_disputed) = (date_ms.unwrap_or(program.now_ms), date_ms.is_none());
+            }
+            if self.run_program(&program, cache)?.reply != statement.reply {
                 return Ok(Some(statement));
             }
         }
@@ -192,7 +196,7 @@ impl<'a> Access<'a> {
     fn repair_transaction(
         &mut self,
         statements: &[ExecutedStatement],
-        environment: (i64, bool),
+        environment: (Option<i64>, bool),
         cache: &mut QueryCache,
     ) -> Result<StatementOutput, Interrupt> {
         let result = self.replay_statements(statements, environment, cache);

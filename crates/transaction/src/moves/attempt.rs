@@ -71,6 +71,10 @@ pub(super) enum AttemptFailure {
     FreezeTimeout,
     InUse,
     LaggingReplica,
+    /// The target would have to continue above times that a wrong clock has given.
+    ClockLead {
+        lead_ms: i64,
+    },
 }
 
 impl fmt::Display for AttemptFailure {
@@ -80,6 +84,11 @@ impl fmt::Display for AttemptFailure {
             Self::TargetBusy => formatter.write_str("the target is overloaded or its disk is full"),
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
+            Self::ClockLead { lead_ms } => write!(
+                formatter,
+                "a wrong clock has advanced the source's commit times, which lead by {} s and would spread to the target",
+                lead_ms / 1000
+            ),
             Self::InUse => formatter.write_str("a transaction or a cursor is open"),
             Self::LaggingReplica => formatter.write_str("a replica of the source lags or is down"),
             Self::NoConvergence => formatter.write_str("the database is written faster than it can be copied"),

@@ -11,6 +11,7 @@ use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::Rejection;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId};
 use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{CallError, Caller};
 use hearthdb_protocol::transfer::AttemptId;
 use std::time::Duration;
@@ -79,6 +80,7 @@ impl OutgoingMove {
     fn record_failure(&mut self, failure: &AttemptFailure, now: Instant) {
         let code = match failure {
             AttemptFailure::InUse | AttemptFailure::LaggingReplica => Some(ErrorCode::ConflictingOperationInProgress),
+            AttemptFailure::ClockLead { .. } => Some(ErrorCode::OperationFailed),
             // No client needs the move, and each further attempt may pause writes.
             _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
@@ -215,6 +217,13 @@ impl Database {
                 return;
             }
             attempt @ None => {
+                let (commit_time, now_ms) =
+                    (shard.state.commit_clock.get_next_time(), shard.context.get_shard_time().get_date_ms());
+                if let Some(lead_ms) = now_ms.and_then(|now_ms| ShardTime::find_excessive_lead_ms(commit_time, now_ms))
+                {
+                    outgoing.queue_position = None;
+                    return outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now);
+                }
                 if outgoing.is_rebalancing {
                     let rebalancing_move = Some((outgoing.move_id, outgoing.target));
                     if self.record.rebalancing_move != rebalancing_move {

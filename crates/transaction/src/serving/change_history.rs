@@ -62,8 +62,7 @@ impl ChangeHistory {
         writes: &mut WriteSet,
         transaction: Option<TransactionId>,
     ) -> CommitStamp {
-        let unix_time_ms = shard.context.get_unix_time_ms();
-        let time = shard.state.commit_clock.allocate_commit_time(unix_time_ms);
+        let (time, unix_time_ms) = shard.allocate_commit_time();
         let previous_time = std::mem::replace(&mut self.commit_time, time);
         let Some(Some(draft)) = writes.get(HISTORY_HEAD_KEY) else {
             return CommitStamp { unix_time_ms, has_events: false, should_trim: false };

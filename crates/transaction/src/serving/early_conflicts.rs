@@ -215,13 +215,13 @@ impl ServingCopy {
     ) -> Result<Option<Replay>, Interruption> {
         let mut replay = Replay::default();
         replay.read_write_set.writes = writes;
-        let (meter, now_ms) = (shard.create_meter(), shard.context.get_unix_time_ms());
+        let (meter, date_ms) = (shard.create_meter(), shard.context.get_shard_time().get_date_ms());
         let mut result = Ok(None);
         for statement in log.chunks(1) {
             replay.first_read_indexes.push(replay.read_write_set.reads.iter().len());
             result = Access::new(&self.executor.settings, view, &mut replay.read_write_set, &meter).replay_statements(
                 statement,
-                (now_ms, shard.state.feed.records_database(&self.executor.settings.name)),
+                (date_ms, shard.state.feed.records_database(&self.executor.settings.name)),
                 &mut shard.resources.query_cache.borrow_mut(),
             );
             if !matches!(result, Ok(None)) {

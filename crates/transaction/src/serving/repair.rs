@@ -91,10 +91,11 @@ impl ServingCopy {
                 let undo_logs = statements.iter().rev().flat_map(|statement| &statement.undo_log);
                 undo_logs.for_each(|undo_log| undo_log.roll_back_writes(&mut read_write_set.writes));
             }
-            let (now_ms, cache) = (shard.context.get_unix_time_ms(), &mut shard.resources.query_cache.borrow_mut());
+            let (date_ms, cache) =
+                (shard.context.get_shard_time().get_date_ms(), &mut shard.resources.query_cache.borrow_mut());
             Access::new(&self.executor.settings, view, &mut read_write_set, &meter).replay_statements(
                 statements,
-                (now_ms, shard.state.feed.records_database(&self.executor.settings.name)),
+                (date_ms, shard.state.feed.records_database(&self.executor.settings.name)),
                 cache,
             )
         } else {

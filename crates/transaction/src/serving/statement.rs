@@ -11,6 +11,7 @@ use crate::task::{Blocked, Progress, Reservation};
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
 use hearthdb_document::{CommandError, copy_or_share};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::ProposalId;
 use hearthdb_query::{
     Interrupt, KeyValueAccess, KnownDefinitions, Maintenance, QueryCache, StatementOutput, get_command_properties,
@@ -47,12 +48,13 @@ pub(super) fn build_program(
     command: &Bytes,
     cursor_id: i64,
 ) -> Program {
-    let now_ms = shard.context.get_unix_time_ms();
+    let ShardTime { unix_time_ms: now_ms, is_disputed, .. } = shard.context.get_shard_time();
     Program {
         kind,
         command: copy_or_share(command),
         cursor_id,
         now_ms,
+        is_time_disputed: is_disputed,
         index_in_millisecond: shard.resources.allocate_statement_index(now_ms),
         random_seed: shard.context.generate_random(),
         in_transaction: false,
