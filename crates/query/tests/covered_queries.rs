@@ -89,6 +89,7 @@ fn return_the_stored_types_and_field_order_and_conflict_with_their_changes() {
     let (mut covered_count, mut changed_count) = (0, 0);
     for seed in 0..std::env::var("SEED_COUNT").map_or(60, |count| count.parse().unwrap()) {
         let (random, mut database) = (&mut StdRng::seed_from_u64(seed), Database::default());
+        database.keyspace.has_full_batches = true;
         let mut paths: Vec<_> = PATHS.choose_multiple(random, 1 + seed as usize % 3).copied().collect();
         let key =
             Document::from_iter(paths.iter().map(|path| (path.to_string(), bson!(*[1, -1].choose(random).unwrap()))));

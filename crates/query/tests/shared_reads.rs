@@ -160,7 +160,7 @@ fn create_entries() -> Database {
 
 /// Returns the first batch, and the number of calls that have read the keyspace.
 fn count_read_calls(database: &mut Database, command: &str) -> (Vec<Bson>, usize) {
-    database.keyspace.read_ranges = Some(Vec::new());
+    (database.keyspace.read_ranges, database.keyspace.has_full_batches) = (Some(Vec::new()), true);
     let reply = database.send_command(&parse_document(command));
     let batch = reply.get_document("cursor").unwrap().get_array("firstBatch").unwrap().clone();
     (batch, database.keyspace.read_ranges.take().unwrap().len())

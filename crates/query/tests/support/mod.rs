@@ -36,6 +36,8 @@ pub struct MemoryKeyspace {
     pub work_us: u64,
     pub max_work_us: Option<u64>,
     pub rejects_blocking_calls: bool,
+    /// For a test that counts calls.
+    pub has_full_batches: bool,
     /// The reads that an excerpt has served.
     pub excerpt_count: usize,
 }
@@ -80,6 +82,19 @@ impl KeyValueAccess for MemoryKeyspace {
             None => start..end,
         });
         Ok(())
+    }
+
+    /// Without `has_full_batches` it returns one row, so that a caller that takes a short batch for the end of its range loses the others.
+    fn scan_batch(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        reverse: bool,
+        limit: usize,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, Interrupt> {
+        let (initial_row_count, limit) = (rows.len(), if self.has_full_batches { limit } else { 1 });
+        self.scan(start, end, reverse, limit, rows).map(|()| rows.len() - initial_row_count < limit)
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
