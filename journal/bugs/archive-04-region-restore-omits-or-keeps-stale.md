@@ -13,7 +13,10 @@ would not. A name is skipped only if it is readable, and is the archived databas
 reported at any age, unless another region's archive or the cluster has the successor. Expiry records the latest end that it deletes.
 Deriving that time from the retention was rejected, because the retention can change.
 
+The first version of this fix still restored the source's stale copy, and reported it only in the target's restore, which missed a database
+that the target had dropped. So a restore also omits a database of which another region's archive has a later epoch.
+
 **Test.** `tests/archive/test_restored_identity.py`, `test_region_resumption.py`.
 
-**Cost.** One read per skipped database, and one listing per other region for a database that has left. A resumed restore from a running
+**Cost.** One read per skipped database, and a listing of the other regions' archives. A resumed restore from a running
 cluster reports the databases that have changed since. An archive of 0.4.0 has no record of its expiry.

@@ -47,6 +47,31 @@ def test_restore_two_regions_with_a_moved_database(tmp_path: Path) -> None:
         assert target.client.moved.entries.distinct("_id") == ["before_move"]
 
 
+def test_omit_the_stale_copies_in_an_archive_that_failed_before_their_moves(tmp_path: Path) -> None:
+    regions = [HOME, OTHER_REGION]
+    archives = {region: ArchiveDirectory(tmp_path, region) for region in regions}
+    with run_cluster(regions, [*NEAR_REGIONS, *FAST_UPLOADS]) as source:
+        for region, archive in archives.items():
+            archive.configure_region(source, region)
+        dropped, moved = source.create_named_database("dropped"), source.create_named_database("moved")
+        for database in (dropped, moved):
+            wait_for_archive(database, mark_time() + timedelta(seconds=1))
+        archives[HOME].replace_link(archives[HOME].regular_file)
+        source.client.admin.command("moveDatabases", [dropped.name, moved.name], toRegion=OTHER_REGION)
+        wait_until(lambda: not source.client.admin.command("listMoves")["moves"], "the moves have ended")
+        moved.entries.insert_one({"_id": "after_move"})
+        source.client.drop_database(dropped)
+        wait_until(lambda: list(archives[OTHER_REGION].objects.rglob("*.end-*")), "the target's archive has the drop")
+        wait_for_archive(moved, mark_time())
+        key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
+        source.kill_running_nodes()
+    archives[HOME].replace_link(archives[HOME].objects)
+    with run_cluster(regions, NEAR_REGIONS) as target:
+        summaries = [restore_region(target, archives[region].url, key_path, region)[0] for region in regions]
+        assert summaries == [{}, {"databases": 1}]
+        assert target.client.moved.entries.distinct("_id") == ["after_move"]
+
+
 def test_skip_only_a_database_with_the_archived_commits(tmp_path: Path) -> None:
     archive = ArchiveDirectory(tmp_path)
     with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source, run_cluster([HOME], SMALL_CLUSTER) as target:

@@ -4,7 +4,8 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_log_path, build_partition_path,
+    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, StreamPath, build_log_path,
+    build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::restore::{RestoreReader, RestoreSource};
@@ -138,7 +139,8 @@ impl RegionReader {
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.
     pub fn list_databases(&self, partition: u64, point: RestorePoint) -> Result<Vec<ArchivedDatabase>> {
-        let objects = StreamObjects::group_paths(&self.bucket.store.list_objects(&build_partition_path(partition))?);
+        let partition_path = build_partition_path(partition);
+        let objects = StreamObjects::group_paths(&self.bucket.store.list_objects(&partition_path)?);
         let load_streams = |objects| Stream::load_streams(&self.bucket, &self.archive, objects, &self.heads);
         let mut databases = Vec::new();
         let mut streams = match load_streams(objects.clone()) {
@@ -156,28 +158,47 @@ impl RegionReader {
             }
             result => result?,
         };
+        // The archives of one cluster have a name in the same directory.
+        let sibling_paths = self.siblings.iter().flat_map(|(_, bucket)| bucket.store.list_objects(&partition_path));
+        let sibling_directories = BTreeSet::from_iter(
+            sibling_paths.flatten().filter_map(|path| Some(StreamPath::parse_path(&path)?.0.directory)),
+        );
         while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
-            let state = self.find_state(&name, streams.split_off(other_count), point).transpose();
+            let is_in_sibling = sibling_directories.contains(&streams[other_count].path.directory);
+            let is_elsewhere = |successor| is_in_sibling && self.has_sibling_with(&name, successor, point);
+            let state = self.find_state(&name, streams.split_off(other_count), point, is_elsewhere).transpose();
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
     }
 
     /// Returns `None` if the name had no database at `point`, or one that the restore of another region covers.
-    fn find_state(&self, name: &str, streams: Vec<Stream>, point: RestorePoint) -> Result<Option<ArchivedState>> {
+    /// `is_elsewhere` tells whether another region's archive has a database from an epoch on.
+    fn find_state(
+        &self,
+        name: &str,
+        streams: Vec<Stream>,
+        point: RestorePoint,
+        is_elsewhere: impl Fn((DatabaseId, u64)) -> bool,
+    ) -> Result<Option<ArchivedState>> {
         let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));
         let history = History::new(name.to_owned(), streams, &self.undated_periods);
         let plan = match (history.build_plan(point, 0), head_error) {
             (Err(ArchiveError::NotFound(reason)), _) => {
                 let successor = history.find_successor(point);
-                let lost_successor = successor.filter(|successor| !self.has_sibling_with(name, *successor, point));
+                let lost_successor = successor.filter(|successor| !is_elsewhere(*successor));
                 return Ok(lost_successor.map(|(database, epoch)| ArchivedState::Departed { database, epoch, reason }));
             }
             (_, Some(error)) => return Err(error.clone()),
             (result, None) => result?,
         };
+        let database = history.get_stream(&plan).descriptor.database;
+        // This archive has failed before it could record the move.
+        if is_elsewhere((database, plan.stream.epoch + 1)) {
+            return Ok(None);
+        }
         let last_time_ms = self.heads.values().map(|head| head.watermark.to_unix_ms()).max().unwrap_or(0);
         let cause = match point {
             RestorePoint::Latest if self.closed_logs.contains(&plan.log) => {
@@ -187,7 +208,6 @@ impl RegionReader {
                 "it has moved to a shard whose uploads lack it"
             }
             _ => {
-                let database = history.get_stream(&plan).descriptor.database;
                 let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
                 return Ok(Some(ArchivedState::Restorable { plan: Box::new(plan), source }));
             }
