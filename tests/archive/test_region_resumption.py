@@ -64,7 +64,6 @@ def test_omit_the_stale_copies_in_an_archive_that_failed_before_their_moves(tmp_
         wait_until(lambda: list(archives[OTHER_REGION].objects.rglob("*.end-*")), "the target's archive has the drop")
         wait_for_archive(moved, mark_time())
         key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
-        source.kill_running_nodes()
     archives[HOME].replace_link(archives[HOME].objects)
     with run_cluster(regions, NEAR_REGIONS) as target:
         summaries = [restore_region(target, archives[region].url, key_path, region)[0] for region in regions]
