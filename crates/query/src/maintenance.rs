@@ -45,7 +45,7 @@ impl Statement<'_> {
             Maintenance::StartStatistics => self.start_statistics()?,
             Maintenance::DropIndexBuilds => self.drop_index_builds(|_| true)?,
         }
-        self.start_required_recording()?;
+        self.resume_required_recording()?;
         self.advance_statistics()?;
         let index_corruption = self.advance_index_check()?;
         let (time_ms, expiry_forecast) = (self.get_expiry_time_ms(), self.delete_obsolete_rows()?);

@@ -38,7 +38,7 @@ pub fn build_history_start(
 
 impl Statement<'_> {
     /// Repairs a database that was restored from the archive before cluster version 5.
-    pub fn start_required_recording(&self) -> Result<()> {
+    pub fn resume_required_recording(&self) -> Result<()> {
         let is_required = !self.context.is_staged && self.borrow_metadata().borrow_owner().requires_recording();
         if is_required { self.start_recording() } else { Ok(()) }
     }
