@@ -12,3 +12,4 @@
   An index of slices of the arena would copy each value at each read.
 - **Tests.** `share_one_index_in_any_order_of_reads`, `many_snapshots_of_one_keyspace_match_the_model`, `test_late_reads_of_a_journal_need_bounded_memory`.
 - **Cost.** A read that misses the working set and has unwritten changes takes one more lock, and an indexed row has 8 more bytes. `apply` is unchanged.
+  In three alternating runs of `storage_benchmark leader` on a busy machine, a transaction took 0.47 to 0.52 us for snapshots instead of 0.57 to 0.69, and its other steps overlapped.

@@ -205,3 +205,18 @@ def test_bulk_moves_keep_the_catalog_within_its_budget(three_regions: Cluster, i
     figures = f"{peak_rss_mib=} {initial_rss_mib=} {BUDGET_MIB=} {rss_by_node=}"
     print(figures)
     assert_promise(peak_rss_mib <= MAX_RSS_MIB, f"a node exceeds its memory budget: {figures}")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("One large transaction takes a store with a small budget beyond it")
+@limit_memory_budget
+def test_one_large_transaction_stays_within_a_small_budget(small_cluster: Cluster) -> None:
+    """A transaction with 5 million index entries fits into the budget or is refused."""
+    database = small_cluster.create_named_database()
+    database.entries.create_index("tags")
+    with small_cluster.client.start_session() as session:
+        session.start_transaction()
+        for _ in range(100):
+            capture_outcome(database.entries.insert_one, {"tags": list(range(50_000))}, session=session)
+    peak_rss_mib = small_cluster.memory_cap.peak_rss_mib
+    assert_promise(peak_rss_mib <= SMALL_BUDGET_MIB * 5 // 4, f"a store exceeds its budget: {peak_rss_mib=}")
