@@ -8,6 +8,7 @@ use hearthdb_document::{Document, MAX_COMMAND_DEPTH, Result, Value, Writer, vali
 use super::{check_option_names, parse_collection_name, parse_flag};
 use crate::StatementOutput;
 use crate::definition::check_index_count;
+use crate::keyspace::RESTORE_SOURCE_KEY;
 use crate::metadata::{CollectionRecord, IndexRecord, merge_options, normalize_index_specification};
 use crate::statement::Statement;
 use crate::timestamp::{read_latest_timestamp, write_latest_timestamp};
@@ -40,8 +41,7 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         };
         let mut index = IndexRecord::new(specification, parse_flag(fields, "isFromSchema")?);
         index.is_from_command |= parse_flag(fields, "isFromCommand")?;
-        // The TTLs of a declared collection delete nothing before an adoption, which may lengthen them.
-        if index.is_from_schema || (index.get_ttl_seconds().is_some() && parse_flag(command, "awaitsSchema")?) {
+        if index.is_from_schema {
             record.schema_options.get_or_insert(Bytes::from_static(Document::EMPTY.as_bytes()));
         }
         match record.indexes.iter().find(|other| other.get_name() == index.get_name()) {
@@ -51,10 +51,15 @@ pub(super) fn restore_collection(statement: &Statement<'_>, command: Document<'_
         }
         check_index_count(&record)?;
     }
-    if let Some(output) = statement.advance_index_builds(std::slice::from_mut(&mut record))? {
+    if parse_flag(command, "awaitsSchema")? {
+        record.hold_ttls_until_adoption();
+    }
+    // An earlier release may have indexed a location that this one refuses.
+    let advance_builds = || statement.advance_index_builds(std::slice::from_mut(&mut record));
+    if let Some(output) = statement.environment.parse_stored_definitions(advance_builds)? {
         return Ok(output);
     }
-    statement.define_collection(record)?;
+    statement.environment.parse_stored_definitions(|| statement.define_collection(record))?;
     let collection_id = statement.get_metadata().require_collection(name)?.record.id;
     if !command.get("schemaVersion").is_nullish() {
         let version = command.get("schemaVersion").require_count("schemaVersion")?;
@@ -67,6 +72,13 @@ pub(super) fn get_latest_timestamp(statement: &Statement<'_>, command: Document<
     check_option_names(command, &[])?;
     let timestamp = Value::Timestamp(read_latest_timestamp(statement.keyspace)?);
     Ok(StatementOutput::from_fields(&build_document! { "timestamp" => timestamp }))
+}
+
+pub(super) fn get_restore_source(statement: &Statement<'_>, command: Document<'_>) -> Result<StatementOutput> {
+    check_option_names(command, &[])?;
+    let row = statement.keyspace.get(RESTORE_SOURCE_KEY)?;
+    let source = row.as_deref().map_or(Value::Null, |row| Value::Binary(0, row));
+    Ok(StatementOutput::from_fields(&build_document! { "source" => source }))
 }
 
 /// Makes every timestamp that the database generates from now on greater than the given one.
