@@ -49,7 +49,6 @@ def test_stored_expression_validator_with_javascript_pattern(uses_expression: bo
         assert_promise(not errors, f"documents that 0.1.0 accepted are refused: {errors}")
 
 
-@pytest.mark.known_issue("No upgrade step mentions the changed word boundary")
 @pytest.mark.parametrize("word", ["caf\u00e9", "cafe"], ids=["trigger", "control"])
 def test_word_boundary_after_upgrade(word: str) -> None:
     r"""`\b` finds the same documents as under 0.1.0, whose manual promised Unicode, or the upgrade steps name it.

@@ -133,6 +133,11 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("storage_disk_bytes", "The size of the shards' files."),
     ("storage_erased_bytes_total", "Bytes that erasure has removed from segments."),
     ("storage_erasure_lag_seconds", "The longest time for which a shard's due erasure has made no progress."),
+    ("storage_snapshot_memory_bytes", "Memory of checkpointed changes that snapshots still see."),
+    (
+        "storage_revoked_snapshot_bytes_total",
+        "Memory that was freed by ending snapshots beyond their share of the budget.",
+    ),
     ("storage_ingested_segments_total", "Segments of incoming moves whose log entries were applied."),
     ("storage_missing_segments_total", "Applied log entries whose segment was missing, which damages the replica."),
     (
