@@ -110,7 +110,9 @@ def test_resume_after_every_event_on_a_front_of_another_region(cluster: Cluster)
         resumed = watch_databases(other_client, prefix, resume_after=event["_id"], batch_size=2)
         assert take_events(resumed, 5 - index)[0]["documentKey"] == events[index + 1]["documentKey"]
     resumed = watch_databases(other_client, prefix, start_at_operation_time=events[3]["clusterTime"])
-    assert [event["documentKey"]["_id"] for event in take_events(resumed, 3)] == [3, 4, 5]
+    # Inserts into different shards within one millisecond can have the same time, or times in either order.
+    expected = [event["documentKey"] for event in events if event["clusterTime"] >= events[3]["clusterTime"]]
+    assert [event["documentKey"] for event in take_events(resumed, len(expected))] == expected
 
 
 def test_report_moves_only_across_the_border_of_the_feed(cluster: Cluster) -> None:
