@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `00 03` | the latest generated timestamp, as 8 big-endian bytes |
 //! | `00 04` to `00 07` | the change history |
+//! | `00 08` | the archived state that a restore has created the database from |
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
 //! | collection prefix, encoded `_id` | the document |
@@ -29,6 +30,7 @@ use crate::metadata::{END_POSITION, Metadata, Position};
 use crate::{Interrupt, KeyValueAccess};
 
 pub(crate) const TIMESTAMP_KEY: &[u8] = &[0x00, 0x03];
+pub const RESTORE_SOURCE_KEY: &[u8] = &[0x00, 0x08];
 pub const METADATA_KEY: &[u8] = &[0x01];
 pub(crate) const MAX_KEY_BYTES: usize = 16 << 10;
 pub(crate) const ID_RANGE: Range<u16> = 2..0x3F00;
@@ -261,23 +263,24 @@ impl<'a> Keyspace<'a> {
         let mut batch_rows = expected_count.clamp(1, FIRST_BATCH_ROWS);
         let mut rows = Vec::with_capacity(batch_rows.min(16));
         while truncate_key(start) < truncate_key(end) {
-            self.call_access(|access| {
+            let is_complete = self.call_access(|access| {
                 let (start, end) = (truncate_key(start), truncate_key(end));
                 match version {
-                    RowVersion::Current => access.scan(start, end, is_reverse, batch_rows, &mut rows),
+                    RowVersion::Current => access.scan_batch(start, end, is_reverse, batch_rows, &mut rows),
                     RowVersion::CursorSnapshot => {
                         access.scan_cursor_snapshot(start, end, is_reverse, batch_rows, &mut rows)
                     }
                 }
             })?;
             let row_count = rows.len();
+            assert!(is_complete || row_count > 0, "an incomplete scan has returned no row");
             let mut batch_bytes = 0;
             for (index, (key, value)) in rows.drain(..).enumerate() {
                 batch_bytes += key.len() + value.len();
                 self.check_input_size(&value)?;
                 let accepts_more = visit(&key, value)?;
                 let is_last = index + 1 == row_count;
-                if is_last && row_count < batch_rows {
+                if is_last && is_complete {
                     return Ok(false);
                 }
                 match is_reverse {
