@@ -13,7 +13,7 @@ const MAX_SHOWN_ITEM_COUNT: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// Exit with code 1 unless the catalog, every store, shard and archive are healthy, no schema adoption fails, no index is damaged, and no certificate is about to expire
+    /// Exit with code 1 unless the catalog, every store, shard and archive are healthy, no schema adoption fails, no index is damaged, no shard has a wrong time, and no certificate is about to expire
     #[arg(long)]
     check: bool,
 }
@@ -35,11 +35,16 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
         let reply = connection.run_admin_command(doc! {"listSchemaFailures": 1, "limit": MAX_SHOWN_ITEM_COUNT}).await?;
         status.insert("schemaFailures", reply.get("failures"));
     }
-    let is_healthy = is_catalog_healthy(&catalog)
+    let mut is_healthy = is_catalog_healthy(&catalog)
         && failure_count == 0
         && list_documents(&status, "archives").all(is_archive_healthy)
         && expiring_nodes.is_empty()
         && list_documents(&status, "regions").all(is_region_healthy);
+    // Unavailable shards would delay this command, and a front of release 0.4.0 lacks it.
+    if is_healthy && nodes.get_i32("clusterVersion")? >= 5 {
+        status.extend(connection.run_admin_command(doc! {"describeArchives": 1, "clockErrors": true}).await?);
+        is_healthy = list_documents(&status, "clockErrors").next().is_none();
+    }
     if connection.prints_json {
         status.insert("expiringCertificates", expiring_nodes);
         status.insert("isHealthy", is_healthy);
@@ -59,6 +64,8 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
             [format_fields(node, &["node", "certificateState"]), vec![expiry.unwrap_or_default()]].concat()
         });
         print_table(&["NODE", "CERTIFICATE", "EXPIRY"], certificates)?;
+        let errors = list_documents(&status, "clockErrors").map(|row| format_fields(row, &["region", "id", "error"]));
+        print_table(&["REGION", "SHARD", "CLOCK ERROR"], errors)?;
         for region in list_documents(&status, "regions") {
             print_line("")?;
             print_region(region.get_str("name")?, region, |shard| !is_shard_healthy(region, shard))?;

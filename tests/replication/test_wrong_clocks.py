@@ -397,3 +397,16 @@ def test_commit_times_that_lead_are_refused(small_cluster: Cluster) -> None:
         restore_copy(database, undated_time)
     assert count_restored_entries(database) == 100
     small_cluster.client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+
+
+def test_status_reports_a_lead_without_an_archive(small_cluster: Cluster) -> None:
+    stores, database = start_stores(small_cluster), small_cluster.create_named_database()
+    wait_until(lambda: is_cluster_healthy(small_cluster), "the restarted stores are healthy")
+    for offset_s in [DAY_S, 0]:
+        for store in stores:
+            store.set_wall_clock_offset(offset_s)
+        time.sleep(1.5)
+        database.entries.insert_one({})
+    assert not is_cluster_healthy(small_cluster)
+    errors = small_cluster.client.admin.command("describeArchives", clockErrors=True)["clockErrors"]
+    assert errors and all("wrong clock" in error["error"] for error in errors), errors

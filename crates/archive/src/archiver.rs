@@ -173,6 +173,9 @@ impl Archiver {
                 self.configuration.start_lookup(context, &self.spool);
                 let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
                 status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
+                if status.log.is_none() {
+                    status.error = context.get_shard_time().find_error(clock.get_applied_time(context));
+                }
                 send_response(context, caller, ArchiveResponse::Status(status.into()));
             }
             ArchiveRequest::Flush => self.rounds.add_flush(context, clock, &mut self.spool, caller),

@@ -146,6 +146,6 @@ pub struct ArchiveStatus {
     pub has_gap: bool,
     /// Some databases have no base image yet.
     pub is_initializing: bool,
-    /// Why the latest upload failed.
+    /// Why the latest upload failed, or else why the commit times are no valid dates. The latter is also set without a log.
     pub error: Option<String>,
 }

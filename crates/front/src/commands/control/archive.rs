@@ -136,9 +136,32 @@ fn build_shard_status(shard: ShardId, status: &Result<ArchiveStatus>) -> RawDocu
     document
 }
 
+/// Responds with the errors of the commit times in the regions that have none of `archives`.
+fn list_clock_errors(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    archives: Vec<RegionArchive>,
+    respond: Responder,
+) {
+    let regions = worker.router.get_topology().regions.iter();
+    let regions = regions.filter(|region| archives.iter().all(|archive| archive.region != region.name));
+    let regions = regions.map(|region| region.id).collect();
+    collect_statuses(worker, context, regions, ArchiveRequest::GetStatus, |worker, context, statuses| {
+        let errors = statuses.into_iter().filter_map(|(shard, status)| {
+            let (region, error) = (worker.get_region_name(shard.region).to_string(), status.ok()?.error?);
+            Some(rawdoc! { "region": region, "id": shard.to_string(), "error": error })
+        });
+        let reply = rawdoc! { "clockErrors": errors.collect::<RawArrayBuf>() };
+        respond(worker, context, Ok(reply));
+    });
+}
+
 pub fn describe_archives(worker: &mut FrontWorker, _: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     require_monitor(&request.user, request.command.name)?;
-    Arguments::from_command(&request.command.body, &[])?;
+    if Arguments::from_command(&request.command.body, &["clockErrors"])?.get_optional("clockErrors")? == Some(true) {
+        list_archives(worker, request.respond, list_clock_errors);
+        return Ok(());
+    }
     list_archives(worker, request.respond, |worker, context, archives, respond| {
         let topology = worker.router.get_topology();
         let regions = Vec::from_iter(
