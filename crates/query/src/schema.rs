@@ -188,7 +188,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     if wrapped_schema.is_none() {
         records.iter().try_for_each(|record| statement.set_restored_version(record.id, None))?;
     }
-    statement.start_required_recording(&records)?;
+    statement.start_recording_for_records(&records)?;
     records.into_iter().try_for_each(|record| statement.define_collection(record))?;
     Ok(StatementOutput::from_reply(Writer::default()))
 }

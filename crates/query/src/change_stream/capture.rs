@@ -238,7 +238,7 @@ impl Statement<'_> {
     }
 
     /// Must precede the definition of several `records` in one statement, so that each of them gets its events.
-    pub fn start_required_recording(&self, records: &[CollectionRecord]) -> Result<()> {
+    pub fn start_recording_for_records(&self, records: &[CollectionRecord]) -> Result<()> {
         if records.iter().any(CollectionRecord::requires_recording) { self.start_recording() } else { Ok(()) }
     }
 
