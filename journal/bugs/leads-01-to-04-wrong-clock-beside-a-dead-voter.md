@@ -13,7 +13,7 @@ later delete, and a stream from `hello` skipped a commit. With a slow follower, 
   timestamps fail with 96. The first commit starts a gap in the archive. Commit times get a counter from 2^17 on, and a stream whose start time
   directly follows such a commit fails with 286, unless that start time is itself such a commit's.
 - Times that already lead by over 11 s, from release 0.4.0 or a wrong majority, cannot fall: tokens, feed keys and history rows are ordered by them. So
-  the archive refuses the period (`undated.rs`), stores it so that the refusal outlasts the lead, and reports `failing`. Moves from the shard fail with the cause.
+  the archive refuses the period (`undated.rs`), stores it so that the refusal outlasts the lead, and `status --check` fails. Moves from the shard fail with the cause.
 
 | Option, not built | Why not |
 | --- | --- |
@@ -29,4 +29,5 @@ later delete, and a stream from `hello` skipped a commit. With a slow follower, 
 the lead has passed; its dropped databases also leave the archive that much later. Each worker reads its clocks ten more times per second.
 
 **What remains.** While the time is disputed, a TTL follows the earlier clock, so expired documents can be visible. Hiding them by the later clock
-would hide live ones if that is the wrong one, and the two cases are indistinguishable.
+would hide live ones if that is the wrong one, and the two cases are indistinguishable (`test_expiry_at_a_disputed_time`). Only the source of a move
+checks the lead, so a source of release 0.4.0, or one whose majority is still wrong, passes it on. The target then refuses the period too.

@@ -187,9 +187,16 @@ def test_stream_from_hello_after_a_restart_with_a_slow_clock(small_cluster: Clus
 
 
 @pytest.mark.slow
-@with_trigger
-def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_triggered: bool) -> None:
-    """A stream that starts at the time of another database, whose leader is 5 s ahead, has all later commits."""
+@pytest.mark.parametrize(
+    "offset_s",
+    [
+        0,
+        5,
+        pytest.param(0.9, marks=pytest.mark.known_issue("A stream from the time of another database skips a commit")),
+    ],
+)
+def test_stream_from_the_time_of_another_database(small_cluster: Cluster, offset_s: float) -> None:
+    """A stream that starts at the time of another database, whose leader is ahead, has all later commits."""
     (store, *_), databases = start_stores(small_cluster), create_databases(small_cluster)
     for database in databases:
         database.create_collection("entries", changeStreamRetentionSeconds=3600)
@@ -197,15 +204,14 @@ def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_tri
     time.sleep(5)
     led_databases = wait_until(lambda: select_led_databases(small_cluster, store, databases), "the store leads a shard")
     database = next(database for database in databases if database not in led_databases)
-    store.set_wall_clock_offset(5 * is_triggered)
+    store.set_wall_clock_offset(offset_s)
     start_time = led_databases[0].command("insert", "entries", documents=[{}])["operationTime"]
     time.sleep(0.2)
     database.entries.insert_one({"_id": 1})
     time.sleep(6)
     database.entries.insert_one({"_id": 2})
     event_ids = read_event_ids(database, start_time)
-    require_condition(is_triggered or event_ids is not None, "the stream opens")
-    assert_promise(event_ids in ([1, 2], None), f"the inserts 1 and 2 have given {event_ids=}")
+    assert_promise(event_ids == [1, 2], f"the inserts 1 and 2 have given {event_ids=}")
 
 
 @pytest.mark.slow
@@ -367,6 +373,18 @@ def test_disputed_time_refuses_only_dates(old_cluster: Cluster, offset_s: int) -
         restore_copy(database, disputed_time)
     assert restore_copy(database, earlier_time).entries.distinct("_id") == [0]
     assert count_restored_entries(database) == 100
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("Expired documents are returned while a shard's time is disputed")
+def test_expiry_at_a_disputed_time(old_cluster: Cluster) -> None:
+    stores, databases = start_stores(old_cluster), create_databases(old_cluster)
+    upgrade_stores(stores)
+    with restart_beside_dead_store(old_cluster, stores, databases, -DAY_S) as (database, *_):
+        database.sessions.create_index("expires_at", expireAfterSeconds=0)
+        database.sessions.insert_one({"expires_at": datetime.now(UTC)})
+        time.sleep(3)
+        assert_promise(database.sessions.count_documents({}) == 0, "an expired document is returned")
 
 
 @pytest.mark.slow
