@@ -187,9 +187,16 @@ def test_stream_from_hello_after_a_restart_with_a_slow_clock(small_cluster: Clus
 
 
 @pytest.mark.slow
-@with_trigger
-def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_triggered: bool) -> None:
-    """A stream that starts at the time of another database, whose leader is 5 s ahead, has all later commits."""
+@pytest.mark.parametrize(
+    "offset_s",
+    [
+        0,
+        5,
+        pytest.param(0.9, marks=pytest.mark.known_issue("A stream from the time of another database skips a commit")),
+    ],
+)
+def test_stream_from_the_time_of_another_database(small_cluster: Cluster, offset_s: float) -> None:
+    """A stream that starts at the time of another database, whose leader is ahead, has all later commits."""
     (store, *_), databases = start_stores(small_cluster), create_databases(small_cluster)
     for database in databases:
         database.create_collection("entries", changeStreamRetentionSeconds=3600)
@@ -197,15 +204,14 @@ def test_stream_from_the_time_of_another_database(small_cluster: Cluster, is_tri
     time.sleep(5)
     led_databases = wait_until(lambda: select_led_databases(small_cluster, store, databases), "the store leads a shard")
     database = next(database for database in databases if database not in led_databases)
-    store.set_wall_clock_offset(5 * is_triggered)
+    store.set_wall_clock_offset(offset_s)
     start_time = led_databases[0].command("insert", "entries", documents=[{}])["operationTime"]
     time.sleep(0.2)
     database.entries.insert_one({"_id": 1})
     time.sleep(6)
     database.entries.insert_one({"_id": 2})
     event_ids = read_event_ids(database, start_time)
-    require_condition(is_triggered or event_ids is not None, "the stream opens")
-    assert_promise(event_ids in ([1, 2], None), f"the inserts 1 and 2 have given {event_ids=}")
+    assert_promise(event_ids == [1, 2], f"the inserts 1 and 2 have given {event_ids=}")
 
 
 @pytest.mark.slow
@@ -370,6 +376,18 @@ def test_disputed_time_refuses_only_dates(old_cluster: Cluster, offset_s: int) -
 
 
 @pytest.mark.slow
+@pytest.mark.known_issue("Expired documents are returned while a shard's time is disputed")
+def test_expiry_at_a_disputed_time(old_cluster: Cluster) -> None:
+    stores, databases = start_stores(old_cluster), create_databases(old_cluster)
+    upgrade_stores(stores)
+    with restart_beside_dead_store(old_cluster, stores, databases, -DAY_S) as (database, *_):
+        database.sessions.create_index("expires_at", expireAfterSeconds=0)
+        database.sessions.insert_one({"expires_at": datetime.now(UTC)})
+        time.sleep(3)
+        assert_promise(database.sessions.count_documents({}) == 0, "an expired document is returned")
+
+
+@pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=("--archive", "--rtt-ms", "2-4"))
 def test_commit_times_that_lead_are_refused(small_cluster: Cluster) -> None:
     """All clocks of a region were ahead, which leaves the commit times that one wrong clock could in release 0.4.0."""
@@ -397,3 +415,16 @@ def test_commit_times_that_lead_are_refused(small_cluster: Cluster) -> None:
         restore_copy(database, undated_time)
     assert count_restored_entries(database) == 100
     small_cluster.client.admin.command("moveDatabase", database.name, toRegion=REGIONS[1])
+
+
+def test_status_reports_a_lead_without_an_archive(small_cluster: Cluster) -> None:
+    stores, database = start_stores(small_cluster), small_cluster.create_named_database()
+    wait_until(lambda: is_cluster_healthy(small_cluster), "the restarted stores are healthy")
+    for offset_s in [DAY_S, 0]:
+        for store in stores:
+            store.set_wall_clock_offset(offset_s)
+        time.sleep(1.5)
+        database.entries.insert_one({})
+    assert not is_cluster_healthy(small_cluster)
+    errors = small_cluster.client.admin.command("describeArchives", clockErrors=True)["clockErrors"]
+    assert errors and all("wrong clock" in error["error"] for error in errors), errors
