@@ -80,7 +80,8 @@ def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster)
         return "cannot verify credentials" in client[name].command("count", "entries", check=False).get("errmsg", "")
 
     wait_until(lacks_proof, "the front's revocation proof has expired")
-    with expect_error(HOST_UNREACHABLE, "cannot verify credentials"):
+    # The second message is that of a worker that has not cached the user.
+    with expect_error(HOST_UNREACHABLE, "cannot verify credentials|cannot resolve user"):
         cluster.connect_client(front_index=0, username=user, password="new password")[name].entries.find_one()
 
 

@@ -109,8 +109,10 @@ def test_front_that_missed_a_revocation_rejects_the_user(private_cluster: Cluste
 
     def is_user_rejected() -> bool:
         code = get_read_error_code(reader)
-        assert code in (13, 133)
-        return code == 13
+        # An isolated front ends its streams of `hello`, so the driver clears its pool and logs in again.
+        rejections = (13,) if fault == "pause_front" else (13, 18)
+        assert code in (*rejections, 133)
+        return code in rejections
 
     wait_until(is_user_rejected, "the front learns of the revocation")
     wait_until(lambda: get_read_error_code(database) is None, "the region serves")

@@ -25,7 +25,13 @@ fn list_next_changes(membership: &Membership, target: &[NodeId]) -> Vec<Membersh
 /// Takes one step toward `target` if this worker leads `shard`. Returns whether it did.
 pub(crate) fn advance_membership(host: &mut ReplicaHost, shard: ShardId, target: &[NodeId]) -> bool {
     let Some(status) = host.replication.get_status(shard) else { return false };
-    let mut changes = list_next_changes(&status.membership, target).into_iter();
+    // Placement records only a membership without learners. After an override, a learner on a lost store would keep the
+    // lost voters in the map, and the session registry would wait for them.
+    let record = host.get_map().get_shard(shard);
+    let lists_former_voter =
+        record.is_some_and(|record| record.voters.iter().any(|node| !status.membership.contains_node(*node)));
+    let mut changes = (list_next_changes(&status.membership, target).into_iter())
+        .filter(|change| !(lists_former_voter && matches!(change, MembershipChange::AddLearner(_))));
     let change = changes.find(|change| host.replication.change_membership(shard, *change).is_ok());
     change.inspect(|change| tracing::info!(%shard, ?change, "changing membership")).is_some()
 }
