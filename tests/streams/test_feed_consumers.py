@@ -33,7 +33,6 @@ def get_shard(client: Client, database_name: str) -> str:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A granted role does not apply from the next getMore")
 @pytest.mark.parametrize("has_backlog", [True, False], ids=["trigger", "control"])
 def test_granted_role_applies_from_the_next_get_more(small_cluster: Cluster, has_backlog: bool) -> None:
     """After a grant and one `getMore`, a copy of the granted database and the feed's events give its content."""

@@ -181,8 +181,8 @@ impl FeedRequestState {
         let cursor = &mut *self.state.cursor.lock();
         cursor.set_role_hash(hash_readable_patterns(&self.user));
         let incomplete_region = update_shards(worker, cursor).map_err(build_stream_failure)?;
-        let incomplete_region = incomplete_region.filter(|_| !cursor.is_open());
-        if !cursor.is_open() && worker.now + MAP_POLL_INTERVAL >= worker.get_request_deadline(&self.request) {
+        let incomplete_region = incomplete_region.filter(|_| !cursor.is_delivering());
+        if !cursor.is_delivering() && worker.now + MAP_POLL_INTERVAL >= worker.get_request_deadline(&self.request) {
             let cause = match (incomplete_region, cursor.find_unresponsive_shard()) {
                 (None, Some(shard)) => {
                     format!("shard {shard} in region {} did not answer", worker.get_region_name(shard.region))
@@ -274,12 +274,12 @@ impl FeedRequestState {
                 _ => cursor.record_failed_read(shard, worker.now, duration),
             }
         }
-        let was_open = cursor.is_open();
+        let was_delivering = cursor.is_delivering();
         let events = cursor.finish_round(worker.now, &batches, self.batch_size).map_err(build_stream_failure)?;
         let next_read_time = cursor.find_next_read_time().map_or(worker.now, |time| time.max(worker.now));
-        let is_finished = match was_open {
+        let is_finished = match was_delivering {
             true => !events.is_empty() || next_read_time >= self.await_deadline,
-            false => cursor.is_open() && self.batch_size == 0,
+            false => cursor.is_delivering() && self.batch_size == 0,
         };
         Ok(is_finished.then_some(events))
     }

@@ -9,6 +9,7 @@
 //!   reported after the barrier was seen. The database's earlier events precede both. The earliest barrier never waits for
 //!   another one, so there is no deadlock.
 //! - A feed from `FeedOrigin::Now` has a suffix of each database's events: see `align_starts`.
+//! - After a change of the user's roles, no event and no token is delivered until every shard has subscribed to them.
 //! - The checkpoint's time never decreases. A resumed feed therefore repeats a suffix of each database's events.
 
 use super::token::{Checkpoint, FeedScope, FeedToken, LaterEvents, encode_digits};
@@ -64,6 +65,8 @@ struct ShardCursor {
     barrier_watermark: Watermark,
     /// `align_starts` has chosen the start.
     is_aligned: bool,
+    /// The shard has answered a read with the current roles, and so records their databases.
+    is_subscribed: bool,
 }
 
 impl ShardCursor {
@@ -77,7 +80,7 @@ impl ShardCursor {
     /// Makes the opening read the shard's watermark again.
     fn discard_start(&mut self) {
         (self.start, self.override_term, self.is_aligned) = (FeedStart::Now, None, false);
-        self.next_read_at = Instant::default();
+        (self.is_subscribed, self.next_read_at) = (false, Instant::default());
     }
 
     fn advance_position(&mut self, position: FeedPosition) {
@@ -120,6 +123,8 @@ pub struct FeedCursor {
     checkpoint: Checkpoint,
     /// `Checkpoint::role_hash` of the current request.
     role_hash: u32,
+    /// The roles have changed since the opening, and some shard has not subscribed to them yet.
+    has_new_roles: bool,
     /// By shard, the last delivered event that the checkpoint does not cover, or else its start if that is later.
     later_events: BTreeMap<ShardId, FeedPosition>,
     round: u64,
@@ -148,6 +153,7 @@ impl FeedCursor {
             aligned_start: None,
             checkpoint,
             role_hash: 0,
+            has_new_roles: false,
             later_events,
             round: 0,
             poll_interval: MIN_POLL_INTERVAL,
@@ -155,15 +161,25 @@ impl FeedCursor {
     }
 
     pub fn set_role_hash(&mut self, role_hash: u32) {
-        self.role_hash = role_hash;
+        if std::mem::replace(&mut self.role_hash, role_hash) != role_hash && self.is_open() {
+            self.has_new_roles = true;
+            for shard in self.shards.values_mut() {
+                (shard.is_subscribed, shard.next_read_at) = (false, Instant::default());
+            }
+        }
     }
 
     pub fn get_region(&self) -> Option<RegionId> {
         self.scope.region
     }
 
-    pub fn is_open(&self) -> bool {
+    fn is_open(&self) -> bool {
         self.origin.is_none()
+    }
+
+    /// Returns whether the rounds deliver events. Otherwise they only obtain an answer from every shard.
+    pub fn is_delivering(&self) -> bool {
+        self.is_open() && !self.has_new_roles
     }
 
     /// Returns the regions without which the feed has a gap.
@@ -171,9 +187,9 @@ impl FeedCursor {
         self.checkpoint.shard_counts.iter().map(|(region, _)| *region).chain(self.scope.region)
     }
 
-    /// Returns a shard that has not confirmed its start.
+    /// Returns a shard that has not confirmed its start, or the current roles.
     pub fn find_unresponsive_shard(&self) -> Option<ShardId> {
-        self.shards.iter().find(|(_, shard)| shard.override_term.is_none()).map(|(id, _)| *id)
+        self.shards.iter().find(|(_, shard)| !shard.is_subscribed).map(|(id, _)| *id)
     }
 
     /// Does nothing if the cursor has the shard.
@@ -210,6 +226,7 @@ impl FeedCursor {
                 drained_round: 0,
                 barrier_watermark: Watermark::default(),
                 is_aligned: false,
+                is_subscribed: false,
             }
         });
     }
@@ -227,7 +244,7 @@ impl FeedCursor {
     }
 
     fn list_read_times(&self) -> impl Iterator<Item = (Instant, ShardId)> {
-        let shards = self.shards.iter().filter(|(_, shard)| self.is_open() || shard.override_term.is_none());
+        let shards = self.shards.iter().filter(|(_, shard)| self.is_delivering() || !shard.is_subscribed);
         shards.map(|(id, shard)| (shard.next_read_at, *id))
     }
 
@@ -235,7 +252,7 @@ impl FeedCursor {
         self.list_read_times().map(|(time, _)| time).min()
     }
 
-    /// Starts a round, unless the result is empty. Until the cursor is open, a read only confirms its start.
+    /// Starts a round, unless the result is empty. Unless the cursor is delivering, a read has no events.
     pub fn plan_round(&mut self, now: Instant, batch_size: usize) -> Vec<PlannedRead> {
         let mut due_shards = Vec::from_iter(self.list_read_times().filter(|(time, _)| *time <= now));
         if due_shards.len() > MAX_ROUND_SHARD_COUNT {
@@ -245,7 +262,7 @@ impl FeedCursor {
         self.round += 1;
         // Barriers count toward `max_event_count`, so it exceeds `batch_size` by a margin.
         let max_event_count =
-            if self.is_open() { batch_size.saturating_add(16).min(u32::MAX as usize) as u32 } else { 0 };
+            if self.is_delivering() { batch_size.saturating_add(16).min(u32::MAX as usize) as u32 } else { 0 };
         let max_bytes = (ROUND_BYTES / due_shards.len().max(1)).max(MIN_READ_BYTES) as u32;
         let plan_read = |(_, shard): (Instant, ShardId)| {
             let ShardCursor { start, read_timeout: timeout, .. } = self.shards[&shard];
@@ -256,9 +273,9 @@ impl FeedCursor {
 
     /// Records that a read has had no result after `duration`.
     pub fn record_failed_read(&mut self, id: ShardId, now: Instant, duration: Duration) {
+        let delay = if self.is_delivering() { duration.max(MAX_POLL_INTERVAL) } else { MIN_POLL_INTERVAL };
         let Some(shard) = self.shards.get_mut(&id) else { return };
-        shard.next_read_at =
-            now + if self.origin.is_none() { duration.max(MAX_POLL_INTERVAL) } else { MIN_POLL_INTERVAL };
+        shard.next_read_at = now + delay;
         if duration >= shard.read_timeout {
             shard.read_timeout = (2 * shard.read_timeout).min(MAX_READ_TIMEOUT);
         }
@@ -279,7 +296,12 @@ impl FeedCursor {
             let latest = Watermark { round: self.round, time: batch.watermark };
             let oldest = Some(shard.watermarks[0]).filter(|oldest| oldest.round > shard.drained_round);
             (shard.watermarks, shard.read_timeout) = ([oldest.unwrap_or(latest), latest], FIRST_READ_TIMEOUT);
+            shard.is_subscribed = true;
             shard.advance_to_item(batch, 0);
+        }
+        if self.has_new_roles {
+            self.has_new_roles = self.find_unresponsive_shard().is_some();
+            return Ok(Vec::new());
         }
         if !self.is_open() {
             return self.finish_opening().map(|()| Vec::new());

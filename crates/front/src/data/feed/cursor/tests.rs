@@ -203,3 +203,34 @@ fn bound_the_rounds_and_the_token_of_3072_shards() {
     assert_eq!(event_count, 3072);
     assert!(read_count <= 2 * 3072 + 20_000, "read_count={read_count}");
 }
+
+#[test]
+fn deliver_nothing_until_every_shard_has_the_new_roles() {
+    let mut model = Model { random: StdRng::seed_from_u64(1), shards: Vec::new(), databases: Vec::new() };
+    let (mut cursor, now) = (FeedCursor::new(FeedScope::default(), FeedOrigin::Now), Instant::default());
+    let shard_count = 2 * MAX_ROUND_SHARD_COUNT + 1;
+    for index in 0..shard_count {
+        model.shards.push((1, Vec::new()));
+        cursor.add_shard(build_shard_id(index));
+    }
+    let run_round = |cursor: &mut FeedCursor, model: &mut Model| {
+        let reads = cursor.plan_round(now, 1);
+        let batches = Vec::from_iter(reads.iter().map(|read| (read.shard, model.read_batch(read))));
+        (reads, cursor.finish_round(now, &batches, 1).unwrap())
+    };
+    while !cursor.is_delivering() {
+        run_round(&mut cursor, &mut model);
+    }
+    (0..shard_count).for_each(|index| model.append_record(index, ModelRecord::Commit { database: 0, sequence: 0 }));
+    cursor.set_role_hash(7);
+    let mut subscribed_shards = std::collections::BTreeSet::new();
+    loop {
+        let (reads, events) = run_round(&mut cursor, &mut model);
+        subscribed_shards.extend(reads.iter().map(|read| read.shard));
+        if !events.is_empty() {
+            break;
+        }
+        assert_eq!(cursor.checkpoint.role_hash, 0);
+    }
+    assert_eq!(subscribed_shards.len(), shard_count);
+}
