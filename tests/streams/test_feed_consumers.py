@@ -95,7 +95,6 @@ def test_start_time_before_the_removal_of_a_region(small_cluster: Cluster, has_r
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The catalog reports the old region after moveIn")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("is_opened_during_move", [True, False], ids=["trigger", "control"])
 def test_copy_of_a_region_has_a_database_that_arrives(small_cluster: Cluster, is_opened_during_move: bool) -> None:
@@ -125,7 +124,6 @@ def test_copy_of_a_region_has_a_database_that_arrives(small_cluster: Cluster, is
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A name's new owner reads the dropped database's documents")
 @pytest.mark.parametrize("has_other_consumer", [True, False], ids=["trigger", "control"])
 def test_new_owner_of_a_name_reads_nothing_of_the_dropped_database(
     small_cluster: Cluster, has_other_consumer: bool
@@ -150,7 +148,6 @@ def test_new_owner_of_a_name_reads_nothing_of_the_dropped_database(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("compact leaves the feed's events from before a move")
 @pytest.mark.cluster_settings(region_count=2)
 @pytest.mark.parametrize("has_move", [True, False], ids=["trigger", "control"])
 def test_compact_erases_the_events_before_a_move(small_cluster: Cluster, has_move: bool) -> None:
@@ -199,7 +196,6 @@ def test_resumed_feed_repeats_about_two_seconds(small_cluster: Cluster, has_many
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The example's queue omits databases that arrive")
 @pytest.mark.cluster_settings(region_count=3)
 @pytest.mark.parametrize("is_following", [True, False], ids=["trigger", "control"])
 def test_example_queue_has_the_databases_that_arrive(

@@ -8,9 +8,11 @@
 mod archives;
 mod commands;
 mod databases;
+mod decided_moves;
 mod dropped_sessions;
 #[cfg(test)]
 mod format_tests;
+mod grants;
 mod last_drops;
 mod loader;
 mod location;
@@ -91,6 +93,7 @@ struct Catalog {
     max_running_moves_per_region_pair: usize,
     state: State,
     tasks: Tasks,
+    decided_moves: decided_moves::DecidedMoves,
     drop_period: last_drops::DropPeriod,
     regions: Regions,
     region_removal: RegionRemoval,
@@ -203,10 +206,7 @@ impl Catalog {
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
             CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
                 Some(rejection) => waiters::Outcome::from_rejection(rejection),
-                None => {
-                    self.serve_query(context, caller, query.clone());
-                    return Ok(());
-                }
+                None => return self.serve_resolved_query(context, caller, query),
             },
         };
         let is_command = matches!(request, CatalogRequest::Command { .. });
@@ -412,6 +412,7 @@ impl ShardService for Catalog {
             self.regions.send_pushes(context, &self.state, self.ordering.get_last_position(), batches);
         }
         self.release_waiters(context, Condition::CommitApplied, self.state.get_applied_commit_number());
+        self.advance_resolved_queries(context);
         self.schedule_work(context);
     }
 
@@ -421,6 +422,7 @@ impl ShardService for Catalog {
             .for_each(|(_, merge)| merge.handle_response(call, result.as_ref().ok()));
         match result {
             _ if self.lost_move_scan.owns_call(call) => self.handle_scan_response(context, call, result.ok()),
+            _ if self.decided_moves.owns_call(call) => self.handle_probe_response(context, call, result.ok()),
             _ if self.lost_shards.owns_call(call) => self.lost_shards.handle_response(context, call, result.ok()),
             Ok(Response::Lifecycle(response)) => self.run_work(context, Work::StepResponse { call, response }),
             Err(error) if self.tasks.find_caller(call).is_some() => self.tasks.repeat_step(call, error.to_string()),
@@ -470,6 +472,7 @@ impl ShardService for Catalog {
         let unread_work = self.unread_work.into_iter().map(|(_, work)| work);
         let work = unread_work.chain(self.read_jobs.into_values().flatten()).chain(self.deferred_work);
         let callers = work.filter_map(|work| if let Work::Request { caller, .. } = work { Some(caller) } else { None });
+        let callers = callers.chain(self.decided_moves.into_callers());
         callers.chain(self.waiters.into_callers()).chain(self.reader.into_callers()).collect()
     }
 }

@@ -117,6 +117,8 @@ pub enum ArchiveRequest {
     RestoreWithTtlCheck { database: DatabaseId, plan: RestorePlan, schema_collections: Bytes },
     /// Since cluster version 5. Returns the `Plan` for the state of this database at its drop.
     LocateDrop(ArchiveQuery, DatabaseId),
+    /// Since cluster version 5. Like `Locate`, but returns `IdentifiedPlan`.
+    LocateAndIdentify(ArchiveQuery, RestorePoint),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,6 +134,8 @@ pub enum ArchiveResponse {
         key_count: u64,
     },
     Rejected(Rejection),
+    /// Also has the database whose stream the plan names.
+    IdentifiedPlan(Box<RestorePlan>, DatabaseId),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,7 +7,8 @@ mod users;
 pub use history::{History, HistoryStart, split_id};
 pub use names::{STAGED_NAME_PREFIX, StagedName, build_recovered_name, get_original_name};
 pub use users::{
-    Actor, MAX_ROLE_COUNT, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId, covers_pattern, find_role,
+    Actor, MAX_ROLE_COUNT, NamesPosition, Role, RoleGrant, ScramVerifier, User, UserFieldVersions, UserId,
+    covers_pattern, find_role,
 };
 
 use crate::archive::RegionArchive;
@@ -278,6 +279,9 @@ pub enum Query {
     CheckOrder { order: CommandOrder, names: Vec<EntryKey> },
     /// Since cluster version 5. Replies `LastDrop`.
     DescribeLastDrop { name: String },
+    /// Since cluster version 5. Replies `Done` if `user` has had `DbOwner` on `name` since before any drop of `database`,
+    /// and else fails with `Unauthorized`.
+    CheckOwnership { user: Actor, name: String, database: DatabaseId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! Reads of one data shard's part of the region feed.
 
-use crate::catalog::{RoleGrant, UserId};
+use crate::catalog::{NamesPosition, RoleGrant, UserId};
 use bytes::Bytes;
-use hearthdb_base::{CommitTime, RegionId, ShardId};
+use hearthdb_base::{CommitTime, DatabaseId, RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Follows all records of a shard before `time`, and the first `offset` bytes of the events of the record at `time`.
@@ -34,6 +34,11 @@ pub enum FeedRequest {
     Read(Box<FeedRead>),
     /// From a new shard. Returns  `Subscribed`.
     CheckSubscription,
+    /// Since cluster version 5. Like `Read`, for roles that were granted up to this position. It has `historyLost` for
+    /// the commits of a database that may have been dropped before then.
+    ReadWithGrantPosition(Box<FeedRead>, NamesPosition),
+    /// Since cluster version 5. Returns `Erased` once the shard has none of the database's earlier events.
+    Erase(DatabaseId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +67,7 @@ pub enum FeedResponse {
     Unavailable,
     /// The patterns of the databases that the shard records.
     Subscribed(Vec<String>),
+    Erased,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -423,8 +423,8 @@ impl ShardService for DataService {
                 Some(copy) if copy.owns_schema_call(call) => copy.handle_schema_response(shard, result.ok()),
                 _ => database.handle_transfer_response(shard, call, result),
             });
-        } else if self.feed.owns_call(call) {
-            self.feed.handle_response(context, &mut self.state, result.ok());
+        } else if self.feed.owns_call(&self.state, call) {
+            self.feed.handle_response(context, &mut self.state, call, result.ok());
         } else if self.schema_reporter.owns_call(call) {
             self.schema_reporter.handle_response(context, call, result.ok());
         } else {

@@ -32,6 +32,12 @@ fn run_request(
             let plan = History::read_history(settings, &query, now_ms).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
         }
+        ArchiveRequest::LocateAndIdentify(query, point) => {
+            let history = History::read_history(settings, &query, now_ms);
+            let plan = history.build_plan(point, now_ms)?;
+            let database = history.get_stream(&plan).descriptor.database;
+            ArchiveResponse::IdentifiedPlan(Box::new(plan), database)
+        }
         ArchiveRequest::LocateDrop(query, database) => {
             let plan = History::read_history(settings, &query, now_ms).build_drop_plan(database, now_ms)?;
             ArchiveResponse::Plan(Box::new(plan))

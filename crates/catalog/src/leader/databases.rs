@@ -279,6 +279,7 @@ impl Catalog {
         database.route.home = home;
         self.state.publish_entry(EntryKey::Route(task.name.clone()), Some(Entry::Route(database.route.clone())));
         self.tasks.put_task(&mut self.state, Task { home, step: Step::Activate { source: task.home }, ..task });
+        self.decided_moves.last_commit_number = self.state.get_last_commit_number();
     }
 
     /// The target of `task`'s move has lost its copy in a quorum override, and has returned the database to the source.

@@ -1,4 +1,5 @@
-//! Retains the id of each name's latest dropped database, for at least the longest retention of an archive.
+//! Retains the id of each name's latest dropped database, and the position of every drop, for at least the longest
+//! retention of an archive.
 //!
 //! # Invariants
 //! - A name's `LastDrop` is that of its latest drop, or absent. So none is written before cluster version 5, after which
@@ -36,9 +37,14 @@ define_struct_layout!(LastDrop { database, schema, max_earlier_database });
 impl Row for DropPeriod {}
 impl Row for LastDrop {}
 
+/// The row has the `max_earlier_database` of the drop. Only a staged name, which has no `LastDrop`, starts with `*`.
+pub(super) fn build_drop_position_key(database: DatabaseId) -> Vec<u8> {
+    [&b"*"[..], &database.0.to_be_bytes()].concat()
+}
+
 impl Catalog {
     /// Returns the tables of the current and of the previous period.
-    fn list_drop_tables(&self) -> [Table; 2] {
+    pub(super) fn list_drop_tables(&self) -> [Table; 2] {
         [1, 0].map(|offset| Table::LastDrops { period: self.drop_period.number + offset })
     }
 
@@ -78,7 +84,9 @@ impl Catalog {
         {
             let max_earlier_database = self.get_max_database();
             let record = LastDrop { database: route.database, schema: route.schema, max_earlier_database };
-            self.state.put_row(self.list_drop_tables()[0], name.as_bytes(), &record);
+            let [table, _] = self.list_drop_tables();
+            self.state.put_row(table, name.as_bytes(), &record);
+            self.state.put_row(table, &build_drop_position_key(route.database), &max_earlier_database.0);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use super::commands::get_region_name;
 use super::databases::{build_not_found_rejection, describe_database};
+use super::decided_moves::DecidedHomes;
 use super::moves::{Move, find_last_client_move};
 use super::state::Metadata;
 use super::tasks::Step;
@@ -11,7 +12,7 @@ use hearthdb_base::Instant;
 use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{
     CatalogResponse, CatalogStatus, DirectoryRequest, DirectoryResponse, Entry, EntryKey, HistoryTag, MAX_PAGE_ITEMS,
-    MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, STAGED_NAME_PREFIX,
+    MoveDescription, MoveState, Page, PageRequest, PerFeed, Query, RegionStatus, Reply, Route, STAGED_NAME_PREFIX,
     SnapshotPosition,
 };
 use hearthdb_protocol::message::Response;
@@ -113,9 +114,19 @@ impl Catalog {
         }
     }
 
-    pub(super) fn serve_query(&mut self, context: &mut dyn LeaderContext, caller: Caller, query: Query) {
+    pub(super) fn serve_query(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        query: Query,
+        homes: DecidedHomes,
+    ) {
         let topology = self.state.applied_metadata.topology.clone();
         let snapshots = get_entry_snapshots(context, &self.state.applied_metadata);
+        let resolve_home = move |route: Route| match homes.get(&route.database) {
+            Some(&home) if home.epoch > route.home.epoch => Route { home, ..route },
+            _ => route,
+        };
         match query {
             Query::DescribeDatabase { name } => {
                 let moves = context.get_snapshot(Table::Moves.get_keyspace());
@@ -128,19 +139,22 @@ impl Catalog {
                     };
                     let moves: Vec<Move> = read_value(&*moves, name.as_bytes(), mode)?.unwrap_or_default();
                     let moving_to = find_last_client_move(&moves, &route).map(|last_move| last_move.to_region);
-                    let mut description = describe_database(&topology, &name, route, moving_to);
+                    let mut description = describe_database(&topology, &name, resolve_home(route), moving_to);
                     description.archives = read_archives(&*snapshots.control, mode)?;
                     Ok(build_response(Reply::Database(Box::new(description))))
                 });
             }
             Query::DescribeLastDrop { name } => self.serve_last_drop(context, caller, name),
+            Query::CheckOwnership { user, name, database } => {
+                self.serve_ownership_check(context, caller, (user, name, database))
+            }
             Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),
             Query::ListDatabases(request) => self.reader.serve_scan(context, caller, move || {
                 let page = list_entries(&snapshots, EntryKey::Route, &request, |name, entry| {
                     let route = entry.into_route().filter(|_| !name.starts_with(STAGED_NAME_PREFIX))?;
-                    Some(describe_database(&topology, &name, route, None))
+                    Some(describe_database(&topology, &name, resolve_home(route), None))
                 })?;
                 Ok(build_response(Reply::Databases(page)))
             }),

@@ -5,8 +5,8 @@ use super::commands::{CommandResult, Failure, build_rejection, reject_command};
 use super::waiters::{Condition, Outcome};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
-    Actor, Entry, EntryKey, Feed, History, MAX_ROLE_COUNT, Reply, Role, RoleGrant, ScramVerifier, User, UserChange,
-    UserFieldVersions, UserId,
+    Actor, Entry, EntryKey, Feed, History, MAX_ROLE_COUNT, NamesPosition, Reply, Role, RoleGrant, ScramVerifier, User,
+    UserChange, UserFieldVersions, UserId,
 };
 use hearthdb_protocol::service::LeaderContext;
 use std::sync::Arc;
@@ -21,8 +21,13 @@ fn can_manage_user(actor: &User, user: &User) -> bool {
     actor.can_manage_user(&user.roles, user.auto_create_region.is_some())
 }
 
-/// Returns `old_user` as `change` leaves it, or `None` if `change` is not an update.
-fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -> Option<User> {
+/// Returns `old_user` as `change` at `position` leaves it, or `None` if `change` is not an update.
+fn build_updated_user(
+    old_user: &User,
+    change: &UserChange,
+    history: &History,
+    position: NamesPosition,
+) -> Option<User> {
     let (verifier, new_roles, auto_create_region) = match change {
         UserChange::Create { .. } | UserChange::Drop => return None,
         UserChange::Update { verifier, roles, auto_create_region } => (verifier, roles.clone(), auto_create_region),
@@ -41,7 +46,7 @@ fn build_updated_user(old_user: &User, change: &UserChange, history: &History) -
     let is_revocation = verifier.is_some() || old_user.roles.iter().any(|grant| !roles.contains(grant));
     let next_revocation_count = increment_in_history(old_user.revocation_count, history);
     let old_versions = old_user.field_versions;
-    let version = increment_in_history(old_versions.get_highest(), history);
+    let version = position.0.max(old_versions.get_highest() + 1);
     Some(User {
         id: old_user.id,
         name: old_user.name.clone(),
@@ -109,7 +114,7 @@ impl Catalog {
             _ => match self.read_user(context, name)? {
                 Some(user) => {
                     can_manage_user(&actor, &user)
-                        && build_updated_user(&user, change, &self.state.metadata.history)
+                        && build_updated_user(&user, change, &self.state.metadata.history, NamesPosition::default())
                             .is_none_or(|user| can_manage_user(&actor, &user))
                 }
                 None => actor.has_any_role(&[Role::UserAdmin]),
@@ -154,7 +159,8 @@ impl Catalog {
                 reject_command(ErrorCode::UserNotFound, format!("user {name:?} not found"))
             }
             (Some(old_user), _) => {
-                let user = build_updated_user(&old_user, change, &self.state.metadata.history);
+                let position = self.get_next_names_position();
+                let user = build_updated_user(&old_user, change, &self.state.metadata.history, position);
                 if let UserChange::Update { auto_create_region: Some(Some(region)), .. } = change {
                     self.find_region(region)?;
                 }
@@ -164,7 +170,10 @@ impl Catalog {
                         format!("a user may have {MAX_ROLE_COUNT} roles, and user {name:?} would have {count}");
                     return reject_command(ErrorCode::BadValue, message);
                 }
-                self.replace_user(&old_user, user)
+                let retained_grants = self.list_retained_grants(context, &old_user, user.as_ref())?;
+                let outcome = self.replace_user(&old_user, user)?;
+                self.store_earlier_grants(name, retained_grants);
+                Ok(outcome)
             }
         }
     }
@@ -179,7 +188,8 @@ impl Catalog {
     ) -> u64 {
         self.state.metadata.user_count += 1;
         self.state.metadata.last_user_id += 1;
-        let (id, field_versions) = (UserId(self.state.metadata.last_user_id), UserFieldVersions::default());
+        let id = UserId(self.state.metadata.last_user_id);
+        let field_versions = UserFieldVersions { roles: self.get_next_names_position().0, ..Default::default() };
         let user = User {
             id,
             name: name.to_owned(),
@@ -203,6 +213,9 @@ impl Catalog {
         }
         metadata.root_user_count = root_user_count;
         metadata.user_count -= u64::from(user.is_none());
+        if user.is_none() {
+            self.store_earlier_grants(&old_user.name, Vec::new());
+        }
         self.state.publish_user_change(&old_user.name, user.map(|user| Entry::User(Arc::new(user))));
         Ok(Outcome::new(Reply::Done, []))
     }

@@ -28,6 +28,7 @@ use crate::worker::continuation::split_continuation;
 use crate::worker::{CallOwner, FrontWorker};
 use bytes::Bytes;
 use cursor::{FeedCursor, FeedEvent, FeedOrigin, PlannedRead, build_lost_history_error};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{DatabaseId, Instant, ShardId};
 use hearthdb_document::{CommandError, Document, ErrorCode, IndexName, Value, Writer};
 use hearthdb_protocol::catalog::{Role, RoleGrant, Route, User};
@@ -252,7 +253,10 @@ impl FeedRequestState {
             let owner = CallOwner::Continuation(Box::new(move |worker, context, result| {
                 receive(worker, context, (shard, result.ok(), worker.now - start_time))
             }));
-            let request = Request::Feed(FeedRequest::Read(Box::new(read)));
+            let request = Request::Feed(match is_version_5_active() && !user.has_any_role(&[Role::Backup]) {
+                true => FeedRequest::ReadWithGrantPosition(Box::new(read), user.get_grant_position()),
+                false => FeedRequest::Read(Box::new(read)),
+            });
             worker.router.start_call(context, shard, request, CallOptions { timeout, expects_claim: true }, owner);
         }
     }

@@ -101,13 +101,18 @@ pub struct User {
 }
 
 /// The version of the last update that set each field of a user, or 0. A version starts with the number of its history,
-/// so it also orders an update that the catalog has lost before the later ones.
+/// so it also orders an update that the catalog has lost before the later ones. It is the update's `NamesPosition`,
+/// except for the lower ones that release 0.4.0 and its predecessors have stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserFieldVersions {
     pub verifier: u64,
     pub roles: u64,
     pub auto_create_region: u64,
 }
+
+/// The position of a change in the names feed, which orders grants and drops. A database's id is that of its creation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NamesPosition(pub u64);
 
 impl UserFieldVersions {
     pub fn get_highest(&self) -> u64 {
@@ -126,6 +131,11 @@ pub struct Actor {
 impl User {
     pub fn to_actor(&self) -> Actor {
         Actor { name: self.name.clone(), id: self.id, revocation_count: self.revocation_count }
+    }
+
+    /// Returns a position that none of the user's grants follows.
+    pub fn get_grant_position(&self) -> NamesPosition {
+        NamesPosition(self.field_versions.roles)
     }
 
     /// Returns the highest of the roles from `Read` to `Root` that the user has on `database_name`.

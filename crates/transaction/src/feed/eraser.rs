@@ -5,7 +5,6 @@
 use super::FeedRecorder;
 use super::stored::{ERASURE_PREFIX, Erasure, Record, RecordKind, STATE_KEYSPACE, build_erasure_key, decode_key_time};
 use crate::shard::ShardState;
-use crate::state::record::decode_value;
 use hearthdb_base::{CommitTime, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::LeaderContext;
@@ -49,7 +48,7 @@ fn list_due_erasures(snapshot: &dyn Snapshot, time_ms: i64, delay: Duration) -> 
         ScanRange { start: &[ERASURE_PREFIX], end: &[ERASURE_PREFIX + 1], is_reverse: false, limit: MAX_ERASURE_COUNT };
     snapshot.scan(range, ReadMode::Blocking, &mut rows)?;
     for (key, value) in rows {
-        let erasure: Erasure = decode_value(Some(value))?;
+        let erasure = Erasure::decode_erasure(&value)?;
         if erasure
             .request_time_ms
             .is_none_or(|request_ms| u128::from(time_ms.abs_diff(request_ms)) >= delay.as_millis())

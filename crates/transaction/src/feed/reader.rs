@@ -2,14 +2,16 @@
 
 use super::events::iterate_events;
 use super::stored::{Record, RecordKind, decode_key_time};
+use super::withheld_events::WithheldEvents;
 use bytes::Bytes;
-use hearthdb_base::{CommitTime, RegionId, ShardId};
+use hearthdb_base::{CommitTime, DatabaseId, RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, find_role};
 use hearthdb_protocol::feed::{FeedBatch, FeedItem, FeedItemKind, FeedPosition, FeedRead, FeedResponse};
 use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{EmptyKeyspace, FeedFormatter, FeedNotice, FeedOrigin, StatementContext, format_feed};
 use hearthdb_storage::{ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
 /// A batch ends after this many bytes of rows, even if its filters have removed all of them.
@@ -26,6 +28,7 @@ const BARRIER_OFFSET: u32 = 1;
 /// Everything that a job needs for one read.
 pub(super) struct ReadPlan {
     pub read: Box<FeedRead>,
+    pub withheld_events: WithheldEvents,
     pub segment: Arc<dyn Snapshot>,
     /// Those of the segment's large commits before `end_time`.
     pub attachments: Vec<(CommitTime, Arc<dyn Snapshot>)>,
@@ -67,7 +70,10 @@ fn build_corruption_error(time: CommitTime) -> ReadFailure {
 pub(super) fn read_batch(plan: &ReadPlan) -> FeedResponse {
     let context = StatementContext { now_ms: plan.now_ms, random_seed: plan.random_seed, ..Default::default() };
     let documents = Vec::with_capacity((plan.read.max_bytes as usize).min(MAX_EXAMINED_BYTES));
-    let mut reader = BatchReader { plan, batch: plan.batch.clone(), documents, examined_bytes: 0 };
+    let Ok(withheld_databases) = plan.withheld_events.list_databases(plan.batch.end.time) else {
+        return FeedResponse::Unavailable;
+    };
+    let mut reader = BatchReader { plan, withheld_databases, batch: plan.batch.clone(), documents, examined_bytes: 0 };
     let result = catch_panic(|| {
         let access = &mut EmptyKeyspace { remaining_work_ns: MAX_WORK_NS };
         format_feed(access, &context, &plan.read.command, |formatter| Ok(reader.read_records(formatter)))
@@ -90,6 +96,7 @@ pub(super) fn read_batch(plan: &ReadPlan) -> FeedResponse {
 
 struct BatchReader<'p> {
     plan: &'p ReadPlan,
+    withheld_databases: FxHashMap<DatabaseId, CommitTime>,
     batch: FeedBatch,
     documents: Vec<u8>,
     examined_bytes: usize,
@@ -146,6 +153,9 @@ impl BatchReader<'_> {
         let find_region_name =
             |region: RegionId| Some(plan.region_names.get(usize::from(region.0).checked_sub(1)?)?.as_str());
         let notice = match kind {
+            RecordKind::Commit { .. } if self.withheld_databases.get(&database) >= Some(&time) => {
+                Some(FeedNotice::HistoryLost)
+            }
             RecordKind::Commit { transaction, has_attachment } => {
                 let origin = FeedOrigin { transaction, ..origin };
                 return match has_attachment {

@@ -1,14 +1,17 @@
 //! Appends records to the feed's last segment, and starts, expires and stops the segments.
 
 use super::FeedEvents;
-use super::stored::{Erasure, FeedState, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key};
+use super::former_shards::{RemoteErasures, list_former_shards};
+use super::stored::{
+    Erasure, FeedState, GRANT_POSITION_KEY, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key,
+};
 use super::subscriptions::{SubscriptionTime, Subscriptions};
 use crate::shard::{Shard, ShardState};
 use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use crate::task::{Blocked, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
-use hearthdb_protocol::catalog::RoleGrant;
+use hearthdb_protocol::catalog::{NamesPosition, RoleGrant};
 use hearthdb_protocol::data::TransactionId;
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::{LeaderContext, ProposalId, WritePressure};
@@ -38,6 +41,9 @@ pub(crate) struct FeedRecorder {
     pub(super) latest_record_time: CommitTime,
     /// The times of the erasures for which a task waits.
     pub(super) awaited_erasures: BTreeSet<CommitTime>,
+    pub(super) remote_erasures: RemoteErasures,
+    /// The latest grants with which a consumer has read the shard. Includes the unapplied proposals.
+    grant_position: NamesPosition,
     /// The sources of the prepared copies.
     sources: FxHashMap<DatabaseId, ShardId>,
 }
@@ -69,7 +75,7 @@ impl FeedWrites {
         }
         self.record.iter().for_each(|(keyspace, time, value)| batch.put(*keyspace, &time.0.to_be_bytes(), value));
         if let Some((time, erasure)) = &self.erasure {
-            batch.put(STATE_KEYSPACE, &build_erasure_key(*time), &encode_value(erasure));
+            batch.put(STATE_KEYSPACE, &build_erasure_key(*time), &erasure.encode_erasure());
         }
         self.state.iter().for_each(|state| batch.put(STATE_KEYSPACE, STATE_KEY, state));
     }
@@ -87,10 +93,12 @@ impl FeedRecorder {
         }
         shard.commit_clock.load_ceiling(context)?;
         let snapshots = [STATE_KEYSPACE, RECORD_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
-        let state = read_or_prefetch(&snapshots, |[state, records], mode| {
+        let (state, grant_position) = read_or_prefetch(&snapshots, |[state, records], mode| {
             let is_unused = scan_records(&**records, DatabaseId(0), 0, mode)?.next_database.is_none();
-            Ok(FeedState { is_unused, ..decode_value(state.get(STATE_KEY, mode)?)? })
+            let grant_position = decode_value(state.get(GRANT_POSITION_KEY, mode)?)?;
+            Ok((FeedState { is_unused, ..decode_value(state.get(STATE_KEY, mode)?)? }, grant_position))
         })?;
+        shard.feed.grant_position = grant_position;
         // A consumer learns of a new shard too late to start the recording of its first commits.
         let should_record = state.is_unused && state.segments.is_empty() && context.find_older_shard().is_some();
         (shard.feed.state, shard.feed.latest_record_time) = (Some(state), shard.commit_clock.get_latest_time());
@@ -183,8 +191,10 @@ impl FeedRecorder {
         };
         // The segments can have events of a subscription that has ended.
         let erasure = current.get_serving_copy().is_none().then(|| {
-            let request_time_ms = Some(shard.context.get_expiry_time_ms());
-            (shard.state.commit_clock.get_latest_time(), Erasure { database: database.0, request_time_ms })
+            let (request_time_ms, grant_position) =
+                (Some(shard.context.get_expiry_time_ms()), shard.state.feed.grant_position);
+            let erasure = Erasure { database: database.0, request_time_ms, grant_position };
+            (shard.state.commit_clock.get_latest_time(), erasure)
         });
         if !shard.state.feed.records_database(database_name) {
             return FeedWrites { erasure, ..FeedWrites::default() };
@@ -195,22 +205,59 @@ impl FeedRecorder {
         }
     }
 
-    /// Erases the database's events so far at once. Blocks until that is proposed, so that the commit of a `compact` needs
-    /// no later one to erase every file. `request_time` is the task's state.
-    pub fn erase_events(shard: &mut Shard<'_>, request_time: &mut Option<CommitTime>) -> Result<(), Blocked> {
-        if request_time.is_none() && shard.state.feed.is_recording() {
-            let erasure = encode_value(&Erasure { database: shard.database.0, request_time_ms: None });
-            Self::change_state(shard.context, shard.state, |_, time, batch| {
-                batch.put(STATE_KEYSPACE, &build_erasure_key(time), &erasure);
-                *request_time = Some(time);
-            });
-            shard.state.feed.awaited_erasures.extend(*request_time);
+    /// Erases the events of the database in `keyspace` at once, also on the shards that it has left. Blocks until that is
+    /// proposed, so that the commit of a `compact` needs no later one to erase every file. `request_time` is the task's state.
+    pub fn erase_events(
+        shard: &mut Shard<'_>,
+        keyspace: KeyspaceId,
+        request_time: &mut Option<CommitTime>,
+    ) -> Result<(), Blocked> {
+        if request_time.is_none() {
+            let former_shards = list_former_shards(shard, keyspace)?;
+            shard.state.feed.remote_erasures.add_erasures(shard.context, shard.database, former_shards);
+            let time = Self::request_erasure(shard.context, shard.state, shard.database);
+            *request_time = Some(time.unwrap_or_default());
         }
         Self::await_erasure(shard, *request_time)
     }
 
+    /// Returns the time that `awaited_erasures` has until the erasure is proposed, or `None` if the shard has no events.
+    pub(super) fn request_erasure(
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        database: DatabaseId,
+    ) -> Option<CommitTime> {
+        let mut request_time = None;
+        if shard.feed.is_recording() {
+            let erasure = Erasure { database: database.0, ..Erasure::default() }.encode_erasure();
+            Self::change_state(context, shard, |_, time, batch| {
+                batch.put(STATE_KEYSPACE, &build_erasure_key(time), &erasure);
+                request_time = Some(time);
+            });
+            shard.feed.awaited_erasures.extend(request_time);
+        }
+        request_time
+    }
+
+    /// Stores that the grants up to `position` precede every later drop on the shard.
+    pub(super) fn record_grant_position(
+        context: &mut dyn LeaderContext,
+        shard: &mut ShardState,
+        position: NamesPosition,
+    ) {
+        if position > shard.feed.grant_position {
+            shard.feed.grant_position = position;
+            Self::change_state(context, shard, |_, _, batch| {
+                batch.put(STATE_KEYSPACE, GRANT_POSITION_KEY, &encode_value(&position))
+            });
+        }
+    }
+
     pub fn await_erasure(shard: &Shard<'_>, request_time: Option<CommitTime>) -> Result<(), Blocked> {
-        let is_pending = request_time.is_some_and(|time| shard.state.feed.awaited_erasures.contains(&time));
+        let feed = &shard.state.feed;
+        let is_pending = request_time.is_some_and(|time| {
+            feed.awaited_erasures.contains(&time) || feed.remote_erasures.is_pending(shard.database)
+        });
         if is_pending { Err(Blocked::WaitUntil(shard.now + ERASURE_POLL_INTERVAL)) } else { Ok(()) }
     }
 

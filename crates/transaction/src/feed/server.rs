@@ -3,15 +3,16 @@
 use super::FeedRecorder;
 use super::eraser::Eraser;
 use super::reader::{ReadPlan, build_failure, read_batch};
+use super::withheld_events::WithheldEvents;
 use crate::shard::ShardState;
 use crate::task::Blocked;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::catalog::{RoleGrant, UserId};
+use hearthdb_protocol::catalog::{NamesPosition, RoleGrant, UserId};
 use hearthdb_protocol::feed::{FeedBatch, FeedPosition, FeedRead, FeedRequest, FeedResponse, FeedStart};
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::message::{CallId, Request, Response};
-use hearthdb_protocol::service::{Caller, LeaderContext};
+use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,14 +38,25 @@ pub(crate) struct FeedServer {
     load_job: Option<JobId>,
     subscription_check: Option<CallId>,
     eraser: Eraser,
+    requested_erasures: Vec<RequestedErasure>,
     next_maintenance_at: Instant,
 }
 
 struct WaitingRead {
     caller: Caller,
     read: Box<FeedRead>,
+    /// It is 0 for the roles that cover every dropped database.
+    grant_position: NamesPosition,
     /// It has subscribed and stored a ceiling, if it needs those.
     is_prepared: bool,
+}
+
+/// A `FeedRequest::Erase` in progress.
+struct RequestedErasure {
+    caller: Caller,
+    time: Option<CommitTime>,
+    /// Set once the erasure is proposed, to a proposal that does not precede it.
+    proposal: Option<ProposalId>,
 }
 
 fn send_response(context: &mut dyn LeaderContext, caller: Caller, response: FeedResponse) {
@@ -59,11 +71,13 @@ fn build_lost_history_response(context: &dyn LeaderContext, cause: &str) -> Feed
     build_failure(CommandError::new(ErrorCode::ChangeStreamHistoryLost, message))
 }
 
-fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits, read: &FeedRead) {
+fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits: &Limits, waiting: &WaitingRead) {
+    let read = &waiting.read;
     if !shard.feed.is_recording() && matches!(read.start, FeedStart::Continued(_)) {
         return;
     }
     FeedRecorder::record_read(context, shard, limits, &read.roles);
+    FeedRecorder::record_grant_position(context, shard, waiting.grant_position);
     // The first position of a consumer must follow the commits that other shards have acknowledged.
     let max_lag_ms = if read.start == FeedStart::Now { 0 } else { MAX_WATERMARK_LAG_MS };
     if shard.commit_clock.get_proposed_ceiling().to_unix_ms() + max_lag_ms <= context.get_unix_time_ms()
@@ -76,8 +90,8 @@ fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits:
 /// Returns the response if it needs no job.
 fn plan_read(
     context: &mut dyn LeaderContext,
-    shard: &mut ShardState,
-    read: Box<FeedRead>,
+    (shard, limits): (&mut ShardState, &Limits),
+    WaitingRead { read, grant_position, .. }: WaitingRead,
 ) -> Result<ReadPlan, FeedResponse> {
     let now_ms = context.get_unix_time_ms();
     let (watermark, state) = (shard.commit_clock.get_read_time(now_ms), shard.feed.get_state());
@@ -116,6 +130,7 @@ fn plan_read(
     let attachments = attachments.iter().take(MAX_ATTACHMENT_COUNT);
     Ok(ReadPlan {
         read,
+        withheld_events: WithheldEvents::new(context, limits, grant_position),
         segment: context.get_snapshot(segment.keyspace),
         attachments: attachments.map(|(time, keyspace)| (*time, context.get_snapshot(*keyspace))).collect(),
         end_time: later_times.into_iter().flatten().fold(watermark, CommitTime::min),
@@ -135,14 +150,23 @@ impl FeedServer {
         request: FeedRequest,
     ) {
         let is_loaded = self.load_state(context, shard);
+        let grant_position = match request {
+            FeedRequest::ReadWithGrantPosition(_, position) => position,
+            _ => NamesPosition::default(),
+        };
         match request {
+            _ if self.list_callers().any(|other| other == caller) => {}
+            FeedRequest::Erase(database) if is_loaded && self.requested_erasures.len() < MAX_WAITING_READ_COUNT => {
+                let time = FeedRecorder::request_erasure(context, shard, database);
+                self.requested_erasures.push(RequestedErasure { caller, time, proposal: None });
+                self.confirm_erasures(context, shard);
+            }
             FeedRequest::CheckSubscription if is_loaded => {
                 let patterns = shard.feed.get_state().subscriptions.list_patterns();
                 send_response(context, caller, FeedResponse::Subscribed(patterns))
             }
-            FeedRequest::Read(_) if self.list_callers().any(|other| other == caller) => {}
-            FeedRequest::Read(read) if self.can_queue_read(read.user) => {
-                self.waiting_reads.push(WaitingRead { caller, read, is_prepared: false });
+            FeedRequest::Read(read) | FeedRequest::ReadWithGrantPosition(read, _) if self.can_queue_read(read.user) => {
+                self.waiting_reads.push(WaitingRead { caller, read, grant_position, is_prepared: false });
                 self.advance_reads(context, shard, limits);
             }
             _ => send_response(context, caller, FeedResponse::Unavailable),
@@ -150,7 +174,26 @@ impl FeedServer {
     }
 
     pub fn list_callers(&self) -> impl Iterator<Item = Caller> {
-        self.waiting_reads.iter().map(|read| read.caller).chain(self.running_reads.values().map(|(caller, _)| *caller))
+        let callers = self.waiting_reads.iter().map(|read| read.caller);
+        let callers = callers.chain(self.running_reads.values().map(|(caller, _)| *caller));
+        callers.chain(self.requested_erasures.iter().map(|erasure| erasure.caller))
+    }
+
+    /// Responds to the requested erasures that are applied.
+    fn confirm_erasures(&mut self, context: &mut dyn LeaderContext, shard: &mut ShardState) {
+        self.requested_erasures.retain_mut(|RequestedErasure { caller, time, proposal }| {
+            if proposal.is_none() && time.is_none_or(|time| !shard.feed.awaited_erasures.contains(&time)) {
+                if time.is_some() {
+                    FeedRecorder::change_state(context, shard, |_, _, _| {});
+                }
+                *proposal = Some(shard.feed.state_proposal);
+            }
+            let is_applied = proposal.is_some_and(|proposal| proposal <= shard.applied_proposal);
+            if is_applied {
+                send_response(context, *caller, FeedResponse::Erased);
+            }
+            !is_applied
+        });
     }
 
     fn can_queue_read(&self, user: UserId) -> bool {
@@ -180,7 +223,7 @@ impl FeedServer {
             return;
         }
         for waiting in self.waiting_reads.iter_mut().filter(|waiting| !waiting.is_prepared) {
-            prepare_read(context, shard, limits, &waiting.read);
+            prepare_read(context, shard, limits, waiting);
             waiting.is_prepared = true;
         }
         context.set_timer(self.next_maintenance_at);
@@ -189,9 +232,9 @@ impl FeedServer {
             && self.running_reads.len() < MAX_JOB_COUNT
             && let Some(index) = self.waiting_reads.iter().position(|waiting| self.can_start_job(waiting.read.user))
         {
-            let WaitingRead { caller, read, .. } = self.waiting_reads.remove(index);
-            let user = read.user;
-            match plan_read(context, shard, read) {
+            let waiting = self.waiting_reads.remove(index);
+            let (caller, user) = (waiting.caller, waiting.read.user);
+            match plan_read(context, (shard, limits), waiting) {
                 Ok(plan) => {
                     // On all shards together, a user's feeds get the share of the query threads that one database has.
                     let job = Job::new(JobClass::Query, move || read_batch(&plan)).with_owner(DatabaseId(!user.0));
@@ -207,6 +250,7 @@ impl FeedServer {
         if self.eraser.is_running() || !shard.feed.awaited_erasures.is_empty() {
             self.eraser.advance_pass(context, shard, limits);
         }
+        self.confirm_erasures(context, shard);
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
@@ -230,18 +274,21 @@ impl FeedServer {
         self.advance_reads(context, shard, limits);
     }
 
-    pub fn owns_call(&self, call: CallId) -> bool {
-        self.subscription_check == Some(call)
+    pub fn owns_call(&self, shard: &ShardState, call: CallId) -> bool {
+        self.subscription_check == Some(call) || shard.feed.remote_erasures.owns_call(call)
     }
 
-    /// Makes a new shard record only what its region's consumers read.
     pub fn handle_response(
         &mut self,
         context: &mut dyn LeaderContext,
         shard: &mut ShardState,
+        call: CallId,
         response: Option<Response>,
     ) {
-        self.subscription_check = None;
+        if self.subscription_check.take_if(|check| *check == call).is_none() {
+            return shard.feed.remote_erasures.handle_response(context, call, response);
+        }
+        // A new shard records only what its region's consumers read.
         if let Some(Response::Feed(FeedResponse::Subscribed(patterns))) = response
             && shard.feed.get_state().subscriptions.is_bootstrapping()
         {
@@ -256,6 +303,7 @@ impl FeedServer {
             return;
         }
         self.advance_reads(context, shard, limits);
+        shard.feed.remote_erasures.send_requests(context);
         if !shard.feed.is_recording() {
             return;
         }

@@ -4,20 +4,25 @@
 //! | --- | --- | --- |
 //! | 6 | `00` | `FeedState` |
 //! | 6 | `01`, a commit time | `Erasure` |
+//! | 6 | `02` | The latest `NamesPosition` of a reader's grants |
 //! | A segment | A commit time | `Record`, and then the `FeedEvents` of a small commit |
 //! | An attachment | The offset of the row's end | Some `FeedEvents` of a large commit, without a version byte |
 //!
 //! The numbers in keys are big-endian.
 
 use super::subscriptions::Subscriptions;
+use crate::state::record::{decode_with, encode_value, encode_with_version};
+use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, ShardId};
-use hearthdb_storage::KeyspaceId;
+use hearthdb_protocol::catalog::NamesPosition;
+use hearthdb_storage::{KeyspaceId, ReadError};
 use serde::{Deserialize, Serialize};
 
 const RECORD_VERSION: u8 = 1;
 pub(super) const STATE_KEYSPACE: KeyspaceId = KeyspaceId(6);
 pub(super) const STATE_KEY: &[u8] = &[0];
 pub(super) const ERASURE_PREFIX: u8 = 1;
+pub(super) const GRANT_POSITION_KEY: &[u8] = &[2];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FeedState {
@@ -84,6 +89,30 @@ pub(super) struct Erasure {
     pub database: u64,
     /// The expiry time of the request, or `None` if the erasure is due at once.
     pub request_time_ms: Option<i64>,
+    /// The grants up to this position precede the request, and so the database's drop. It follows the other fields in
+    /// format version 2, and is 0 before cluster version 5.
+    #[serde(skip)]
+    pub grant_position: NamesPosition,
+}
+
+impl Erasure {
+    pub fn encode_erasure(&self) -> Bytes {
+        match self.grant_position {
+            NamesPosition(0) => encode_value(self),
+            position => encode_with_version(2, &(self, position)),
+        }
+    }
+
+    pub fn decode_erasure(encoded: &[u8]) -> Result<Self, ReadError> {
+        decode_with(Some(encoded), |encoded| match encoded.split_first()? {
+            (1, fields) => postcard::from_bytes(fields).ok(),
+            (2, fields) => {
+                let (erasure, grant_position) = postcard::from_bytes(fields).ok()?;
+                Some(Self { grant_position, ..erasure })
+            }
+            _ => None,
+        })
+    }
 }
 
 impl<'a> Record<'a> {
@@ -113,7 +142,7 @@ pub(super) fn decode_key_time(key: &[u8]) -> CommitTime {
 mod tests {
     use super::super::events::{FeedEvents, iterate_events};
     use super::*;
-    use crate::state::record::{decode_value, encode_value};
+    use crate::state::record::decode_value;
 
     #[test]
     fn fuzz_feed_rows() {
@@ -126,8 +155,9 @@ mod tests {
         let segment = Segment { keyspace, start_time, creation_time_ms: 5, size_bytes: 6, attachments };
         let subscriptions = Subscriptions::build_bootstrapping(7);
         let state = FeedState { segments: vec![segment], subscriptions, ..FeedState::default() };
+        let erasure = Erasure { database: 300, request_time_ms: Some(5), grant_position: NamesPosition(301) };
         hearthdb_fuzz::run_target(
-            [record.encode_record(events.as_bytes()), encode_value(&state).to_vec()],
+            [record.encode_record(events.as_bytes()), encode_value(&state).to_vec(), erasure.encode_erasure().to_vec()],
             |encoded| {
                 let record = Record::decode_record(encoded).inspect(|(record, events)| {
                     assert_eq!(Record::decode_record(&record.encode_record(events)), Some((*record, *events)));
@@ -135,7 +165,11 @@ mod tests {
                 });
                 let state = decode_value::<FeedState>(Some(encoded.to_vec().into())).ok();
                 state.iter().for_each(|state| assert_eq!(decode_value(Some(encode_value(state))).as_ref(), Ok(state)));
-                record.is_some() || state.is_some()
+                let erasure = Erasure::decode_erasure(encoded).ok();
+                erasure.iter().for_each(|erasure| {
+                    assert_eq!(Erasure::decode_erasure(&erasure.encode_erasure()).as_ref(), Ok(erasure))
+                });
+                record.is_some() || state.is_some() || erasure.is_some()
             },
         );
     }

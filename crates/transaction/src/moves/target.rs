@@ -240,7 +240,10 @@ impl Database {
             }
             shard.state.commit_clock.advance_past(seal.time);
             let incoming = Some(IncomingCopy { keyspace, prepared_epoch: Some(seal.epoch) });
-            self.propose_record(shard, DatabaseRecord { incoming, ..self.record.clone() });
+            let record = DatabaseRecord { incoming, ..self.record.clone() };
+            self.propose_record_with_rows(shard, record, Default::default(), |batch| {
+                crate::feed::write_former_shard(batch, keyspace, seal.source, seal.time)
+            });
             shard.state.feed.record_seal(shard.database, seal.source);
         }
         TransferResponse::Stored

@@ -130,7 +130,7 @@ impl ServingCopy {
         }
         if output.requests_erasure {
             self.load_schema_state(shard)?;
-            FeedRecorder::erase_events(shard, &mut progress.feed_erasure_time)?;
+            FeedRecorder::erase_events(shard, self.identity.keyspace, &mut progress.feed_erasure_time)?;
         }
         let is_exempt = properties.ignores_size_limit && !self.is_rejected_for_full_disk(shard, &writes);
         let Some(admission) = is_exempt.then_some(Ok(())).or_else(|| self.check_capacity(shard, &writes)) else {

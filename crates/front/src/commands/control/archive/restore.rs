@@ -16,14 +16,14 @@ use crate::worker::FrontWorker;
 use bson::raw::{RawBsonRef, cstr};
 use bson::{DateTime, RawDocument};
 use bytes::Bytes;
-use hearthdb_base::RegionId;
 use hearthdb_base::cluster_version::is_version_5_active;
+use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{
     ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestorePoint, SecretKey,
 };
 use hearthdb_protocol::catalog::{
-    Command, DatabaseDescription, LastDrop, PageRequest, Query, Reply, Role, StagingRequest,
+    Actor, Command, DatabaseDescription, LastDrop, PageRequest, Query, Reply, Role, StagingRequest,
 };
 use hearthdb_protocol::worker::Context;
 
@@ -43,6 +43,8 @@ struct Restore {
     schema_collections: Option<Bytes>,
     /// With `RestorePoint::Drop`, the catalog's record.
     last_drop: Option<LastDrop>,
+    /// The user, if it restores as `dbOwner`, and so only the databases that were not dropped before its grant.
+    owner: Option<Actor>,
     respond: Responder,
 }
 
@@ -94,6 +96,7 @@ pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, req
         should_check_ttls: !arguments.get_optional("acceptTtl")?.unwrap_or(false) && source.is_some(),
         schema_collections: None,
         last_drop: None,
+        owner: (!request.user.has_any_role(&[Role::Restore]) && is_version_5_active()).then(|| request.user.to_actor()),
         respond: request.respond,
     });
     match source {
@@ -178,10 +181,17 @@ impl Restore {
     ) {
         let request = match &self.last_drop {
             Some(last_drop) => ArchiveRequest::LocateDrop(self.query.clone(), last_drop.database),
+            None if self.owner.is_some() => ArchiveRequest::LocateAndIdentify(self.query.clone(), self.point),
             None => ArchiveRequest::Locate(self.query.clone(), self.point),
         };
         call_any_shard(worker, context, region, request, move |worker, context, result| match result {
-            Ok(ArchiveResponse::Plan(plan)) => self.check_plan(worker, context, *plan),
+            Ok(ArchiveResponse::Plan(plan)) => match self.last_drop.as_ref().map(|last_drop| last_drop.database) {
+                Some(database) => self.check_ownership(worker, context, *plan, database),
+                None => self.check_plan(worker, context, *plan),
+            },
+            Ok(ArchiveResponse::IdentifiedPlan(plan, database)) => {
+                self.check_ownership(worker, context, *plan, database)
+            }
             Err(error)
                 if may_flush && matches!(error.code, ErrorCode::SnapshotUnavailable | ErrorCode::NamespaceNotFound) =>
             {
@@ -191,7 +201,25 @@ impl Restore {
         });
     }
 
+    /// `database` is the one that `plan` restores.
+    fn check_ownership(
+        mut self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        plan: RestorePlan,
+        database: DatabaseId,
+    ) {
+        let Some(user) = self.owner.take() else { return self.check_plan(worker, context, plan) };
+        let query = Query::CheckOwnership { user, name: self.query.name.clone(), database };
+        let correlation_id = worker.directory.start_query(worker.now, query);
+        worker.continuations.await_directory_event(correlation_id, move |worker, context, result| match result {
+            Ok(Reply::Done) => self.check_plan(worker, context, plan),
+            result => self.fail_command(worker, context, result.err().unwrap_or_else(build_unexpected_reply_error)),
+        });
+    }
+
     fn check_plan(self: Box<Self>, worker: &mut FrontWorker, context: &mut dyn Context, plan: RestorePlan) {
+        assert!(self.owner.is_none(), "the owner's grant is unchecked: name={}", plan.name);
         if matches!(self.point, RestorePoint::Drop) && self.last_drop.is_none() && is_version_5_active() {
             let message = format!(
                 "the catalog has no record of the latest drop of '{}', because that precedes cluster version 5 or a loss \

@@ -1,0 +1,178 @@
+//! Makes `DescribeDatabase` and `ListDatabases` report the moves that their sources have decided.
+//!
+//! The region feed has `moveOut` and `moveIn` before the catalog learns of the decision. So a query that covers a running
+//! move between regions waits for a round of probes, which asks each source, and the target if the source does not answer.
+//!
+//! # Invariants
+//! - A query is answered by a round that has started after its arrival. One round runs at a time.
+//! - A query reads a state that has every decision which the catalog had learned at the end of its round.
+
+use super::state::Blocked;
+use super::tasks::Task;
+use super::{Catalog, send_pending};
+use hearthdb_base::DatabaseId;
+use hearthdb_protocol::catalog::{Entry, EntryKey, Query};
+use hearthdb_protocol::data::Home;
+use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
+use hearthdb_protocol::message::{CallId, Request, Response};
+use hearthdb_protocol::service::{Caller, LeaderContext};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Further queries receive `Pending`.
+const MAX_WAITING_QUERY_COUNT: usize = 10_000;
+
+/// The homes that the moves of one round have reached.
+pub type DecidedHomes = Arc<FxHashMap<DatabaseId, Home>>;
+
+struct WaitingQuery {
+    caller: Caller,
+    query: Query,
+}
+
+#[derive(Clone, Copy)]
+struct Probe {
+    database: DatabaseId,
+    /// The home after the move.
+    target: Home,
+    is_sent_to_target: bool,
+}
+
+#[derive(Default)]
+pub struct DecidedMoves {
+    /// The commit that stores the latest new home.
+    pub last_commit_number: u64,
+    next_round: Vec<WaitingQuery>,
+    current_round: Vec<WaitingQuery>,
+    probes: FxHashMap<CallId, Probe>,
+    homes: FxHashMap<DatabaseId, Home>,
+    /// Each waits until the commit with that number is applied.
+    probed_queries: VecDeque<(u64, WaitingQuery, DecidedHomes)>,
+}
+
+/// Returns the home after the task's move, if that changes the region.
+fn find_target(task: &Task) -> Option<Home> {
+    let (_, shard) = task.get_move().filter(|(_, target)| target.region != task.home.shard.region)?;
+    Some(Home { shard, epoch: task.home.epoch + 1 })
+}
+
+fn covers_name(query: &Query, name: &str) -> bool {
+    match query {
+        Query::DescribeDatabase { name: described_name } => described_name == name,
+        Query::ListDatabases(page) => name.starts_with(&page.prefix) && Some(name) > page.after.as_deref(),
+        _ => false,
+    }
+}
+
+impl DecidedMoves {
+    pub fn owns_call(&self, call: CallId) -> bool {
+        self.probes.contains_key(&call)
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        let probed_queries = self.probed_queries.into_iter().map(|(_, waiting, _)| waiting);
+        self.next_round.into_iter().chain(self.current_round).chain(probed_queries).map(|waiting| waiting.caller)
+    }
+}
+
+impl Catalog {
+    /// Serves `query`, after a round of probes if it needs one.
+    pub(super) fn serve_resolved_query(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        caller: Caller,
+        query: &Query,
+    ) -> Result<(), Blocked> {
+        let needs_probe = match query {
+            Query::DescribeDatabase { .. } | Query::ListDatabases(_) if self.tasks.get_total_move_count() == 0 => false,
+            Query::DescribeDatabase { name } => {
+                let route = self.state.read_entry(context, &EntryKey::Route(name.clone()))?.and_then(Entry::into_route);
+                route.and_then(|route| find_target(self.tasks.find_task(route.database)?)).is_some()
+            }
+            Query::ListDatabases(_) => {
+                self.tasks.list_tasks().any(|task| find_target(task).is_some() && covers_name(query, &task.name))
+            }
+            _ => {
+                self.serve_query(context, caller, query.clone(), DecidedHomes::default());
+                return Ok(());
+            }
+        };
+        let (moves, waiting) = (&mut self.decided_moves, WaitingQuery { caller, query: query.clone() });
+        if moves.next_round.len() + moves.probed_queries.len() >= MAX_WAITING_QUERY_COUNT {
+            send_pending(context, caller, "too many queries wait for the outcome of a move".to_owned());
+        } else if needs_probe {
+            moves.next_round.push(waiting);
+        } else {
+            moves.probed_queries.push_back((moves.last_commit_number, waiting, DecidedHomes::default()));
+        }
+        self.advance_resolved_queries(context);
+        Ok(())
+    }
+
+    /// Ends and starts rounds, and serves the queries whose commit is applied.
+    pub(super) fn advance_resolved_queries(&mut self, context: &mut dyn LeaderContext) {
+        while let moves = &mut self.decided_moves
+            && moves.probes.is_empty()
+            && !(moves.current_round.is_empty() && moves.next_round.is_empty())
+        {
+            let (number, homes) = (moves.last_commit_number, Arc::new(std::mem::take(&mut moves.homes)));
+            let queries = std::mem::replace(&mut moves.current_round, std::mem::take(&mut moves.next_round));
+            moves.probed_queries.extend(queries.into_iter().map(|waiting| (number, waiting, homes.clone())));
+            let is_covered =
+                |task: &&Task| moves.current_round.iter().any(|waiting| covers_name(&waiting.query, &task.name));
+            let tasks = self.tasks.list_tasks().filter(is_covered);
+            let probes = tasks.filter_map(|task| Some((task.database, task.home, find_target(task)?)));
+            for (database, source, target) in Vec::from_iter(probes) {
+                let probe = Probe { database, target, is_sent_to_target: false };
+                self.send_probe(context, probe, source);
+            }
+        }
+        let applied_number = self.state.get_applied_commit_number();
+        while let Some((_, WaitingQuery { caller, query }, homes)) =
+            self.decided_moves.probed_queries.pop_front_if(|(number, ..)| *number <= applied_number)
+        {
+            self.serve_query(context, caller, query, homes);
+        }
+    }
+
+    fn send_probe(&mut self, context: &mut dyn LeaderContext, probe: Probe, home: Home) {
+        if !self.regions.is_reachable(home.shard.region, context.get_time()) {
+            return self.probe_target(context, probe);
+        }
+        // No copy is prepared for epoch 0, so the probe activates none.
+        let request =
+            LifecycleRequest { database: probe.database, operation: LifecycleOperation::Describe { epoch: 0 } };
+        let call = context.start_call(home.shard, Request::Lifecycle(request), PROBE_TIMEOUT);
+        self.decided_moves.probes.insert(call, probe);
+    }
+
+    fn probe_target(&mut self, context: &mut dyn LeaderContext, probe: Probe) {
+        if !probe.is_sent_to_target {
+            self.send_probe(context, Probe { is_sent_to_target: true, ..probe }, probe.target);
+        }
+    }
+
+    pub(super) fn handle_probe_response(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        call: CallId,
+        response: Option<Response>,
+    ) {
+        let probe = self.decided_moves.probes.remove(&call).expect("the call is a probe");
+        let home = match response {
+            Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => Some(home),
+            Some(Response::Lifecycle(LifecycleResponse::Described(_))) => {
+                probe.is_sent_to_target.then_some(probe.target)
+            }
+            _ => {
+                self.probe_target(context, probe);
+                None
+            }
+        };
+        self.decided_moves.homes.extend(home.map(|home| (probe.database, home)));
+        self.advance_resolved_queries(context);
+    }
+}
