@@ -22,7 +22,6 @@ def cluster() -> Iterator[Cluster]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A split event loses fields")
 @pytest.mark.parametrize("has_later_write", [True, False], ids=["trigger", "control"])
 def test_fragments_of_a_split_event_form_the_event(cluster: Cluster, has_later_write: bool) -> None:
     """The fragments of an event have one total and all its fields, also if the document changes between batches."""
@@ -53,7 +52,6 @@ def drop_and_get_invalidate_token(database: Any) -> Document:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("startAfter an invalidate skips a database")
 @pytest.mark.parametrize("has_second_drop", [True, False], ids=["trigger", "control"])
 def test_start_after_invalidate_skips_no_database(cluster: Cluster, has_second_drop: bool) -> None:
     """`startAfter` an `invalidate` continues in the next database of the name, or fails with 286."""
@@ -70,7 +68,6 @@ def test_start_after_invalidate_skips_no_database(cluster: Cluster, has_second_d
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("startAfter an invalidate skips unrecorded writes")
 @pytest.mark.parametrize("is_deleted", [True, False], ids=["trigger", "control"])
 def test_start_after_invalidate_skips_no_unrecorded_write(cluster: Cluster, is_deleted: bool) -> None:
     """`startAfter` an `invalidate` fails with 286 if the next database had a document before it began to record."""
@@ -85,7 +82,6 @@ def test_start_after_invalidate_skips_no_unrecorded_write(cluster: Cluster, is_d
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("The event of the largest document stops its stream and the feed")
 @pytest.mark.parametrize("has_maximum_size", [True, False], ids=["trigger", "control"])
 def test_largest_document_has_an_event(cluster: Cluster, has_maximum_size: bool) -> None:
     """With `$changeStreamSplitLargeEvent`, the feed continues past the insert of any valid document."""
@@ -103,7 +99,6 @@ def test_largest_document_has_an_event(cluster: Cluster, has_maximum_size: bool)
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Required images fail on events that the pipeline excludes")
 @pytest.mark.parametrize("has_excluded_update", [True, False], ids=["trigger", "control"])
 def test_required_images_ignore_excluded_events(cluster: Cluster, has_excluded_update: bool) -> None:
     """As in MongoDB 7.0, `required` does not apply to the events that a `$match` on the namespace excludes."""
@@ -124,7 +119,6 @@ def test_required_images_ignore_excluded_events(cluster: Cluster, has_excluded_u
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A stream with a slow pipeline never passes a backlog")
 @pytest.mark.parametrize("has_backlog", [True, False], ids=["trigger", "control"])
 def test_slow_pipeline_passes_a_backlog(cluster: Cluster, has_backlog: bool) -> None:
     """A stream whose pipeline takes about 3 ms per event passes 4,000 excluded events of one `insertMany`."""
@@ -151,3 +145,50 @@ def test_slow_pipeline_passes_a_backlog(cluster: Cluster, has_backlog: bool) -> 
     except OperationFailure as error:
         outcome = error.details and (error.code, error.details["errmsg"])
     assert_promise(outcome == {"_id": "selected"}, f"the stream ended with {outcome}")
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["open", "resumed"])
+def test_filter_on_the_lookup_keeps_the_later_fragments(cluster: Cluster, is_resumed: bool) -> None:
+    entries = cluster.create_database().entries
+    entries.insert_one({"_id": 1, "is_shared": True})
+    pipeline: list[Document] = [
+        {"$match": {"fullDocument.is_shared": True}},
+        {"$set": {"owner": "$fullDocument._id"}},
+        {"$changeStreamSplitLargeEvent": {}},
+    ]
+    stream = entries.watch(pipeline, full_document="updateLookup")
+    entries.update_one({}, {"$set": {"text": "b" * 9_000_000}})
+    first = stream.next()
+    entries.update_one({}, {"$set": {"is_shared": False, "text": ""}})
+    if is_resumed:
+        stream = entries.watch(pipeline, full_document="updateLookup", resume_after=first["_id"])
+    second = stream.try_next() or {}
+    assert [first["splitEvent"], second.get("splitEvent")] == [{"fragment": 1, "of": 2}, {"fragment": 2, "of": 2}]
+    assert (first["owner"], len(first["fullDocument"]["text"])) == (1, 9_000_000)
+    assert len(second["updateDescription"]["updatedFields"]["text"]) == 9_000_000
+
+
+def test_feed_reports_an_event_that_does_not_fit(cluster: Cluster) -> None:
+    database = cluster.create_database()
+    database.entries.insert_one({"_id": "large"})
+    with database.client.watch(full_document="updateLookup") as feed:
+        database.entries.update_one({}, {"$set": {"text": "b" * 9_000_000}})
+        database.entries.insert_one({"_id": "later"})
+        assert [feed.next()["operationType"] for _ in range(2)] == ["historyLost", "insert"]
+
+
+@pytest.mark.parametrize("removal", ["none", "delete", "drop", "rename"])
+def test_start_after_invalidate_needs_a_successor_without_a_past_document(cluster: Cluster, removal: str) -> None:
+    database = cluster.create_database()
+    token = drop_and_get_invalidate_token(database)
+    cluster.create_named_database(database.name)
+    database.entries.create_index("mood")
+    if removal != "none":
+        database.outbox.insert_one({})
+    if removal == "delete":
+        database.outbox.find_one_and_delete({})
+    elif removal == "drop":
+        database.outbox.drop()
+    elif removal == "rename":
+        database.entries.rename("outbox", dropTarget=True)
+    assert summarize_events(open_and_read(database, start_after=token)) == ([] if removal == "none" else None)

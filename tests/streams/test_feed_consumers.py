@@ -5,6 +5,7 @@ import importlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -33,38 +34,36 @@ def get_shard(client: Client, database_name: str) -> str:
 
 
 @pytest.mark.slow
+@pytest.mark.cluster_settings(arguments=["--set", "placement.min_shard_count=160"])
 @pytest.mark.parametrize("has_backlog", [True, False], ids=["trigger", "control"])
 def test_granted_role_applies_from_the_next_get_more(small_cluster: Cluster, has_backlog: bool) -> None:
-    """After a grant and one `getMore`, a copy of the granted database and the feed's events give its content."""
-    client, busy = small_cluster.client, small_cluster.create_named_database("orders")
-    names = [f"team_{index}" for index in range(12)]
-    client.admin.command("createDatabases", names, region="us-east")
-    names = [name for name in names if get_shard(client, name) != get_shard(client, busy.name)][:5]
-    reader, copies = small_cluster.create_user("indexer", "read", busy.name), {}
-    # With `batch_size=1`, each `try_next` is one `getMore`.
-    with reader.watch(batch_size=1, max_await_time_ms=300) as feed:
+    """After a grant and one `getMore`, the feed has every write of the granted databases. One round reads 128 shards."""
+    client, names = small_cluster.client, [f"team_{index}" for index in range(320)]
+    client.admin.command("createDatabases", ["orders", *names], region="us-east")
+    require_condition(len({get_shard(client, name) for name in names}) > 128, "over 128 shards have a database")
+    reader = small_cluster.create_user("indexer", "read", "orders")
+    # PyMongo's cursors request at least two events, so a `try_next` need not send a `getMore`.
+    with reader.start_session() as session:
+        pipeline = [{"$changeStream": {"allChangesForCluster": True}}]
+        cursor_id = reader.admin.command("aggregate", pipeline=pipeline, cursor={}, session=session)["cursor"]["id"]
+
+        def read_event() -> Any:
+            options: Any = {"collection": "$cmd.aggregate", "batchSize": 1, "maxTimeMS": 1000, "session": session}
+            return next(iter(reader.admin.command("getMore", cursor_id, **options)["cursor"]["nextBatch"]), None)
+
         if has_backlog:
-            busy.entries.insert_many({} for _ in range(100))
-        events = []
+            client.orders.entries.insert_many({} for _ in range(100))
+            read_event()
+        client.admin.command("grantRolesToUser", "indexer", roles=[{"role": "read", "db": "team_*"}])
+        read_event()
         for name in names:
-            time.sleep(0.2)
-            events += [feed.try_next()]
-            client.admin.command("grantRolesToUser", "indexer", roles=[{"role": "read", "db": name}])
-            events += [feed.try_next()]
-            copies[name] = set(reader[name].entries.distinct("_id"))
-            client[name].entries.insert_one({"_id": "written_after_the_copy"})
-        try:
-            events += read_events_until_idle(feed, 3)
-        except OperationFailure as error:
-            require_condition(error.code == HISTORY_LOST, f"the feed fails with 286 only, but it failed with {error}")
-            return
-    reported_names = {event["ns"]["db"] for event in events if event}
-    missing_names = [name for name in names if not copies[name] and name not in reported_names]
-    assert_promise(not missing_names, f"neither the copy nor the feed has the insert into {missing_names} of {names}")
+            client[name].entries.insert_one({})
+        events = read_events_until_idle(SimpleNamespace(try_next=read_event), 3)
+    missing_names = set(names) - {event["ns"]["db"] for event in events}
+    assert_promise(not missing_names, f"the feed lacks the insert into {len(missing_names)} of {len(names)} databases")
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A feed that starts before a region's removal stalls")
 @pytest.mark.cluster_settings(region_count=3, arguments=["--rtt-ms", "10-20"])
 @pytest.mark.parametrize("has_removal", [True, False], ids=["trigger", "control"])
 def test_start_time_before_the_removal_of_a_region(small_cluster: Cluster, has_removal: bool) -> None:

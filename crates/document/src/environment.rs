@@ -73,6 +73,7 @@ pub struct Environment<'a> {
     pub(crate) regex_cache: &'a RefCell<RegexCache>,
     meter: &'a dyn ResourceMeter,
     unreported_work_ns: Cell<usize>,
+    reported_work_ns: Cell<u64>,
     max_memory_bytes: usize,
     /// The memory that the meter has granted, within the limit.
     granted_memory_bytes: Cell<usize>,
@@ -109,6 +110,7 @@ impl<'a> Environment<'a> {
             regex_cache,
             meter,
             unreported_work_ns: Cell::new(0),
+            reported_work_ns: Cell::new(0),
             max_memory_bytes,
             granted_memory_bytes: Cell::new(max_memory_bytes.min(UNRESERVED_MEMORY_BYTES)),
             used_memory_bytes: Cell::new(0),
@@ -174,7 +176,13 @@ impl<'a> Environment<'a> {
         self.check_blocking_duration(duration_ns)?;
         self.meter.charge_work_ns(duration_ns as u64)?;
         self.unreported_work_ns.set(0);
+        self.reported_work_ns.update(|total_ns| total_ns.saturating_add(duration_ns as u64));
         Ok(())
+    }
+
+    /// Returns the statement's estimated work, which lags by less than `WORK_REPORT_INTERVAL_NS`.
+    pub fn get_reported_work_ns(&self) -> u64 {
+        self.reported_work_ns.get()
     }
 
     /// Precedes work that may run for `duration_ns` without a report.

@@ -18,6 +18,7 @@ mod capture;
 mod event;
 mod feed;
 mod options;
+mod pipeline;
 mod reader;
 mod retention;
 mod rows;

@@ -12,6 +12,7 @@ mod regions;
 mod staging;
 mod users;
 
+pub use archive::find_last_drop;
 pub use audit::find_control_command_name;
 pub use late_commands::RequestOrigin;
 pub use users::{build_role_array, build_user_description};

@@ -15,6 +15,7 @@ use super::feed::{continue_feed, open_feed};
 use super::quarantine::QuarantineDecision;
 use crate::authorization::is_reserved_database;
 use crate::commands::arguments::Arguments;
+use crate::commands::control::find_last_drop;
 use crate::commands::parser::{Command, SessionId};
 use crate::connection::reply::ClientRequest;
 use crate::connection::reply_memory::{MIN_CHARGED_REPLY_BYTES, attach_charge};
@@ -71,6 +72,8 @@ pub struct StreamRequest {
     database_name: Arc<str>,
     /// `None` until a token or a batch has bound the stream to one database.
     database: Option<DatabaseId>,
+    /// The dropped database of a `startAfter`, whose successor the first batch must read.
+    predecessor: Option<DatabaseId>,
     /// The latest one that was tried.
     route: Option<Route>,
     state: StreamState,
@@ -177,7 +180,7 @@ pub fn open_stream(
     }
     let Command { database: database_name, body, generic, .. } = command;
     check_stream_command(&request, body.as_bytes(), MAX_COMMAND_BYTES)?;
-    let database =
+    let resumed =
         hearthdb_query::find_resumed_database(body.as_bytes(), database_name).map_err(build_stream_failure)?;
     if is_reserved_database(database_name) || database_name.starts_with(STAGED_NAME_PREFIX) {
         let message = format!("$changeStream may not be opened on the internal database '{database_name}'");
@@ -203,7 +206,8 @@ pub fn open_stream(
         user,
         session: generic.session,
         database_name: database_name.into(),
-        database,
+        database: resumed.database,
+        predecessor: resumed.predecessor,
         route: None,
         state: StreamState { statement, position: None, collections: Arc::default(), history_end: Vec::new() },
         is_first: true,
@@ -235,6 +239,7 @@ pub fn continue_stream(
         session: cursor.session,
         database_name: cursor.database_name,
         database: Some(cursor.route.database),
+        predecessor: None,
         route: None,
         state,
         is_first: false,
@@ -393,7 +398,10 @@ impl StreamRequest {
             DataResponse::Executed { reply, .. } => {
                 worker.shared.quarantine.record_execution(route.database, &self.state.statement.command);
                 worker.set_operation_time(&self.request, time);
-                self.handle_batch(worker, context, Some(route), reply)
+                match self.predecessor {
+                    None => self.handle_batch(worker, context, Some(route), reply),
+                    Some(predecessor) => self.confirm_predecessor(worker, context, predecessor, route, reply),
+                }
             }
             DataResponse::Moved(home) => {
                 worker.directory.record_redirect(&self.database_name, route.database, home);
@@ -409,6 +417,35 @@ impl StreamRequest {
             }
             _ => self.retry_read(worker, context, "its leader is overloaded"),
         }
+    }
+
+    /// The database of `route` has served `output` after the drop of `predecessor`. It is therefore the next one of the
+    /// name if that drop is still the latest.
+    fn confirm_predecessor(
+        self: Box<Self>,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        predecessor: DatabaseId,
+        route: Route,
+        output: Bytes,
+    ) {
+        find_last_drop(worker, context, self.database_name.to_string(), move |worker, context, result| {
+            let cause = match result {
+                Ok(Some(last_drop)) if last_drop.database == predecessor => {
+                    return self.handle_batch(worker, context, Some(route), output);
+                }
+                Ok(Some(_)) => "a later database of the name has been dropped too",
+                Ok(None) => "the catalog has no record of its drop, so it cannot rule out a later one",
+                Err(error) => return self.retry_read(worker, context, &error.message),
+            };
+            let message = format!(
+                "the change stream cannot continue after the invalidate of database '{}': {cause}; open a new stream, \
+                 then read the documents again",
+                self.database_name
+            );
+            let error = CommandError::new(ErrorCode::ChangeStreamHistoryLost, message);
+            self.fail_request(worker, context, build_stream_failure(error))
+        });
     }
 
     /// The history has ended with the database, so the front derives the last events, and runs the pipeline on them.

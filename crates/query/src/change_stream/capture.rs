@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{Document, OwnedValue, Result, Value, Writer};
 
 use super::rows::{
@@ -13,6 +14,8 @@ use super::{HistoryState, IMAGES_OPTION, RETENTION_OPTION, STREAM_OPTIONS};
 use crate::metadata::{Collection, CollectionRecord, IndexRecord};
 use crate::statement::{Statement, UUID_SUBTYPE};
 
+/// The row exists once a document has been deleted without an event in the history.
+const UNRECORDED_DELETION_KEY: &[u8] = &[0x00, 0x09];
 const MAX_RETENTION_SECONDS: i64 = 7 * 24 * 3600;
 
 /// How an update has produced its document.
@@ -108,6 +111,9 @@ impl Statement<'_> {
         document: Option<Document<'_>>,
     ) -> Result<()> {
         let kind = if document.is_some() { EventKind::Insert } else { EventKind::Delete };
+        if kind == EventKind::Delete {
+            self.mark_unrecorded_deletion()?;
+        }
         if self.is_capturing() { self.append_document_event(kind, collection, previous, document, &[]) } else { Ok(()) }
     }
 
@@ -146,11 +152,26 @@ impl Statement<'_> {
         })
     }
 
+    /// A database that is empty at the start of its recording may have had documents. A stale read only repeats the write.
+    fn mark_unrecorded_deletion(&self) -> Result<()> {
+        if self.is_recording_changes()
+            || !is_version_5_active()
+            || self.keyspace.get_without_validation(UNRECORDED_DELETION_KEY)?.is_some()
+        {
+            return Ok(());
+        }
+        self.keyspace.put(Bytes::from_static(UNRECORDED_DELETION_KEY), encode_row(&()))
+    }
+
     pub fn capture_drop(&self, collection_name: &str) -> Result<()> {
+        self.mark_unrecorded_deletion()?;
         self.append_event(Event::new(EventKind::Drop, collection_name))
     }
 
     pub fn capture_rename(&self, source_name: &str, target_name: &str, drops_target: bool) -> Result<()> {
+        if drops_target {
+            self.mark_unrecorded_deletion()?;
+        }
         let subject = build_document! { "to" => target_name, "dropTarget" => drops_target };
         self.append_event(Event {
             subject: subject.as_document().as_bytes(),
@@ -247,7 +268,9 @@ impl Statement<'_> {
         if self.is_recording_changes() {
             return Ok(());
         }
-        let mut was_empty = true;
+        // An earlier period of recording has left its head.
+        let mut was_empty =
+            self.keyspace.get(UNRECORDED_DELETION_KEY)?.is_none() && self.read_head_row()?.head == Default::default();
         for record in self.get_metadata().get_records() {
             was_empty = was_empty && !self.keyspace.has_rows(record.id)?;
         }

@@ -5,18 +5,12 @@ use hearthdb_base::CommitTime;
 use hearthdb_document::key_encoding::KeyBuffer;
 use hearthdb_document::{Document, OwnedValue, Result, Value, Writer};
 
-use super::IMAGES_OPTION;
 use super::options::{ImageMode, StreamOptions};
 use super::rows::{Event, EventKind};
-use super::token::ResumeToken;
-use crate::cursor::MAX_RESULT_BYTES;
 use crate::statement::{Statement, UUID_SUBTYPE, derive_uuid};
 
-/// The fields that each fragment of a split event has besides its share of the event.
-const FRAGMENT_OVERHEAD_BYTES: usize = 256;
-
 impl EventKind {
-    fn get_name(self) -> &'static str {
+    pub(super) fn get_name(self) -> &'static str {
         match self {
             Self::Insert => "insert",
             Self::Update => "update",
@@ -65,6 +59,8 @@ pub(super) struct EventFormatter<'s, 'a> {
     pub statement: &'s Statement<'a>,
     pub options: &'s StreamOptions<'s>,
     pub database_name: &'s str,
+    /// `updateLookup` gives null.
+    pub skips_lookup: bool,
 }
 
 fn find_document(bytes: &[u8]) -> Value<'_> {
@@ -96,13 +92,11 @@ impl EventFormatter<'_, '_> {
                 writer.append("fullDocument", find_document(event.document))
             }
             (EventKind::Update, ImageMode::UpdateLookup) => {
-                let current = self.read_current_document(event)?;
+                let current = if self.skips_lookup { None } else { self.read_current_document(event)? };
                 environment.prepare_copy(current.as_ref().map_or(0, Bytes::len))?;
                 writer.append("fullDocument", current.as_deref().map_or(Value::Null, find_document));
             }
-            (EventKind::Update, mode) => {
-                writer.append("fullDocument", select_image(event, event.get_post_image(), mode, "post")?)
-            }
+            (EventKind::Update, mode) => writer.append("fullDocument", select_image(event.get_post_image(), mode)),
             _ => writer.append("fullDocument", find_document(event.document)),
         }
         if event.kind != EventKind::Invalidate {
@@ -110,7 +104,7 @@ impl EventFormatter<'_, '_> {
         }
         match event.kind {
             EventKind::Insert | EventKind::Update | EventKind::Replace | EventKind::Delete => {
-                self.append_document_fields(&mut writer, event)?
+                self.append_document_fields(&mut writer, event)
             }
             EventKind::Rename => self.append_rename_fields(&mut writer, event),
             _ => {
@@ -128,7 +122,7 @@ impl EventFormatter<'_, '_> {
         writer.end_container(start);
     }
 
-    fn append_document_fields(&self, writer: &mut Writer, event: &Event<'_>) -> Result<()> {
+    fn append_document_fields(&self, writer: &mut Writer, event: &Event<'_>) {
         writer.append("documentKey", find_document(event.subject));
         if let Value::Document(description) = find_document(event.description) {
             let start = writer.begin_document("updateDescription");
@@ -140,10 +134,8 @@ impl EventFormatter<'_, '_> {
             writer.end_container(start);
         }
         if event.kind != EventKind::Insert {
-            let image = select_image(event, event.previous, self.options.previous_document, "pre")?;
-            writer.append("fullDocumentBeforeChange", image);
+            writer.append("fullDocumentBeforeChange", select_image(event.previous, self.options.previous_document));
         }
-        Ok(())
     }
 
     fn append_rename_fields(&self, writer: &mut Writer, event: &Event<'_>) {
@@ -171,40 +163,22 @@ impl EventFormatter<'_, '_> {
     }
 }
 
-fn select_image<'a>(event: &Event<'_>, image: &'a [u8], mode: ImageMode, position: &str) -> Result<Value<'a>> {
+fn select_image(image: &[u8], mode: ImageMode) -> Value<'_> {
     match mode {
-        ImageMode::Off | ImageMode::UpdateLookup => Ok(Value::Missing),
-        ImageMode::Required if image.is_empty() => fail!(
-            NoMatchingDocument,
-            "the change stream requires a {position}-image, but collection {:?} did not have {IMAGES_OPTION} at this {}",
-            event.collection_name,
-            event.kind.get_name()
-        ),
-        ImageMode::WhenAvailable | ImageMode::Required => Ok(find_document(image).replace_missing(Value::Null)),
+        ImageMode::Off | ImageMode::UpdateLookup => Value::Missing,
+        ImageMode::WhenAvailable | ImageMode::Required => find_document(image).replace_missing(Value::Null),
     }
 }
 
-/// Distributes the top-level fields of `event` over fragments that fit in a reply. `start` is the position before the
-/// event, and `end` its token, which the last fragment gets.
-pub(super) fn split_event(event: Document<'_>, start: ResumeToken, end: ResumeToken) -> Vec<(ResumeToken, Vec<u8>)> {
-    let (mut groups, mut group_bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
-    for element in event.iter_elements().filter(|element| element.name != b"_id") {
-        if group_bytes.saturating_add(element.bytes.len()) > MAX_RESULT_BYTES - FRAGMENT_OVERHEAD_BYTES {
-            groups.push(Vec::new());
-            group_bytes = 0;
+/// Returns the name of an image that `options` require and `event` lacks.
+pub(super) fn find_missing_image(event: &Event<'_>, options: &StreamOptions<'_>) -> Option<&'static str> {
+    match event.kind {
+        EventKind::Update if options.full_document == ImageMode::Required && event.get_post_image().is_empty() => {
+            Some("post-image")
         }
-        group_bytes += element.bytes.len();
-        groups.last_mut().expect("the first element starts a group").push(element);
+        EventKind::Update | EventKind::Replace | EventKind::Delete => {
+            (options.previous_document == ImageMode::Required && event.previous.is_empty()).then_some("pre-image")
+        }
+        _ => None,
     }
-    let fragment_count = groups.len();
-    let build_fragment = |(group, number): (Vec<_>, u16)| {
-        let token = if usize::from(number) == fragment_count { end } else { ResumeToken { ordinal: number, ..start } };
-        let mut writer = Writer::default();
-        writer.append("_id", token.encode_token().as_value());
-        let numbers = build_document! { "fragment" => i32::from(number), "of" => fragment_count as i32 };
-        writer.append("splitEvent", numbers.as_value());
-        group.into_iter().for_each(|element| writer.append_element(element));
-        (token, writer.into_bytes())
-    };
-    groups.into_iter().zip(1..).map(build_fragment).collect()
 }

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_document::{Document, OwnedValue, Pipeline, Result, Scope, Value, Writer};
+use hearthdb_document::{Document, OwnedValue, Result, Value, Writer};
 
-use super::event::{EventFormatter, EventOrigin, split_event};
+use super::event::{EventFormatter, EventOrigin};
 use super::options::{StreamOptions, StreamStart};
+use super::pipeline::{EventPipeline, with_event_pipeline};
 use super::rows::{Event, EventKind, decode_row};
 use super::token::ResumeToken;
-use crate::cursor::MAX_RESULT_BYTES;
 use crate::statement::Statement;
 use crate::{Interrupt, KeyValueAccess, QueryCache, StatementContext};
 
@@ -105,10 +105,7 @@ pub enum FeedNotice<'a> {
 
 /// Each method appends the documents of one event to `output`: none if the pipeline removes it, and several if it splits it.
 pub struct FeedFormatter<'s, 'a> {
-    statement: &'s Statement<'a>,
-    options: &'s StreamOptions<'s>,
-    pipeline: &'s Pipeline<'s>,
-    scope: &'s Scope<'s>,
+    pipeline: &'s EventPipeline<'s, 'a>,
     placeholder_token: OwnedValue,
 }
 
@@ -121,27 +118,25 @@ pub fn format_feed<T>(
 ) -> Result<Result<T>, Interrupt> {
     Statement::run(access, &QueryCache::default(), context, |statement| {
         let options = &StreamOptions::parse(Document::new(command), "admin")?;
-        options.query.with_source(statement, |source| {
-            let pipeline = &Pipeline::parse(options.stages.iter().copied(), &source.scope)?;
-            options.check_stage_names()?;
+        with_event_pipeline(statement, options, |pipeline| {
             let placeholder_token = build_document! { "_data" => "" };
-            read(&FeedFormatter { statement, options, pipeline, scope: &source.scope, placeholder_token })
+            read(&FeedFormatter { pipeline, placeholder_token })
         })
     })
 }
 
 impl FeedFormatter<'_, '_> {
     pub fn get_partition(&self) -> FeedPartition {
-        self.options.partition
+        self.pipeline.options.partition
     }
 
     /// `encoded` is an argument of `KeyValueAccess::append_feed_event`.
     pub fn format_change(&self, origin: FeedOrigin<'_>, encoded: &[u8], output: &mut Vec<Bytes>) -> Result<()> {
         let event = decode_row::<Event<'_>>(encoded)?;
-        if !event.is_visible(self.options) {
+        if !event.is_visible(self.pipeline.options) {
             return Ok(());
         }
-        self.run_pipeline(self.build_event(origin, &event)?, output)
+        self.run_pipeline(origin, &event, self.build_event(origin, &event)?, output)
     }
 
     pub fn format_notice(&self, origin: FeedOrigin<'_>, notice: FeedNotice<'_>, output: &mut Vec<Bytes>) -> Result<()> {
@@ -151,7 +146,8 @@ impl FeedFormatter<'_, '_> {
             FeedNotice::DropDatabase => EventKind::DropDatabase,
             FeedNotice::HistoryLost => EventKind::HistoryLost,
         };
-        let mut writer = self.build_event(FeedOrigin { transaction: None, ..origin }, &Event::new(kind, ""))?;
+        let event = Event::new(kind, "");
+        let mut writer = self.build_event(FeedOrigin { transaction: None, ..origin }, &event)?;
         if let FeedNotice::MoveIn { epoch, region_name } | FeedNotice::MoveOut { epoch, region_name } = notice {
             let field_name = if kind == EventKind::MoveIn { "fromRegion" } else { "toRegion" };
             writer.append(field_name, region_name.map_or(Value::Missing, Value::from));
@@ -161,32 +157,36 @@ impl FeedFormatter<'_, '_> {
             output.push(writer.into_bytes().into());
             return Ok(());
         }
-        self.run_pipeline(writer, output)
+        self.run_pipeline(origin, &event, writer, output)
     }
 
     fn build_event(&self, origin: FeedOrigin<'_>, event: &Event<'_>) -> Result<Writer> {
         let FeedOrigin { database, database_name, time, transaction } = origin;
-        let formatter = EventFormatter { statement: self.statement, options: self.options, database_name };
+        let EventPipeline { statement, options, .. } = *self.pipeline;
+        let formatter = EventFormatter { statement, options, database_name, skips_lookup: false };
         let mut writer = formatter.format_event(event, EventOrigin { time, transaction }, &self.placeholder_token)?;
         writer.append("incarnation", database.0 as i64);
         Ok(writer)
     }
 
-    fn run_pipeline(&self, event: Writer, output: &mut Vec<Bytes>) -> Result<()> {
-        let (document, token) = (event.into_bytes().into(), &self.placeholder_token);
-        let Some(result) = self.options.filter_event(self.statement, self.pipeline, self.scope, document, token)?
-        else {
-            return Ok(());
+    /// An event that does not fit in a reply becomes `historyLost`, so that no database stops the feed of the others.
+    fn run_pipeline(
+        &self,
+        origin: FeedOrigin<'_>,
+        event: &Event<'_>,
+        document: Writer,
+        output: &mut Vec<Bytes>,
+    ) -> Result<()> {
+        let (pipeline, document) = (self.pipeline, document.into_bytes().into());
+        let Some(result) = pipeline.filter_event(event, document, &self.placeholder_token)? else { return Ok(()) };
+        let fragments = match pipeline.should_split(&result) {
+            true => pipeline.split_event(&result, Default::default())?,
+            false => vec![(ResumeToken::default(), result)],
         };
-        if result.len() <= MAX_RESULT_BYTES || !self.options.splits_large_events {
-            self.statement.check_result_size(result.len())?;
-            output.push(result);
-            return Ok(());
+        if fragments.iter().any(|(_, fragment)| pipeline.check_event_size(fragment.len()).is_err()) {
+            return self.format_notice(origin, FeedNotice::HistoryLost, output);
         }
-        for (_, fragment) in split_event(Document::new(&result), ResumeToken::default(), ResumeToken::default()) {
-            self.statement.check_result_size(fragment.len())?;
-            output.push(fragment.into());
-        }
+        output.extend(fragments.into_iter().map(|(_, fragment)| fragment));
         Ok(())
     }
 }

@@ -1,15 +1,13 @@
 //! Parses an `aggregate` command that opens a change stream.
 
-use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_document::{Document, OwnedValue, Pipeline, Result, Scope, Value};
+use hearthdb_document::{Document, Result, Value};
 
 use super::feed::{FeedPartition, is_feed};
 use super::token::{Phase, ResumeToken, get_token_digits, hash_database_name};
 use crate::commands::parse_collection_name;
 use crate::cursor::DEFAULT_FIRST_BATCH_SIZE;
 use crate::query::Query;
-use crate::statement::Statement;
 
 const SPLIT_STAGE: &str = "$changeStreamSplitLargeEvent";
 
@@ -30,7 +28,9 @@ pub(super) enum StreamStart<'a> {
     Time(CommitTime),
     Token(ResumeToken),
     /// `startAfter` names the `invalidate` of an earlier database of this name.
-    Creation,
+    Creation {
+        predecessor: DatabaseId,
+    },
     /// The digits of a token of the region feed, which only fronts decode.
     FeedToken(&'a [u8]),
 }
@@ -54,7 +54,7 @@ pub(super) struct StreamOptions<'a> {
     pub splits_large_events: bool,
 }
 
-fn get_stage_name(stage: Value<'_>) -> &[u8] {
+pub(super) fn get_stage_name(stage: Value<'_>) -> &[u8] {
     stage.as_document().map_or(&[], Document::get_first_name)
 }
 
@@ -64,11 +64,20 @@ pub fn is_change_stream(command: &[u8]) -> bool {
     stages.iter_values().next().is_some_and(|stage| get_stage_name(stage) == b"$changeStream")
 }
 
-/// Checks the options of a change stream, and returns the database whose history its token continues.
-pub fn find_resumed_database(command: &[u8], database_name: &str) -> Result<Option<DatabaseId>> {
+/// The database whose history a token continues.
+#[derive(Default)]
+pub struct ResumedDatabase {
+    pub database: Option<DatabaseId>,
+    /// Set instead if the stream continues in the next database of the name, after the drop of this one.
+    pub predecessor: Option<DatabaseId>,
+}
+
+/// Also checks the options of the change stream.
+pub fn find_resumed_database(command: &[u8], database_name: &str) -> Result<ResumedDatabase> {
     Ok(match StreamOptions::parse(Document::new(command), database_name)?.start {
-        StreamStart::Token(token) => Some(DatabaseId(token.database)),
-        _ => None,
+        StreamStart::Token(token) => ResumedDatabase { database: Some(token.get_database()), predecessor: None },
+        StreamStart::Creation { predecessor } => ResumedDatabase { database: None, predecessor: Some(predecessor) },
+        _ => ResumedDatabase::default(),
     })
 }
 
@@ -94,7 +103,7 @@ fn parse_token_start(name: &str, value: Value<'_>, database_name: &str) -> Resul
         Phase::CollectionInvalidated | Phase::DatabaseInvalidated if name == "resumeAfter" => {
             fail!(InvalidResumeToken, "'resumeAfter' cannot name an invalidate event; use 'startAfter'")
         }
-        Phase::DatabaseInvalidated => StreamStart::Creation,
+        Phase::DatabaseInvalidated => StreamStart::Creation { predecessor: token.get_database() },
         _ => StreamStart::Token(token),
     })
 }
@@ -189,30 +198,6 @@ impl<'a> StreamOptions<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Passes the event with `token` through `pipeline`, which is the parsed `stages`.
-    pub fn filter_event(
-        &self,
-        statement: &Statement<'_>,
-        pipeline: &Pipeline<'_>,
-        scope: &Scope<'_>,
-        event: Bytes,
-        token: &OwnedValue,
-    ) -> Result<Option<Bytes>> {
-        if self.stages.is_empty() {
-            return Ok(Some(event));
-        }
-        let mut result = None;
-        let sink = &mut |document| Ok(result.replace(document).is_none());
-        pipeline.run(&mut |sink| sink(event.clone()).map(drop), statement, scope, sink)?;
-        if result.as_ref().is_some_and(|result| Document::new(result).get("_id") != token.as_value()) {
-            fail!(
-                ChangeStreamFatalError,
-                "the pipeline has changed or removed an event's _id, which is its resume token"
-            );
-        }
-        Ok(result)
     }
 
     /// Rejects the stages that keep state, or that can turn one event into several.

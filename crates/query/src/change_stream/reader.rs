@@ -4,13 +4,14 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_document::{CommandError, Document, ErrorCode, IndexName, Pipeline, Result, Scope, Value, Writer};
+use hearthdb_document::{CommandError, Document, ErrorCode, IndexName, Result, Value, Writer};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::RETENTION_OPTION;
-use super::event::{EventFormatter, EventOrigin, split_event};
+use super::event::{EventFormatter, EventOrigin};
 use super::options::{StreamOptions, StreamStart};
+use super::pipeline::{EventPipeline, with_event_pipeline};
 use super::rows::{
     CommitRow, Event, EventKind, HistoryEnd, build_commit_key, build_commit_range, build_event_range,
     decode_commit_key, decode_event_key, decode_row, encode_row, measure_event,
@@ -22,6 +23,8 @@ use crate::statement::Statement;
 
 /// A batch ends once it has examined or returned this much, which bounds the time and memory of one read.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// It also ends after this much estimated work, so that a slow pipeline answers within the front's timeout.
+const MAX_BATCH_WORK_NS: u64 = 100_000_000;
 /// A front computes the events of a dropped database, with little time.
 const MAX_DROP_BATCH_SIZE: usize = 100;
 
@@ -128,20 +131,13 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
     {
         return Err(crate::view::build_view_error(name));
     }
-    options.query.with_source(statement, |source| {
-        let pipeline = Pipeline::parse(options.stages.iter().copied(), &source.scope)?;
-        options.check_stage_names()?;
-        if let (Some(name), None) = (options.collection_name, request.position)
-            && statement.borrow_metadata().find_collection(name).is_some_and(|collection| collection.is_view)
-        {
-            return Err(crate::view::build_view_error(name));
-        }
+    with_event_pipeline(statement, &options, |pipeline| {
         let from_time = |time| ResumeToken::from_time(time, request.database, context.database_name);
         let position = request.position.or(match options.start {
             StreamStart::Now | StreamStart::FeedToken(_) => None,
             StreamStart::Time(time) => Some(from_time(time)),
             StreamStart::Token(token) => Some(token),
-            StreamStart::Creation => Some(from_time(CommitTime::default())),
+            StreamStart::Creation { .. } => Some(from_time(CommitTime::default())),
         });
         let (array_name, batch_size) = match request.position {
             None => ("firstBatch", options.first_batch_size),
@@ -150,14 +146,14 @@ pub(crate) fn read_batch(statement: &Statement<'_>, command: Document<'_>, reque
         let mut output = Writer::with_capacity(512);
         let starts = [output.begin_document("reply"), output.begin_document("cursor"), output.begin_array(array_name)];
         let mut reader = Reader {
-            statement,
-            options: &options,
-            pipeline: &pipeline,
-            scope: &source.scope,
+            statement: pipeline.statement,
+            options: pipeline.options,
+            pipeline,
             output,
             position: position.unwrap_or_else(|| from_time(CommitTime::default())),
             batch_size,
             examined_bytes: 0,
+            max_work_ns: statement.environment.get_reported_work_ns() + MAX_BATCH_WORK_NS,
             batch: ChangeBatch::default(),
         };
         let result = match &request.dropped_database {
@@ -186,13 +182,14 @@ fn build_empty_reply() -> Writer {
 struct Reader<'s, 'a> {
     statement: &'s Statement<'a>,
     options: &'s StreamOptions<'s>,
-    pipeline: &'s Pipeline<'s>,
-    scope: &'s Scope<'s>,
+    pipeline: &'s EventPipeline<'s, 'a>,
     output: Writer,
     /// Every event up to here is in `output` or in an earlier batch, or is filtered out.
     position: ResumeToken,
     batch_size: usize,
     examined_bytes: usize,
+    /// The budget excludes the parsing of the pipeline, so every batch examines an event.
+    max_work_ns: u64,
     batch: ChangeBatch,
 }
 
@@ -201,6 +198,7 @@ impl Reader<'_, '_> {
         self.batch.is_closed
             || self.batch.event_count >= self.batch_size
             || self.examined_bytes.max(self.output.get_size_bytes()) >= MAX_BATCH_BYTES
+            || self.statement.environment.get_reported_work_ns() >= self.max_work_ns
     }
 
     fn finish_batch(self, [reply_start, cursor_start, array_start]: [usize; 3]) -> StatementOutput {
@@ -396,27 +394,43 @@ impl Reader<'_, '_> {
         start: ResumeToken,
         end: ResumeToken,
     ) -> Result<bool> {
-        let (statement, token) = (self.statement, end.encode_token());
-        let formatter =
-            EventFormatter { statement, options: self.options, database_name: statement.context.database_name };
-        let document = Bytes::from(formatter.format_event(event, origin, &token)?.into_bytes());
-        self.examined_bytes += document.len().saturating_sub(event.document.len() + event.previous.len());
-        let Some(result) = self.options.filter_event(statement, self.pipeline, self.scope, document, &token)? else {
-            self.position = end;
-            return Ok(true);
+        let (statement, options, pipeline, token) = (self.statement, self.options, self.pipeline, end.encode_token());
+        let format_event = |skips_lookup| -> Result<Bytes> {
+            let formatter =
+                EventFormatter { statement, options, database_name: statement.context.database_name, skips_lookup };
+            Ok(formatter.format_event(event, origin, &token)?.into_bytes().into())
         };
-        if result.len() <= MAX_RESULT_BYTES || !self.options.splits_large_events {
-            return self.try_append_document(&result, end);
-        }
-        statement.environment.prepare_copy(2 * result.len())?;
-        let fragments = split_event(Document::new(&result), start, end);
-        let index = usize::from(self.position.ordinal).min(fragments.len() - 1);
-        self.try_append_document(&fragments[index].1, fragments[index].0)?;
+        let (index, has_lookup) = (usize::from(self.position.ordinal), pipeline.has_lookup(event));
+        let fragments = if has_lookup && index > 0 {
+            pipeline.split_lookup_event(None, format_event(true)?, (start, end))?
+        } else {
+            let document = format_event(false)?;
+            self.examined_bytes += document.len().saturating_sub(event.document.len() + event.previous.len());
+            match pipeline.filter_event(event, document, &token)? {
+                None => {
+                    self.position = end;
+                    return Ok(true);
+                }
+                Some(result) if !pipeline.should_split(&result) => return self.try_append_document(&result, end),
+                Some(result) if has_lookup => {
+                    pipeline.split_lookup_event(Some(&result), format_event(true)?, (start, end))?
+                }
+                Some(result) => pipeline.split_event(&result, (start, end))?,
+            }
+        };
+        let Some((token, fragment)) = fragments.get(index) else {
+            fail!(
+                ChangeStreamFatalError,
+                "the resume token follows fragment {index} of an event, but these options and stages give it {} fragments",
+                fragments.len()
+            );
+        };
+        self.try_append_document(fragment, *token)?;
         Ok(self.position == end)
     }
 
     fn try_append_document(&mut self, document: &[u8], token: ResumeToken) -> Result<bool> {
-        self.statement.check_result_size(document.len())?;
+        self.pipeline.check_event_size(document.len())?;
         if self.batch.event_count > 0 && self.output.get_size_bytes() + document.len() > MAX_RESULT_BYTES {
             return Ok(false);
         }

@@ -3,13 +3,15 @@
 use super::FeedEvents;
 use super::former_shards::{RemoteErasures, list_former_shards};
 use super::stored::{
-    Erasure, FeedState, GRANT_POSITION_KEY, Record, RecordKind, STATE_KEY, STATE_KEYSPACE, Segment, build_erasure_key,
+    Erasure, FeedState, GRANT_POSITION_KEY, REGION_REMOVALS_KEY, Record, RecordKind, RegionRemovals, STATE_KEY,
+    STATE_KEYSPACE, Segment, build_erasure_key,
 };
 use super::subscriptions::{SubscriptionTime, Subscriptions};
 use crate::shard::{Shard, ShardState};
 use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use crate::task::{Blocked, read_or_prefetch};
 use bytes::Bytes;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, ShardId};
 use hearthdb_protocol::catalog::{NamesPosition, RoleGrant};
 use hearthdb_protocol::data::TransactionId;
@@ -44,6 +46,7 @@ pub(crate) struct FeedRecorder {
     pub(super) remote_erasures: RemoteErasures,
     /// The latest grants with which a consumer has read the shard. Includes the unapplied proposals.
     grant_position: NamesPosition,
+    pub(super) region_removals: RegionRemovals,
     /// The sources of the prepared copies.
     sources: FxHashMap<DatabaseId, ShardId>,
 }
@@ -93,12 +96,13 @@ impl FeedRecorder {
         }
         shard.commit_clock.load_ceiling(context)?;
         let snapshots = [STATE_KEYSPACE, RECORD_KEYSPACE].map(|keyspace| context.get_snapshot(keyspace));
-        let (state, grant_position) = read_or_prefetch(&snapshots, |[state, records], mode| {
+        let (state, grant_position, removals) = read_or_prefetch(&snapshots, |[state, records], mode| {
             let is_unused = scan_records(&**records, DatabaseId(0), 0, mode)?.next_database.is_none();
             let grant_position = decode_value(state.get(GRANT_POSITION_KEY, mode)?)?;
-            Ok((FeedState { is_unused, ..decode_value(state.get(STATE_KEY, mode)?)? }, grant_position))
+            let removals = decode_value(state.get(REGION_REMOVALS_KEY, mode)?)?;
+            Ok((FeedState { is_unused, ..decode_value(state.get(STATE_KEY, mode)?)? }, grant_position, removals))
         })?;
-        shard.feed.grant_position = grant_position;
+        (shard.feed.grant_position, shard.feed.region_removals) = (grant_position, removals);
         // A consumer learns of a new shard too late to start the recording of its first commits.
         let should_record = state.is_unused && state.segments.is_empty() && context.find_older_shard().is_some();
         (shard.feed.state, shard.feed.latest_record_time) = (Some(state), shard.commit_clock.get_latest_time());
@@ -237,6 +241,20 @@ impl FeedRecorder {
             shard.feed.awaited_erasures.extend(request_time);
         }
         request_time
+    }
+
+    /// Stores the time of a region's removal, if the topology has a further one.
+    pub(super) fn record_region_removals(context: &mut dyn LeaderContext, shard: &mut ShardState) {
+        let region_count = context.get_topology().removed_regions.len() as u32;
+        if region_count > shard.feed.region_removals.region_count && is_version_5_active() {
+            // A new shard is read from its beginning. The shards that consumers have read refuse the earlier start times.
+            let (is_first, mut removals) = (!shard.feed.get_state().is_read, RegionRemovals::default());
+            Self::change_state(context, shard, |_, time, batch| {
+                removals = RegionRemovals { region_count, time: if is_first { CommitTime::default() } else { time } };
+                batch.put(STATE_KEYSPACE, REGION_REMOVALS_KEY, &encode_value(&removals));
+            });
+            shard.feed.region_removals = removals;
+        }
     }
 
     /// Stores that the grants up to `position` precede every later drop on the shard.

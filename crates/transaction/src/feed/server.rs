@@ -76,6 +76,7 @@ fn prepare_read(context: &mut dyn LeaderContext, shard: &mut ShardState, limits:
     if !shard.feed.is_recording() && matches!(read.start, FeedStart::Continued(_)) {
         return;
     }
+    FeedRecorder::record_region_removals(context, shard);
     FeedRecorder::record_read(context, shard, limits, &read.roles);
     FeedRecorder::record_grant_position(context, shard, waiting.grant_position);
     // The first position of a consumer must follow the commits that other shards have acknowledged.
@@ -106,6 +107,9 @@ fn plan_read(
                 context,
                 "did not record its changes then, because no consumer could read the same databases",
             ));
+        }
+        FeedStart::Complete(position) if read.region.is_none() && position.time < shard.feed.region_removals.time => {
+            return Err(build_lost_history_response(context, "has seen the removal of a region since the start time"));
         }
         FeedStart::Complete(position) | FeedStart::Continued(position) => position,
     };
@@ -316,6 +320,7 @@ impl FeedServer {
                     context.start_call(older_shard, request, SUBSCRIPTION_CHECK_TIMEOUT)
                 });
             }
+            FeedRecorder::record_region_removals(context, shard);
             FeedRecorder::maintain_segments(context, shard, limits);
             self.eraser.advance_pass(context, shard, limits);
         }

@@ -5,6 +5,7 @@
 //! | 6 | `00` | `FeedState` |
 //! | 6 | `01`, a commit time | `Erasure` |
 //! | 6 | `02` | The latest `NamesPosition` of a reader's grants |
+//! | 6 | `03` | `RegionRemovals` |
 //! | A segment | A commit time | `Record`, and then the `FeedEvents` of a small commit |
 //! | An attachment | The offset of the row's end | Some `FeedEvents` of a large commit, without a version byte |
 //!
@@ -23,6 +24,7 @@ pub(super) const STATE_KEYSPACE: KeyspaceId = KeyspaceId(6);
 pub(super) const STATE_KEY: &[u8] = &[0];
 pub(super) const ERASURE_PREFIX: u8 = 1;
 pub(super) const GRANT_POSITION_KEY: &[u8] = &[2];
+pub(super) const REGION_REMOVALS_KEY: &[u8] = &[3];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FeedState {
@@ -81,6 +83,14 @@ pub(super) enum RecordKind {
         target: ShardId,
     },
     Dropped,
+}
+
+/// The removed regions that the shard knows of. Their part of a feed of all regions is gone.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct RegionRemovals {
+    pub region_count: u32,
+    /// When the shard learned of the latest one.
+    pub time: CommitTime,
 }
 
 /// Requests the removal of a database's events up to the time in the row's key.

@@ -4,6 +4,7 @@ mod calls;
 mod erasure;
 mod restore;
 
+pub use calls::find_last_drop;
 pub use erasure::erase_database;
 pub use restore::restore_database;
 
