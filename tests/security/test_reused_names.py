@@ -1,6 +1,5 @@
 """A grant reaches no database that was dropped before it was given."""
 
-
 from collections.abc import Iterator
 from datetime import datetime
 from typing import Any

@@ -28,13 +28,16 @@ struct Arguments {
     /// Back every region up continuously, and check restores
     #[arg(long)]
     archive: bool,
+    /// Run consumers that copy regions, instead of the workload and the faults
+    #[arg(long)]
+    copy_regions: bool,
     /// Log faults (warn), nodes (info), client requests (debug) or all messages (trace)
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seeds, faults, planted_bug, archive, log } = Arguments::parse();
+    let Arguments { first_seed, seeds, faults, planted_bug, archive, copy_regions, log } = Arguments::parse();
     match log {
         Some(level) => tracing_subscriber::fmt().with_max_level(level).without_time().with_ansi(false).init(),
         None => std::panic::set_hook(Box::new(|panic| PANIC_LOCATION.set(panic.location().map(ToString::to_string)))),
@@ -42,7 +45,7 @@ fn main() -> ExitCode {
     let (mut counts, mut failed_count) = (BTreeMap::<String, u64>::new(), 0);
     run_seeds(
         first_seed..first_seed + seeds,
-        &RunOptions { faults, planted_bug, has_archive: archive },
+        &RunOptions { faults, planted_bug, has_archive: archive, copies_regions: copy_regions },
         |seed, result| match result {
             Ok(report) => report.counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count),
             Err(problem) => {

@@ -14,6 +14,7 @@ use crate::history::DatabaseHistory;
 use crate::layout::{REGION_NAMES, ROOT_USER, SHORT_ERASURE_DEADLINE_SECONDS, SHORT_OUTCOME_RETENTION_MS};
 use crate::network::{MILLISECOND, SECOND};
 use crate::operator::run_init;
+use crate::region_copies::run_region_copies;
 use crate::replicas::compare_replicas;
 use crate::verification::{verify_database, wait_for_recovery};
 use crate::workload::{Client, Profile};
@@ -48,6 +49,8 @@ pub struct RunOptions {
     pub planted_bug: Option<PlantedBug>,
     /// Backs every region up continuously, with outages of the object store, and checks restores.
     pub has_archive: bool,
+    /// Runs the scenario of `region_copies.rs` instead of the workload and the faults.
+    pub copies_regions: bool,
 }
 
 /// Returns the violated promise, or the message of a node's panic.
@@ -91,7 +94,13 @@ pub fn run_seeds(
     });
 }
 
-async fn run_scenario(simulation: Rc<Simulation>, RunOptions { mut faults, has_archive, .. }: RunOptions) {
+async fn run_scenario(
+    simulation: Rc<Simulation>,
+    RunOptions { mut faults, has_archive, copies_regions, .. }: RunOptions,
+) {
+    if copies_regions {
+        return run_region_copies(simulation).await;
+    }
     if faults.is_empty() {
         faults = draw_faults(&simulation);
     }
@@ -137,7 +146,7 @@ async fn run_scenario(simulation: Rc<Simulation>, RunOptions { mut faults, has_a
 }
 
 /// Returns a driver of the root user.
-async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
+pub(crate) async fn start_cluster(simulation: &Rc<Simulation>) -> Driver {
     let max_skew_ms = simulation.choose_value(&[0, 20, 500]);
     let node_count = simulation.get_world().nodes.len();
     for node in 0..node_count {

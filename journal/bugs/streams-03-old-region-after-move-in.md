@@ -1,0 +1,18 @@
+# The catalog reported the old region after moveIn
+
+**Found by.** A model-run test of change streams and the region feed.
+
+**Symptom.** 3 of 60 consumers that opened a feed and then listed the region never learned of an arriving database. The example's queue
+forgot 5 to 7 of 25.
+
+**Cause.** The source decides a move and the target records `moveIn` before the catalog stores the new home.
+
+**Fix.** `describeDatabase` and `listDatabases` wait for a round of probes if they cover a running move between regions
+(`catalog/src/leader/decided_moves.rs`). The source answers, or else the target. Recording the notices later was rejected, because a
+database's events would then precede its `moveIn`.
+
+**Test.** `test_copy_of_a_region_has_a_database_that_arrives`, `test_example_queue_has_the_databases_that_arrive`, and the simulator's
+`region_copies.rs`.
+
+**Cost.** During such a move the two commands take one or two further round trips, and 1 s more per silent shard. If neither shard answers
+they report the stored home, so that an operator can still see a stuck move.
