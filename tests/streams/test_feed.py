@@ -208,8 +208,7 @@ def test_page_through_a_large_commit_and_split_a_large_event(cluster: Cluster) -
     unsplit = watch_databases(database.client, database.name, full_document="updateLookup")
     database.entries.update_one({"_id": 0}, {"$set": {"text": "y" * (9 << 20)}})
     assert [event["splitEvent"] for event in take_events(split, 2)] == [{"fragment": n, "of": 2} for n in (1, 2)]
-    with pytest.raises(OperationFailure, check=lambda error: error.code == 10334):
-        unsplit.next()
+    assert take_events(unsplit, 1)[0]["operationType"] == "historyLost"
 
 
 @pytest.mark.parametrize(

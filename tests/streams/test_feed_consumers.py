@@ -37,7 +37,7 @@ def get_shard(client: Client, database_name: str) -> str:
 @pytest.mark.cluster_settings(arguments=["--set", "placement.min_shard_count=160"])
 @pytest.mark.parametrize("has_backlog", [True, False], ids=["trigger", "control"])
 def test_granted_role_applies_from_the_next_get_more(small_cluster: Cluster, has_backlog: bool) -> None:
-    """After a grant and one `getMore`, the feed has every write of the granted databases. One round reads 128 shards."""
+    """After a grant and one `getMore`, the feed has every write to those databases. A round reads 128 shards."""
     client, names = small_cluster.client, [f"team_{index}" for index in range(320)]
     client.admin.command("createDatabases", ["orders", *names], region="us-east")
     require_condition(len({get_shard(client, name) for name in names}) > 128, "over 128 shards have a database")

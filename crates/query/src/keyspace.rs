@@ -4,6 +4,8 @@
 //! | --- | --- |
 //! | `00 03` | the latest generated timestamp, as 8 big-endian bytes |
 //! | `00 04` to `00 07` | the change history |
+//! | `00 09` | exists once a document was deleted without an event in that history |
+//! | `00 0A`, a shard | when the database left that shard, for the region feed's erasure |
 //! | `00 08` | the archived state that a restore has created the database from |
 //! | `01` | the definitions of all collections and indexes |
 //! | `01`, a random number | a change to the statistics, in the format version of the definitions |
