@@ -11,6 +11,9 @@ forgot 5 to 7 of 25.
 (`catalog/src/leader/decided_moves.rs`). The source answers, or else the target. Recording the notices later was rejected, because a
 database's events would then precede its `moveIn`.
 
+The new simulated consumer then failed for the same cause at a drop: the feed had `dropDatabase`, the catalog still had the old route, and
+the read reached the replacement in another region. So a round also waits up to 2 s for the drops in progress.
+
 **Test.** `test_copy_of_a_region_has_a_database_that_arrives`, `test_example_queue_has_the_databases_that_arrive`, and the simulator's
 `region_copies.rs`.
 

@@ -358,6 +358,7 @@ impl Catalog {
             send_pending(context, waiter.caller, reason);
             true
         });
+        self.advance_resolved_queries(context);
         self.expire_staged_databases(context);
         if now >= self.next_generation_time {
             self.next_generation_time = now + GENERATION_DURATION;

@@ -311,6 +311,7 @@ impl Catalog {
         } else {
             self.delete_route(&task.name);
         }
+        self.decided_moves.last_commit_number = self.state.get_last_commit_number();
         conditions.push(Condition::CommitApplied(self.state.get_last_commit_number()));
         self.finish_task(context, task.id, &conditions);
         Ok(())

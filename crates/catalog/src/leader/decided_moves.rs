@@ -1,27 +1,30 @@
-//! Makes `DescribeDatabase` and `ListDatabases` report the moves that their sources have decided.
+//! Makes `DescribeDatabase` and `ListDatabases` report the moves and the drops that the shards have decided.
 //!
 //! The region feed has `moveOut` and `moveIn` before the catalog learns of the decision. So a query that covers a running
 //! move between regions waits for a round of probes, which asks each source, and the target if the source does not answer.
+//! The feed has `dropDatabase` early too, so a round also waits for the drops in progress, unless their shards are slow.
 //!
 //! # Invariants
 //! - A query is answered by a round that has started after its arrival. One round runs at a time.
 //! - A query reads a state that has every decision which the catalog had learned at the end of its round.
 
 use super::state::Blocked;
-use super::tasks::Task;
+use super::tasks::{Step, Task, TaskId};
 use super::{Catalog, send_pending};
-use hearthdb_base::DatabaseId;
+use hearthdb_base::{DatabaseId, Instant};
 use hearthdb_protocol::catalog::{Entry, EntryKey, Query};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleRequest, LifecycleResponse};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A drop with a replacement takes two round trips.
+const MAX_DROP_WAIT: Duration = Duration::from_secs(2);
 /// Further queries receive `Pending`.
 const MAX_WAITING_QUERY_COUNT: usize = 10_000;
 
@@ -43,11 +46,13 @@ struct Probe {
 
 #[derive(Default)]
 pub struct DecidedMoves {
-    /// The commit that stores the latest new home.
+    /// The commit that stores the latest new home or drop.
     pub last_commit_number: u64,
     next_round: Vec<WaitingQuery>,
     current_round: Vec<WaitingQuery>,
     probes: FxHashMap<CallId, Probe>,
+    awaited_drops: Vec<TaskId>,
+    drop_deadline: Instant,
     homes: FxHashMap<DatabaseId, Home>,
     /// Each waits until the commit with that number is applied.
     probed_queries: VecDeque<(u64, WaitingQuery, DecidedHomes)>,
@@ -57,6 +62,10 @@ pub struct DecidedMoves {
 fn find_target(task: &Task) -> Option<Home> {
     let (_, shard) = task.get_move().filter(|(_, target)| target.region != task.home.shard.region)?;
     Some(Home { shard, epoch: task.home.epoch + 1 })
+}
+
+fn may_be_decided(task: &Task) -> bool {
+    matches!(task.step, Step::Drop) || find_target(task).is_some()
 }
 
 fn covers_name(query: &Query, name: &str) -> bool {
@@ -87,13 +96,13 @@ impl Catalog {
         query: &Query,
     ) -> Result<(), Blocked> {
         let needs_probe = match query {
-            Query::DescribeDatabase { .. } | Query::ListDatabases(_) if self.tasks.get_total_move_count() == 0 => false,
+            Query::DescribeDatabase { .. } if self.tasks.get_task_count() == 0 => false,
             Query::DescribeDatabase { name } => {
                 let route = self.state.read_entry(context, &EntryKey::Route(name.clone()))?.and_then(Entry::into_route);
-                route.and_then(|route| find_target(self.tasks.find_task(route.database)?)).is_some()
+                route.and_then(|route| self.tasks.find_task(route.database)).is_some_and(may_be_decided)
             }
             Query::ListDatabases(_) => {
-                self.tasks.list_tasks().any(|task| find_target(task).is_some() && covers_name(query, &task.name))
+                self.tasks.list_tasks().any(|task| may_be_decided(task) && covers_name(query, &task.name))
             }
             _ => {
                 self.serve_query(context, caller, query.clone(), DecidedHomes::default());
@@ -114,7 +123,9 @@ impl Catalog {
 
     /// Ends and starts rounds, and serves the queries whose commit is applied.
     pub(super) fn advance_resolved_queries(&mut self, context: &mut dyn LeaderContext) {
-        while let moves = &mut self.decided_moves
+        let now = context.get_time();
+        while !self.awaits_drop(now)
+            && let moves = &mut self.decided_moves
             && moves.probes.is_empty()
             && !(moves.current_round.is_empty() && moves.next_round.is_empty())
         {
@@ -123,8 +134,11 @@ impl Catalog {
             moves.probed_queries.extend(queries.into_iter().map(|waiting| (number, waiting, homes.clone())));
             let is_covered =
                 |task: &&Task| moves.current_round.iter().any(|waiting| covers_name(&waiting.query, &task.name));
-            let tasks = self.tasks.list_tasks().filter(is_covered);
-            let probes = tasks.filter_map(|task| Some((task.database, task.home, find_target(task)?)));
+            let tasks = Vec::from_iter(self.tasks.list_tasks().filter(|task| may_be_decided(task)).filter(is_covered));
+            let slow_tasks = FxHashSet::from_iter(self.tasks.list_slow_tasks(now, MAX_DROP_WAIT).map(|task| task.id));
+            let drops = tasks.iter().filter(|task| matches!(task.step, Step::Drop) && !slow_tasks.contains(&task.id));
+            (moves.awaited_drops, moves.drop_deadline) = (drops.map(|task| task.id).collect(), now + MAX_DROP_WAIT);
+            let probes = tasks.iter().filter_map(|task| Some((task.database, task.home, find_target(task)?)));
             for (database, source, target) in Vec::from_iter(probes) {
                 let probe = Probe { database, target, is_sent_to_target: false };
                 self.send_probe(context, probe, source);
@@ -136,6 +150,12 @@ impl Catalog {
         {
             self.serve_query(context, caller, query, homes);
         }
+    }
+
+    fn awaits_drop(&mut self, now: Instant) -> bool {
+        let DecidedMoves { awaited_drops, drop_deadline, .. } = &mut self.decided_moves;
+        awaited_drops.retain(|id| now < *drop_deadline && self.tasks.get_task(*id).is_some());
+        !awaited_drops.is_empty()
     }
 
     fn send_probe(&mut self, context: &mut dyn LeaderContext, probe: Probe, home: Home) {
