@@ -165,7 +165,6 @@ def test_compact_erases_the_events_before_a_move(small_cluster: Cluster, has_mov
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A lagging feed repeats more than 2 s")
 @pytest.mark.cluster_settings(arguments=["--set", "placement.min_shard_count=24"])
 @pytest.mark.parametrize("has_many_shards", [True, False], ids=["trigger", "control"])
 def test_resumed_feed_repeats_about_two_seconds(small_cluster: Cluster, has_many_shards: bool) -> None:

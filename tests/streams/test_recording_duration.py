@@ -11,7 +11,6 @@ from harness import Cluster, assert_promise, require_condition
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Recording can stop 60 minutes after the last stream")
 @pytest.mark.parametrize("last_read_minute", [14, 16], ids=["trigger", "control"])
 def test_record_for_75_minutes_without_a_stream(small_cluster: Cluster, last_read_minute: int) -> None:
     """A consumer that returns after 63 minutes gets a commit of the last minute."""

@@ -190,7 +190,7 @@ fn trim_expired_events_and_stop_recording_without_a_stream() {
         run_sweep(&mut database, 60 * MINUTE_MS);
         assert_eq!(read_events(&mut database, &mut current), Ok(vec![]));
     }
-    run_sweep(&mut database, 74 * MINUTE_MS);
+    run_sweep(&mut database, 89 * MINUTE_MS);
     insert_document(&mut database);
     assert_eq!(count_event_rows(&database), 2);
 
@@ -251,7 +251,7 @@ fn move_the_end_of_the_history_when_recording_stops() {
     read_events(&mut database, &mut None).unwrap();
     let read_end = |database: &Database| encode_history_end(&database.keyspace.rows[HISTORY_HEAD_KEY]).unwrap();
     let recorded_end = read_end(&database);
-    run_sweep(&mut database, 76 * MINUTE_MS);
+    run_sweep(&mut database, 91 * MINUTE_MS);
     assert_ne!(read_end(&database), recorded_end);
 }
 
@@ -259,7 +259,7 @@ fn move_the_end_of_the_history_when_recording_stops() {
 fn reject_a_current_token_after_an_unrecorded_period() {
     let (mut database, mut position) = (Database::default(), None);
     read_events(&mut database, &mut position).unwrap();
-    run_sweep(&mut database, 76 * MINUTE_MS);
+    run_sweep(&mut database, 91 * MINUTE_MS);
     insert_document(&mut database);
     read_events(&mut database, &mut None).unwrap();
     assert_eq!(read_events(&mut database, &mut position), Err(HISTORY_LOST));

@@ -16,6 +16,8 @@ use crate::statement::Statement;
 const DEFAULT_RETENTION_MS: i64 = 3_600_000;
 /// A stream stores the time of its read if the stored one is this old.
 const WATCH_TIME_PRECISION_MS: i64 = DEFAULT_RETENTION_MS / 4;
+/// Recording continues at least this long after the last read of a stream.
+const MIN_UNWATCHED_MS: i64 = 75 * 60_000;
 /// The commits of a database request a trim once per this interval, and per this fraction of the size limit.
 const TRIM_INTERVAL_MS: i64 = 300_000;
 const TRIM_SIZE_DIVISOR: u64 = 16;
@@ -107,7 +109,7 @@ impl Statement<'_> {
         let (row, time_ms) = (self.read_head_row()?, self.get_expiry_time_ms());
         if self.is_recording_changes()
             && !self.borrow_metadata().get_records().iter().any(|record| record.requires_recording())
-            && self.read_watch_time_ms()? < Some(time_ms - DEFAULT_RETENTION_MS - WATCH_TIME_PRECISION_MS)
+            && self.read_watch_time_ms()? < Some(time_ms - MIN_UNWATCHED_MS - WATCH_TIME_PRECISION_MS)
             && !self.has_started_since(time_ms - DEFAULT_RETENTION_MS, row.head.time.get_successor())?
         {
             // The empty commit moves the head past the position of every stream.

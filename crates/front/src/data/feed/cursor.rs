@@ -36,6 +36,8 @@ const POLL_INTERVAL_PER_SHARD: Duration = Duration::from_micros(500);
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_EXACT_POSITION_COUNT: usize = 16;
+/// Within a batch, the checkpoint advances once per this span of event times, because that visits every shard.
+const CHECKPOINT_INTERVAL_MS: i64 = 500;
 
 /// Where the feed starts.
 pub enum FeedOrigin {
@@ -379,6 +381,7 @@ impl FeedCursor {
             Some(Reverse((item.position.time, batch_index, item_index, document_offset)))
         };
         let mut entries = BinaryHeap::from_iter((0..batches.len()).filter_map(|index| build_entry(index, 0, 0)));
+        let mut next_checkpoint_ms = self.checkpoint.time.to_unix_ms() + CHECKPOINT_INTERVAL_MS;
         while let Some(Reverse((time, batch_index, item_index, mut document_offset))) = entries.pop() {
             let (id, batch) = (batches[batch_index].0, &batches[batch_index].1);
             let item = batch.items[item_index];
@@ -395,6 +398,10 @@ impl FeedCursor {
                     }
                     let document = batch.documents.slice(document_offset..document_offset + size_bytes as usize);
                     document_offset += size_bytes as usize;
+                    if time.to_unix_ms() >= next_checkpoint_ms {
+                        next_checkpoint_ms = time.to_unix_ms() + CHECKPOINT_INTERVAL_MS;
+                        self.advance_checkpoint();
+                    }
                     self.later_events.insert(id, item.position);
                     let token_digits = self.encode_token(Some(id));
                     reply_bytes += token_digits.len();
