@@ -1,0 +1,58 @@
+"""Runs the transactions of an unmodified driver while a system shard has no quorum."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pymongo
+import pytest
+
+from faults.disk_faults import describe_region
+from harness import Cluster, Database, assert_promise, require_condition
+from markers import with_trigger
+from outcomes import Failure, capture_status
+
+NAMES = [f"user_{index}" for index in range(16)]
+CLIENT_COUNT = 24
+TRANSACTION_COUNT = 5
+
+
+def is_readable(database: Database) -> bool:
+    with pymongo.timeout(4):
+        return capture_status(database.entries.find_one) == "ok"
+
+
+def run_transactions(database: Database) -> list[str | Failure]:
+    """Run each transaction in a new session object, as the message of error 133 advises."""
+    statuses = []
+    for _ in range(TRANSACTION_COUNT):
+        with database.client.start_session() as session:
+            statuses.append(
+                capture_status(
+                    session.with_transaction, lambda session: database.entries.insert_one({}, session=session)
+                )
+            )
+    return statuses
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(
+    "A driver reuses a pooled session whose claims have no majority, so every transaction fails", is_deterministic=False
+)
+@pytest.mark.cluster_settings(region_count=3, arguments=("--stores", "7", "--set", "placement.replica_count=3"))
+@with_trigger
+def test_new_session_objects_without_directory(small_cluster: Cluster, is_triggered: bool) -> None:
+    """Two replicas of the directory are dead, and each client uses a database with a quorum. The control kills one."""
+    small_cluster.client.admin.command("createDatabases", NAMES, region="us-east")
+    clients = [small_cluster.connect_client() for _ in range(CLIENT_COUNT)]
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        databases = [small_cluster.client[name] for name in NAMES]
+        require_condition(all(executor.map(is_readable, databases)), "all databases serve before the fault")
+        time.sleep(3)
+        replicas = describe_region(small_cluster)["shards"][0]["replicas"]
+        small_cluster.kill_running_nodes(*(replica["node"] for replica in replicas[: 1 + is_triggered]))
+        names = [name for name, is_ok in zip(NAMES, executor.map(is_readable, databases), strict=True) if is_ok]
+        require_condition(names, "some data shard keeps its quorum")
+        client_statuses = list(executor.map(run_transactions, (client[names[0]] for client in clients)))
+    counts = Counter(tuple(statuses) for statuses in client_statuses)
+    assert_promise(all("ok" in statuses for statuses in counts), f"a client has committed nothing: {dict(counts)}")
