@@ -1,19 +1,20 @@
 //! The archive's object stores: S3-compatible servers and directories, through the `object_store` crate.
-//!
-//! S3 credentials come only from the environment. The client never queries an instance metadata service for them.
+
+mod partial_uploads;
+mod s3_bucket;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hearthdb_archive::{ArchiveError, ObjectStoreFactory, PutMode, ReadRequest};
+use hearthdb_archive::{ArchiveError, ObjectStoreFactory, PartialUpload, PutMode, ReadRequest};
 use hearthdb_protocol::archive::validate_url;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
+use s3_bucket::S3Bucket;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use tokio::runtime::Runtime;
 
 /// The requests of one call that run at a time.
@@ -21,9 +22,6 @@ const S3_CONCURRENCY: usize = 64;
 const DIRECTORY_CONCURRENCY: usize = 16;
 const NETWORK_THREAD_COUNT: usize = 2;
 const MAX_FILE_THREAD_COUNT: usize = 32;
-/// The archiver repeats a failed round, so the client only bridges brief failures.
-const MAX_RETRY_COUNT: usize = 3;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Result<T = ()> = std::result::Result<T, ArchiveError>;
 
@@ -36,26 +34,6 @@ fn convert_error(error: impl std::error::Error) -> ArchiveError {
         cause = error.source();
     }
     ArchiveError::Unavailable(message)
-}
-
-fn build_s3_client(bucket: &str) -> Result<impl ObjectStore> {
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    if [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey]
-        .iter()
-        .any(|key| builder.get_config_value(key).is_none())
-    {
-        let message = "an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment of every \
-                       store, and of `hearthdb restore`";
-        return Err(ArchiveError::Misconfigured(message.to_owned()));
-    }
-    // Another thread may have installed it.
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let retry =
-        RetryConfig { backoff: BackoffConfig::default(), max_retries: MAX_RETRY_COUNT, retry_timeout: RETRY_TIMEOUT };
-    // An http:// endpoint is an explicit choice, and all objects are encrypted.
-    let builder = builder.with_retry(retry).with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true");
-    builder.build().map_err(|error| ArchiveError::Misconfigured(format!("invalid S3 settings: {error}")))
 }
 
 /// Its threads start with the first store that is opened.
@@ -76,20 +54,16 @@ impl ObjectStoreFactory for ObjectStorage {
             return Ok(store.clone());
         }
         validate_url(url).map_err(ArchiveError::Misconfigured)?;
-        let build_prefix = |prefix: &str| -> Result<Path> {
-            let prefix = Path::parse(prefix)
-                .map_err(|error| ArchiveError::Misconfigured(format!("invalid archive URL: {error}")))?;
-            Ok(Path::from_iter(prefix.parts().chain([region.into()])))
+        let (bucket, prefix) = match url.strip_prefix("s3://") {
+            Some(location) => location.split_once('/').map_or((Some(location), ""), |(name, rest)| (Some(name), rest)),
+            None => (None, &url["file://".len()..]),
         };
-        let (store, concurrency): (Arc<dyn ObjectStore>, _) = match url.strip_prefix("s3://") {
-            Some(location) => {
-                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-                (Arc::new(PrefixStore::new(build_s3_client(bucket)?, build_prefix(prefix)?)), S3_CONCURRENCY)
-            }
-            None => {
-                let directory = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
-                (Arc::new(PrefixStore::new(directory, build_prefix(&url["file://".len()..])?)), DIRECTORY_CONCURRENCY)
-            }
+        let prefix = Path::parse(prefix)
+            .map_err(|error| ArchiveError::Misconfigured(format!("invalid archive URL: {error}")))?;
+        let prefix = Path::from_iter(prefix.parts().chain([region.into()]));
+        let backend = match bucket {
+            Some(name) => Backend::S3(Box::new(S3Bucket::from_environment(name)?)),
+            None => Backend::Directory(PathBuf::from(format!("/{prefix}"))),
         };
         let runtime = match open.runtime {
             Some(runtime) => runtime,
@@ -101,25 +75,60 @@ impl ObjectStoreFactory for ObjectStorage {
                 )))
             }
         };
-        let store = Arc::new(BlockingStore { store, runtime, concurrency });
+        let store = Arc::new(BlockingStore {
+            client: Mutex::new(backend.build_client(&prefix, None)?),
+            backend,
+            prefix,
+            runtime,
+        });
         open.stores.insert(key, store.clone());
         Ok(store)
     }
 }
 
-struct BlockingStore {
-    store: Arc<dyn ObjectStore>,
-    runtime: &'static Runtime,
-    concurrency: usize,
+enum Backend {
+    S3(Box<S3Bucket>),
+    /// With the directory that holds the region's objects.
+    Directory(PathBuf),
 }
 
-impl BlockingStore {
+impl Backend {
+    fn build_client(&self, prefix: &Path, s3_region: Option<String>) -> Result<Arc<Client>> {
+        let (store, concurrency): (Box<dyn ObjectStore>, _) = match self {
+            Self::S3(bucket) => (Box::new(bucket.build_client(s3_region.as_deref())?), S3_CONCURRENCY),
+            Self::Directory(_) => {
+                (Box::new(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true)), DIRECTORY_CONCURRENCY)
+            }
+        };
+        Ok(Arc::new(Client { store: PrefixStore::new(store, prefix.clone()), concurrency, s3_region }))
+    }
+}
+
+struct Client {
+    store: PrefixStore<Box<dyn ObjectStore>>,
+    concurrency: usize,
+    /// The region for which it signs, if the server has named one.
+    s3_region: Option<String>,
+}
+
+impl Client {
     /// Returns the results in the order of `operations`.
-    fn run_operations<T>(
+    async fn run_operations<T>(
         &self,
         operations: impl Iterator<Item = impl Future<Output = object_store::Result<T>>>,
-    ) -> Result<Vec<T>> {
-        self.runtime.block_on(stream::iter(operations).buffered(self.concurrency).try_collect()).map_err(convert_error)
+    ) -> object_store::Result<Vec<T>> {
+        stream::iter(operations).buffered(self.concurrency).try_collect().await
+    }
+
+    async fn put_object(&self, (path, data): &(String, Bytes), mode: PutMode) -> object_store::Result<()> {
+        let options =
+            if mode == PutMode::Create { object_store::PutMode::Create } else { object_store::PutMode::Overwrite };
+        let path = Path::from(path.as_str());
+        match self.store.put_opts(&path, data.clone().into(), options.into()).await {
+            // S3 also reports a conflict with a concurrent write, which may yet fail.
+            Err(Error::AlreadyExists { .. }) => self.store.head(&path).await.map(drop),
+            result => result.map(drop),
+        }
     }
 
     async fn read_object(&self, ReadRequest { path, range }: &ReadRequest) -> object_store::Result<Option<Bytes>> {
@@ -136,45 +145,84 @@ impl BlockingStore {
             },
         }
     }
+
+    async fn delete_object(&self, path: &str) -> object_store::Result<()> {
+        match self.store.delete(&path.into()).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+struct BlockingStore {
+    backend: Backend,
+    prefix: Path,
+    client: Mutex<Arc<Client>>,
+    runtime: &'static Runtime,
+}
+
+impl BlockingStore {
+    fn get_client(&self) -> Result<Arc<Client>> {
+        let mut client = self.client.lock().expect("a panic ends the process");
+        if let Backend::S3(bucket) = &self.backend
+            && let Some(region) =
+                bucket.get_reported_region().filter(|region| client.s3_region.as_ref() != Some(region))
+        {
+            *client = self.backend.build_client(&self.prefix, Some(region))?;
+        }
+        Ok(client.clone())
+    }
+
+    /// Repeats `call` once if its failure has revealed the bucket's region.
+    fn run_call<T>(&self, call: impl AsyncFn(&Client) -> object_store::Result<T>) -> Result<T> {
+        let client = self.get_client()?;
+        self.runtime.block_on(call(&client)).or_else(|error| match self.get_client()? {
+            current if current.s3_region == client.s3_region => Err(convert_error(error)),
+            current => self.runtime.block_on(call(&current)).map_err(convert_error),
+        })
+    }
 }
 
 impl hearthdb_archive::ObjectStore for BlockingStore {
     fn put_objects(&self, objects: Vec<(String, Bytes)>, mode: PutMode) -> Result {
-        let operations = objects.into_iter().map(async |(path, data)| {
-            let options =
-                if mode == PutMode::Create { object_store::PutMode::Create } else { object_store::PutMode::Overwrite };
-            let path = Path::from(path);
-            match self.store.put_opts(&path, data.into(), options.into()).await {
-                // S3 also reports a conflict with a concurrent write, which may yet fail.
-                Err(Error::AlreadyExists { .. }) => self.store.head(&path).await.map(drop),
-                result => result.map(drop),
-            }
-        });
-        self.run_operations(operations).map(drop)
+        self.run_call(async |client| {
+            client.run_operations(objects.iter().map(|object| client.put_object(object, mode))).await.map(drop)
+        })
     }
 
     fn read_objects(&self, requests: &[ReadRequest]) -> Result<Vec<Option<Bytes>>> {
-        self.run_operations(requests.iter().map(|request| self.read_object(request)))
+        self.run_call(async |client| {
+            client.run_operations(requests.iter().map(|request| client.read_object(request))).await
+        })
     }
 
     fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
-        let list = async {
-            self.store.list(Some(&directory.into())).map_ok(|object| String::from(object.location)).try_collect().await
-        };
-        self.runtime.block_on(list).map_err(convert_error)
+        self.run_call(async |client| {
+            client
+                .store
+                .list(Some(&directory.into()))
+                .map_ok(|object| String::from(object.location))
+                .try_collect()
+                .await
+        })
     }
 
     fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
-        let listing =
-            self.runtime.block_on(self.store.list_with_delimiter(Some(&directory.into()))).map_err(convert_error)?;
+        let listing = self.run_call(async |client| client.store.list_with_delimiter(Some(&directory.into())).await)?;
         Ok(listing.common_prefixes.iter().filter_map(|prefix| prefix.filename().map(str::to_owned)).collect())
     }
 
     fn delete_objects(&self, paths: Vec<String>) -> Result {
-        let operations = paths.into_iter().map(async |path| match self.store.delete(&path.into()).await {
-            Err(Error::NotFound { .. }) => Ok(()),
-            result => result,
-        });
-        self.run_operations(operations).map(drop)
+        self.run_call(async |client| {
+            client.run_operations(paths.iter().map(|path| client.delete_object(path))).await.map(drop)
+        })
+    }
+
+    fn delete_partial_uploads(&self, directory: &str, select: &dyn Fn(PartialUpload) -> bool) -> Result {
+        let Backend::Directory(root) = &self.backend else { return Ok(()) };
+        partial_uploads::delete_files(root, directory, select).map_err(|error| {
+            let path = root.join(directory);
+            ArchiveError::Unavailable(format!("cannot delete the partial uploads in {}: {error}", path.display()))
+        })
     }
 }

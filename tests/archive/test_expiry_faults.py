@@ -44,7 +44,6 @@ def fill_disk(path: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A full archive expires nothing")
 @with_trigger
 def test_full_archive_expires_a_dropped_database(small_cluster: Cluster, is_triggered: bool) -> None:
     """The copies of dropped databases leave a full archive after the retention, and uploads then resume."""
@@ -68,26 +67,37 @@ def test_full_archive_expires_a_dropped_database(small_cluster: Cluster, is_trig
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A damaged marker stops an archive's expiry")
-@with_trigger
-def test_expiry_beside_a_damaged_marker(small_cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
-    """A dropped database expires, or a shard reports an error, although a former log's `closed` object is damaged."""
+@pytest.mark.parametrize("damaged_name", ["closed", "head", None])
+def test_expiry_beside_a_damaged_marker(small_cluster: Cluster, tmp_path: Path, damaged_name: str | None) -> None:
+    """A dropped database expires from the current log and a former one, although an object of the latter is damaged."""
     configure_archive(small_cluster, f"file://{tmp_path}", retentionSeconds=10)
-    small_cluster.client.admin.command("configureRegion", HOME, archive=False)
-    configure_archive(small_cluster, f"file://{tmp_path}", retentionSeconds=10)
-    marker_path, *_ = wait_until(lambda: list_objects(tmp_path, "closed"), "the archive has a closed log")
-    if is_triggered:
-        flip_bit(marker_path)
     database = small_cluster.create_named_database()
     database.entries.insert_one({})
+    wait_for_archive(database, mark_time())
+    [key_path] = list_objects(tmp_path, "*.key")
+    log_directory = tmp_path / HOME / "logs" / key_path.name.partition("-")[0]
+    small_cluster.client.admin.command("configureRegion", HOME, archive=False)
+    configure_archive(small_cluster, f"file://{tmp_path}", retentionSeconds=10)
+    wait_until((log_directory / "closed").exists, "the archive has a closed log")
+    if damaged_name:
+        flip_bit(log_directory / damaged_name)
     small_cluster.client.drop_database(database.name)
     wait_until(lambda: list_objects(tmp_path, "*.end-*"), "the archive has the drop")
-    is_expired = poll_until(lambda: not list_objects(tmp_path, "*.key"), 40, 1)
-    status = small_cluster.run_cli("status", "--check", check=False)
     assert_promise(
-        is_expired or (is_triggered and status != "ok"),
-        f"the key remains 40 s after the drop, with retentionSeconds=10; {list_shard_states(small_cluster.client)}",
+        poll_until(lambda: not list_objects(tmp_path, "*.key"), 40, 1),
+        f"a key remains 40 s after the drop, with retentionSeconds=10; {list_shard_states(small_cluster.client)}",
     )
+
+
+def test_status_reports_a_failing_expiry(small_cluster: Cluster, tmp_path: Path) -> None:
+    configure_archive(small_cluster, f"file://{tmp_path}", retentionSeconds=10)
+    # The uploads do not use this partition, whose listing fails.
+    partition_path = tmp_path / HOME / "databases" / "00"
+    partition_path.parent.mkdir(exist_ok=True)
+    partition_path.symlink_to(partition_path)
+    wait_until(lambda: "failing" in list_shard_states(small_cluster.client), "a shard reports the failure")
+    partition_path.unlink()
+    wait_until(lambda: set(list_shard_states(small_cluster.client)) == {"healthy"}, "the expiry has resumed")
 
 
 @pytest.fixture(scope="module")
@@ -104,13 +114,12 @@ def s3_server() -> Iterator[S3Server]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("With buckets in two S3 regions, no database can be erased or undropped")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "2-4"))
 @with_trigger
 def test_erase_and_undrop_with_buckets_in_two_s3_regions(
     small_cluster: Cluster, s3_server: S3Server, is_triggered: bool
 ) -> None:
-    """If `configureRegion` accepts a bucket in each jurisdiction, `eraseDatabase` and `undropDatabase` work."""
+    """With a bucket in each jurisdiction, `eraseDatabase` and `undropDatabase` work."""
     buckets = {HOME: BUCKET, OTHER_REGION: f"{BUCKET}-2"}
     s3_regions = {HOME: "us-east-1", OTHER_REGION: "eu-west-1" if is_triggered else "us-east-1"}
     bucket_regions = {buckets[region]: s3_regions[region] for region in buckets}
@@ -126,9 +135,7 @@ def test_erase_and_undrop_with_buckets_in_two_s3_regions(
         store.start()
     require_condition(wait_until_ready(stores), "the stores are ready")
     for region, bucket in buckets.items():
-        if capture_status(configure_archive, small_cluster, f"s3://{bucket}/{is_triggered}", region) != "ok":
-            require_condition(is_triggered, "configureRegion succeeds")
-            return
+        configure_archive(small_cluster, f"s3://{bucket}/{is_triggered}", region)
     outcomes = {}
     for region in buckets:
         for command in ("undropDatabase", "eraseDatabase"):

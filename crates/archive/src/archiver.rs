@@ -173,6 +173,7 @@ impl Archiver {
                 self.configuration.start_lookup(context, &self.spool);
                 let mut status = self.rounds.build_status(context, &self.spool, self.bases.has_first_bases());
                 status.error = status.error.or_else(|| self.bases.get_error().map(ToString::to_string));
+                status.error = status.error.or_else(|| self.expiry.describe_error());
                 if status.log.is_none() {
                     status.error = context.get_shard_time().find_error(clock.get_applied_time(context));
                 }
@@ -232,7 +233,7 @@ impl Archiver {
         } else if self.bases.owns_job(job) {
             self.rounds.database_sizes.extend(self.bases.handle_job(context, clock, &mut self.spool, output));
         } else if self.expiry.owns_job(job) {
-            self.expiry.handle_job(output);
+            self.expiry.handle_job(job, output);
         } else if let Some(copy) = self.catalog_copies.iter_mut().find(|copy| copy.owns_job(job)) {
             copy.handle_job(output);
         } else if self.requests.owns_job(job) {
@@ -249,8 +250,9 @@ impl Archiver {
             self.next_tick_at = now + TICK_INTERVAL;
             self.configuration.handle_timer(context, &self.spool);
             self.spool.limit_size(context, self.rounds.is_failing());
+            // Uploads may fail for lack of the space that this frees.
+            self.expiry.handle_timer(context, &self.spool, &self.configuration.archives);
             if !self.rounds.is_failing() {
-                self.expiry.handle_timer(context, &self.spool);
                 self.catalog_copies.iter_mut().for_each(|copy| copy.handle_timer(context, &self.spool));
             }
             self.rounds.publish_gauges(context, &self.spool);

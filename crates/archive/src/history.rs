@@ -111,7 +111,7 @@ impl Stream {
     }
 }
 
-pub(crate) fn read_heads(bucket: &Bucket, logs: impl IntoIterator<Item = LogId>) -> Result<BTreeMap<LogId, LogHead>> {
+fn read_heads(bucket: &Bucket, logs: impl IntoIterator<Item = LogId>) -> Result<BTreeMap<LogId, LogHead>> {
     let mut logs = Vec::from_iter(logs);
     logs.sort();
     logs.dedup();
@@ -138,7 +138,16 @@ pub(crate) fn read_streams(bucket: &Bucket, archive: &RegionArchive, name: &str)
 pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, current_logs: &[LogId]) -> Result<u64> {
     bucket.verify_manifest()?;
     let mut streams = list_streams(bucket, name)?;
-    streams.retain(|path, objects| objects.find_end().is_some() || !current_logs.contains(&path.log));
+    let is_open = |path: &StreamPath, objects: &mut StreamObjects| {
+        objects.find_end().is_none() && current_logs.contains(&path.log)
+    };
+    let open_streams = BTreeMap::from_iter(streams.extract_if(.., is_open));
+    // Sparing those without a key lets concurrent erasures write their tombstones.
+    let tombstone_bytes = bucket.seal_value(nonces, String::new(), &None::<()>).1.len() as u64;
+    bucket.store.delete_partial_uploads(&build_database_path(&bucket.master_key, name), &|upload| {
+        upload.size_bytes > tombstone_bytes
+            && StreamPath::parse_path(&upload.path).is_none_or(|(path, _)| !open_streams.contains_key(&path))
+    })?;
     // A tombstone, unlike a deletion, also stops a former leader that has yet to create the object.
     let tombstones =
         streams.keys().map(|path| bucket.seal_value(nonces, path.build_path(StreamObject::Key), &None::<()>));

@@ -5,6 +5,7 @@
 //! expired/TIME                             no bytes; a stream that had served until then has expired
 //! logs/LOG/head                            `LogHead`; overwritten by every upload
 //! logs/LOG/closed                          empty; exists once another log has replaced this one
+//! logs/LOG/orphaned                        a time at which no shard wrote the log any more (`retention`)
 //! logs/LOG/undated                         ranges of commit times (`undated`); exists only after a wrong clock
 //! logs/LOG/catalog                         a Unix time and a `CatalogBackup`; in the log of the region's first data shard
 //! logs/LOG/schemas                         a Unix time and a `SchemaBackup`; beside it, since cluster version 5

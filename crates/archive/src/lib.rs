@@ -39,7 +39,7 @@ pub use crypto::derive_master_key;
 pub use error::ArchiveError;
 pub use layout::EndReason;
 pub use memory_store::MemoryObjectStore;
-pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PutMode, ReadRequest};
+pub use object_store::{ArchiveSettings, ObjectStore, ObjectStoreFactory, PartialUpload, PutMode, ReadRequest};
 pub use region_reader::{ArchivedDatabase, ArchivedState, RegionReader};
 pub use restore::RestoreSource;
 pub use state::{ROOT_KEYSPACE, ShardRoot};

@@ -25,6 +25,15 @@ pub struct ReadRequest {
     pub range: Option<Range<u64>>,
 }
 
+/// The bytes of an upload that is running or was interrupted. No listing has them.
+pub struct PartialUpload {
+    /// That of the object.
+    pub path: String,
+    pub size_bytes: u64,
+    /// The time since its last write.
+    pub age: Duration,
+}
+
 /// Every method blocks, and runs its operations concurrently, in any order. After an error, any of them may take effect.
 pub trait ObjectStore: Send + Sync {
     /// Each object appears atomically, and is durable on return.
@@ -41,6 +50,11 @@ pub trait ObjectStore: Send + Sync {
 
     /// A missing object is no error.
     fn delete_objects(&self, paths: Vec<String>) -> Result;
+
+    /// Deletes the selected ones below `directory`, which makes those fail that are running. Only a directory has any.
+    fn delete_partial_uploads(&self, _directory: &str, _select: &dyn Fn(PartialUpload) -> bool) -> Result {
+        Ok(())
+    }
 }
 
 pub trait ObjectStoreFactory: Send + Sync {

@@ -4,16 +4,14 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, StreamPath, build_log_path,
-    build_partition_path,
+    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, StreamPath, build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::restore::{RestoreReader, RestoreSource};
-use crate::retention::{list_logs, read_expired_time};
+use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
-use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct ArchivedDatabase {
@@ -49,21 +47,6 @@ pub struct RegionReader {
     damaged_catalogs: Vec<ArchiveError>,
     /// The archives of the other regions that can be read.
     siblings: Vec<(RegionArchive, Bucket)>,
-}
-
-/// Reads the object `name` of each of `logs` that has one. An inner error is that of a damaged object.
-fn read_log_objects<T: DeserializeOwned>(
-    bucket: &Bucket,
-    logs: &[LogId],
-    name: &str,
-) -> Result<BTreeMap<LogId, Result<T>>> {
-    let values = bucket.try_read_values(logs.iter().map(|log| build_log_path(*log, name)).collect())?;
-    Ok(logs.iter().zip(values).filter_map(|(log, value)| Some((*log, value?))).collect())
-}
-
-fn split_results<T>(results: BTreeMap<LogId, Result<T>>) -> (BTreeMap<LogId, T>, BTreeMap<LogId, ArchiveError>) {
-    let errors = results.iter().filter_map(|(log, result)| Some((*log, result.as_ref().err()?.clone()))).collect();
-    (results.into_iter().filter_map(|(log, result)| Some((log, result.ok()?))).collect(), errors)
 }
 
 impl RegionReader {

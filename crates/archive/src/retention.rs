@@ -1,24 +1,48 @@
-//! Deletes the keys, base images and closed logs that are older than the retention. It needs no state but the listing.
-//! An open log deletes its own segments.
+//! Deletes the keys, base images, closed logs and partial uploads that are older than the retention. An open log deletes
+//! its own segments.
+//!
+//! A log is *orphaned* if its region is removed, or if it is closed and its head is damaged. When it last served is then
+//! unknown, so its retention starts when a pass first finds it.
 
-use crate::error::Result;
-use crate::history::read_heads;
+use crate::crypto::Nonces;
+use crate::error::{ArchiveError, Result};
 use crate::layout::{
-    EXPIRED_DIRECTORY, LOGS_DIRECTORY, StreamObject, StreamObjects, build_expired_path, build_log_path,
-    build_partition_path, parse_expired_path, parse_log_id,
+    EXPIRED_DIRECTORY, LOGS_DIRECTORY, LogHead, PARTITION_COUNT, StreamObject, StreamObjects, build_expired_path,
+    build_log_path, build_partition_path, parse_expired_path, parse_log_id,
 };
 use crate::object_store::{Bucket, PutMode};
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
-use hearthdb_protocol::archive::LogId;
-use std::collections::BTreeSet;
+use hearthdb_protocol::archive::{LogId, RegionArchive};
+use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
+/// A partial upload counts as interrupted after this long without a write, or after the retention if that is shorter.
+const MAX_PARTIAL_UPLOAD_AGE: Duration = Duration::from_secs(3600);
 /// The base image of a staged database can precede its key by this long.
 const MAX_STAGING_DURATION_MS: i64 = 24 * 3600 * 1000;
 
 pub(crate) fn list_logs(bucket: &Bucket) -> Result<Vec<LogId>> {
     Ok(bucket.store.list_directories(LOGS_DIRECTORY)?.iter().filter_map(|name| parse_log_id(name)).collect())
+}
+
+/// Reads the object `name` of each of `logs` that has one. An inner error is that of a damaged object.
+pub(crate) fn read_log_objects<T: DeserializeOwned>(
+    bucket: &Bucket,
+    logs: &[LogId],
+    name: &str,
+) -> Result<BTreeMap<LogId, Result<T>>> {
+    let values = bucket.try_read_values(logs.iter().map(|log| build_log_path(*log, name)).collect())?;
+    Ok(logs.iter().zip(values).filter_map(|(log, value)| Some((*log, value?))).collect())
+}
+
+pub(crate) fn split_results<T>(
+    results: BTreeMap<LogId, Result<T>>,
+) -> (BTreeMap<LogId, T>, BTreeMap<LogId, ArchiveError>) {
+    let errors = results.iter().filter_map(|(log, result)| Some((*log, result.as_ref().err()?.clone()))).collect();
+    (results.into_iter().filter_map(|(log, result)| Some((log, result.ok()?))).collect(), errors)
 }
 
 /// Returns a time from which on the archive has every database that has existed, unless that was erased.
@@ -39,26 +63,95 @@ fn store_expired_time(bucket: &Bucket, time: CommitTime) -> Result {
     bucket.store.delete_objects(paths)
 }
 
-pub(crate) fn select_closed_logs(bucket: &Bucket, logs: &[LogId]) -> Result<BTreeSet<LogId>> {
-    let markers = bucket.read_values::<()>(logs.iter().map(|log| build_log_path(*log, "closed")).collect())?;
-    Ok(logs.iter().zip(markers).filter_map(|(log, marker)| marker.map(|()| *log)).collect())
+pub(crate) struct ExpiryJob {
+    pub archive: RegionArchive,
+    pub is_region_removed: bool,
+    pub partitions: Range<u64>,
+    pub now_ms: i64,
+    pub nonces: Nonces,
 }
 
-/// Deletes what no restore to `horizon_ms` or later needs from `partitions`.
-pub(crate) fn delete_expired_objects(bucket: &Bucket, partitions: Range<u64>, horizon_ms: i64) -> Result {
-    let horizon = CommitTime::from_unix_ms(horizon_ms);
-    let mut expired_logs = select_closed_logs(bucket, &list_logs(bucket)?)?;
-    let heads = read_heads(bucket, expired_logs.iter().copied())?;
-    expired_logs.retain(|log| heads.get(log).is_none_or(|head| head.watermark < horizon));
-    for partition in partitions {
-        let streams = StreamObjects::group_paths(&bucket.store.list_objects(&build_partition_path(partition))?);
+impl ExpiryJob {
+    /// Deletes what no restore within the retention needs. A failed step does not stop the others, which may free the
+    /// space that it needs.
+    pub fn delete_expired_objects(mut self, bucket: &Bucket) -> Result {
+        // With another master key, every object would count as damaged.
+        bucket.verify_manifest()?;
+        let logs = list_logs(bucket)?;
+        let mut closed_logs = BTreeSet::from_iter(read_log_objects::<()>(bucket, &logs, "closed")?.into_keys());
+        let (heads, damaged_heads) = split_results(read_log_objects::<LogHead>(bucket, &logs, "head")?);
+        let is_orphaned = |log: &LogId| match closed_logs.contains(log) {
+            true => damaged_heads.contains_key(log),
+            false => self.is_region_removed,
+        };
+        let orphaned_logs = Vec::from_iter(logs.into_iter().filter(is_orphaned));
+        let (expired_orphans, mut result) = match self.close_expired_orphans(bucket, &orphaned_logs) {
+            Ok(logs) => (logs, Ok(())),
+            Err(error) => (Vec::new(), Err(error)),
+        };
+        closed_logs.retain(|log| {
+            !damaged_heads.contains_key(log) && heads.get(log).is_none_or(|head| head.watermark < self.get_horizon())
+        });
+        let expired_logs = BTreeSet::from_iter(closed_logs.into_iter().chain(expired_orphans));
+        for partition in self.partitions.clone() {
+            // A failed listing indicates an outage.
+            let paths = bucket.store.list_objects(&build_partition_path(partition))?;
+            result = result.and(self.delete_stream_objects(bucket, &paths, &heads, &expired_logs));
+            result = result.and(self.delete_partial_uploads(bucket, &build_partition_path(partition)));
+            if partition % PARTITION_COUNT == 0 {
+                result = result.and(self.delete_partial_uploads(bucket, LOGS_DIRECTORY));
+            }
+        }
+        for log in expired_logs.into_iter().filter(|log| heads.contains_key(log) || damaged_heads.contains_key(log)) {
+            result = result.and(delete_log(bucket, log));
+        }
+        result
+    }
+
+    fn get_horizon(&self) -> CommitTime {
+        CommitTime::from_unix_ms(self.archive.compute_horizon_ms(self.now_ms))
+    }
+
+    /// Returns those of the orphaned `logs` whose retention has ended, and starts that of the new ones.
+    fn close_expired_orphans(&mut self, bucket: &Bucket, logs: &[LogId]) -> Result<Vec<LogId>> {
+        let (times, _) = split_results(read_log_objects::<CommitTime>(bucket, logs, "orphaned")?);
+        let (now, horizon, mut expired_logs) = (CommitTime::from_unix_ms(self.now_ms), self.get_horizon(), Vec::new());
+        for log in logs {
+            let marker = match times.get(log) {
+                None => bucket.seal_value(&mut self.nonces, build_log_path(*log, "orphaned"), &now),
+                Some(time) if *time < horizon => {
+                    expired_logs.push(*log);
+                    bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &())
+                }
+                Some(_) => continue,
+            };
+            bucket.store.put_objects(vec![marker], PutMode::Overwrite)?;
+        }
+        Ok(expired_logs)
+    }
+
+    fn delete_partial_uploads(&self, bucket: &Bucket, directory: &str) -> Result {
+        let max_age = Duration::from_secs(self.archive.retention_seconds).min(MAX_PARTIAL_UPLOAD_AGE);
+        bucket.store.delete_partial_uploads(directory, &|upload| upload.age >= max_age)
+    }
+
+    /// `paths` is the listing of one partition.
+    fn delete_stream_objects(
+        &self,
+        bucket: &Bucket,
+        paths: &[String],
+        heads: &BTreeMap<LogId, LogHead>,
+        expired_logs: &BTreeSet<LogId>,
+    ) -> Result {
         let (mut base_paths, mut key_paths, mut end_paths) = (Vec::new(), Vec::new(), Vec::new());
-        let mut expired_time = None;
-        for (path, objects) in streams {
+        let (horizon, mut expired_time) = (self.get_horizon(), None);
+        for (path, objects) in StreamObjects::group_paths(paths) {
             let is_expired = objects.find_end().is_some_and(|time| time < horizon) || expired_logs.contains(&path.log);
+            // The latest state of a log whose uploads have stopped cannot be restored from a later base image.
+            let cutoff = heads.get(&path.log).map_or(horizon, |head| head.watermark.min(horizon));
             let first_needed_base = match objects.has_key() {
-                true => objects.find_base(horizon).unwrap_or_default(),
-                false => CommitTime::from_unix_ms(horizon_ms - MAX_STAGING_DURATION_MS),
+                true => objects.find_base(cutoff).unwrap_or_default(),
+                false => CommitTime::from_unix_ms(horizon.to_unix_ms() - MAX_STAGING_DURATION_MS),
             };
             if is_expired && objects.has_key() {
                 expired_time = expired_time.max(Some(objects.find_end().unwrap_or(horizon)));
@@ -80,14 +173,15 @@ pub(crate) fn delete_expired_objects(bucket: &Bucket, partitions: Range<u64>, ho
         // A stream that has lost its end and kept its key would appear to be open.
         bucket.store.delete_objects(key_paths)?;
         bucket.store.delete_objects(end_paths)?;
+        Ok(())
     }
-    // The marker stays, for the streams in the other partitions.
-    for log in expired_logs.into_iter().filter(|log| heads.contains_key(log)) {
-        let kept_paths = ["closed", "head"].map(|name| build_log_path(log, name));
-        let mut paths = bucket.store.list_objects(build_log_path(log, "").trim_end_matches('/'))?;
-        paths.retain(|path| !kept_paths.contains(path));
-        bucket.store.delete_objects(paths)?;
-        bucket.store.delete_objects(vec![build_log_path(log, "head")])?;
-    }
-    Ok(())
+}
+
+/// The marker `closed` stays, for the streams in the other partitions.
+fn delete_log(bucket: &Bucket, log: LogId) -> Result {
+    let kept_paths = ["closed", "head"].map(|name| build_log_path(log, name));
+    let mut paths = bucket.store.list_objects(build_log_path(log, "").trim_end_matches('/'))?;
+    paths.retain(|path| !kept_paths.contains(path));
+    bucket.store.delete_objects(paths)?;
+    bucket.store.delete_objects(vec![build_log_path(log, "head")])
 }

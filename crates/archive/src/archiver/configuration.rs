@@ -2,6 +2,7 @@
 
 use super::spool::Spool;
 use hearthdb_base::{Instant, ShardId};
+use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::catalog::{DirectoryRequest, DirectoryResponse, Entry, EntryKey};
 use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::service::LeaderContext;
@@ -21,6 +22,8 @@ pub(super) struct ConfigurationWatch {
     next_lookup_at: Instant,
     /// The highest position of a response in this term.
     position: (u64, u64),
+    /// Those of all regions, at `position`.
+    pub archives: Vec<RegionArchive>,
 }
 
 impl ConfigurationWatch {
@@ -55,8 +58,8 @@ impl ConfigurationWatch {
         }
         self.position = position;
         let Some(region) = context.get_topology().get_region(context.get_shard().region) else { return };
-        let archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
-        let archive = archives.into_iter().find(|archive| archive.region == region.name);
+        self.archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
+        let archive = self.archives.iter().find(|archive| archive.region == region.name).cloned();
         if archive.as_ref() == spool.get_log().map(|log| &log.archive) {
             return;
         }
