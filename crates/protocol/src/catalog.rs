@@ -278,6 +278,8 @@ pub enum Query {
     CheckOrder { order: CommandOrder, names: Vec<EntryKey> },
     /// Since cluster version 5. Replies `LastDrop`.
     DescribeLastDrop { name: String },
+    /// Since cluster version 5. Replies `Archives`, with those that have been stopped or replaced by another URL.
+    ListFormerArchives,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

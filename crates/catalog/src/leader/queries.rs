@@ -134,6 +134,7 @@ impl Catalog {
                 });
             }
             Query::DescribeLastDrop { name } => self.serve_last_drop(context, caller, name),
+            Query::ListFormerArchives => self.serve_former_archives(context, caller),
             Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),

@@ -129,7 +129,17 @@ pub fn list_archives(
     respond: Responder,
     resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<RegionArchive>, Responder) + 'static,
 ) {
-    let correlation_id = worker.directory.start_query(worker.now, Query::ListArchives);
+    query_archives(worker, Query::ListArchives, respond, resume);
+}
+
+/// Like `list_archives`, for a `query` that replies `Archives`.
+pub fn query_archives(
+    worker: &mut FrontWorker,
+    query: Query,
+    respond: Responder,
+    resume: impl FnOnce(&mut FrontWorker, &mut dyn Context, Vec<RegionArchive>, Responder) + 'static,
+) {
+    let correlation_id = worker.directory.start_query(worker.now, query);
     worker.continuations.await_directory_event(correlation_id, |worker, context, result| match result {
         Ok(Reply::Archives(archives)) => resume(worker, context, archives, respond),
         result => respond(worker, context, result.and(Err(build_unexpected_reply_error()))),

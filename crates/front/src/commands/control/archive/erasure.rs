@@ -1,18 +1,19 @@
 //! `eraseDatabase`: drops a database, destroys the keys of its name, and ends the restores that may have read them.
 
-use super::calls::{call_any_shard, find_last_drop, flush_archives, list_archives, select_region};
+use super::calls::{call_any_shard, find_last_drop, flush_archives, list_archives, query_archives, select_region};
 use crate::commands::arguments::Arguments;
 use crate::commands::control::databases::require_owner;
 use crate::commands::control::{ControlRequest, Responder, Result, build_unexpected_reply_error};
 use crate::connection::reply::ClientRequest;
 use crate::worker::FrontWorker;
+use crate::worker::continuation::split_continuation;
 use bson::raw::cstr;
-use bson::rawdoc;
+use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use hearthdb_base::DatabaseId;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive};
-use hearthdb_protocol::catalog::Command;
+use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, LogId, RegionArchive};
+use hearthdb_protocol::catalog::{Command, Query};
 use hearthdb_protocol::worker::Context;
 
 /// The steps after the drop.
@@ -52,9 +53,6 @@ pub fn erase_database(worker: &mut FrontWorker, context: &mut dyn Context, reque
             );
         });
         list_archives(worker, respond, move |worker, context, archives, respond| {
-            if archives.is_empty() {
-                return respond(worker, context, Ok(rawdoc! { "erasedKeyCount": 0_i64 }));
-            }
             find_last_drop(worker, context, name.clone(), move |worker, context, result| match result {
                 Ok(last_drop) => {
                     let dropped_database = last_drop.map(|record| record.database);
@@ -76,23 +74,92 @@ impl Erasure {
                 Ok(current_logs) => current_logs,
                 Err(error) => return (self.respond)(worker, context, Err(error)),
             };
-            let region = select_region(worker, &self.archives);
-            let query = ArchiveQuery { name: self.name.clone(), archives: self.archives.clone(), master_key: None };
-            let request = ArchiveRequest::Erase { query, current_logs };
-            call_any_shard(worker, context, region, request, |worker, context, result| match result {
-                Ok(ArchiveResponse::Erased { key_count }) => self.finish_erasure(worker, context, key_count),
-                result => (self.respond)(worker, context, result.and(Err(build_unexpected_reply_error()))),
-            });
+            let (name, archives) = (self.name.clone(), self.archives.clone());
+            erase_archives(
+                worker,
+                context,
+                name,
+                archives,
+                current_logs.clone(),
+                |worker, context, result| match result {
+                    Ok(key_count) if is_version_5_active() => {
+                        self.find_former_archives(worker, current_logs, key_count)
+                    }
+                    result => (self.respond)(worker, context, result.map(build_reply_fields)),
+                },
+            );
         });
     }
 
-    fn finish_erasure(self, worker: &mut FrontWorker, context: &mut dyn Context, key_count: u64) {
-        let (Self { client, name, dropped_database, respond, .. }, fields) =
-            (self, rawdoc! { "erasedKeyCount": key_count as i64 });
-        if !is_version_5_active() {
-            return respond(worker, context, Ok(fields));
+    fn find_former_archives(self, worker: &mut FrontWorker, current_logs: Vec<LogId>, key_count: u64) {
+        let Self { client, name, archives, dropped_database, respond } = self;
+        query_archives(worker, Query::ListFormerArchives, respond, move |worker, context, former_archives, respond| {
+            let erasure = Self { client, name, archives, dropped_database, respond };
+            match (former_archives.is_empty(), erasure.archives.is_empty()) {
+                (true, true) => (erasure.respond)(worker, context, Ok(build_reply_fields(key_count))),
+                (true, false) => erasure.finish_erasure(worker, context, build_reply_fields(key_count)),
+                (false, _) => erasure.erase_former_archives(worker, context, former_archives, &current_logs, key_count),
+            }
+        });
+    }
+
+    /// A former archive may be deleted, or have other keys or credentials, so the reply only lists those that fail.
+    fn erase_former_archives(
+        self,
+        worker: &mut FrontWorker,
+        context: &mut dyn Context,
+        archives: Vec<RegionArchive>,
+        current_logs: &[LogId],
+        key_count: u64,
+    ) {
+        let name = self.name.clone();
+        let receivers =
+            split_continuation(archives.len(), move |worker, context, results: Vec<(RegionArchive, Result<u64>)>| {
+                let mut fields =
+                    build_reply_fields(key_count + results.iter().flat_map(|(_, result)| result).sum::<u64>());
+                let failures = RawArrayBuf::from_iter(results.into_iter().filter_map(|(archive, result)| {
+                Some(rawdoc! { "region": archive.region, "url": archive.url, "error": result.err()?.message.as_str() })
+            }));
+                if !failures.is_empty() {
+                    fields.append(cstr!("unerasedFormerArchives"), failures);
+                }
+                self.finish_erasure(worker, context, fields);
+            });
+        for (receive, archive) in receivers.into_iter().zip(archives) {
+            let (name, archives) = (name.clone(), vec![archive.clone()]);
+            erase_archives(worker, context, name, archives, current_logs.to_vec(), |worker, context, result| {
+                receive(worker, context, (archive, result))
+            });
         }
+    }
+
+    fn finish_erasure(self, worker: &mut FrontWorker, context: &mut dyn Context, fields: RawDocumentBuf) {
+        let Self { client, name, dropped_database, respond, .. } = self;
         let respond: Responder = Box::new(|worker, context, result| respond(worker, context, result.and(Ok(fields))));
         worker.run_catalog_command(context, client, Command::FinishErasure { name, dropped_database }, respond);
     }
+}
+
+fn build_reply_fields(key_count: u64) -> RawDocumentBuf {
+    rawdoc! { "erasedKeyCount": key_count as i64 }
+}
+
+/// Passes the number of destroyed keys to `receive`.
+fn erase_archives(
+    worker: &mut FrontWorker,
+    context: &mut dyn Context,
+    name: String,
+    archives: Vec<RegionArchive>,
+    current_logs: Vec<LogId>,
+    receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<u64>) + 'static,
+) {
+    if archives.is_empty() {
+        return receive(worker, context, Ok(0));
+    }
+    let region = select_region(worker, &archives);
+    let request = ArchiveRequest::Erase { query: ArchiveQuery { name, archives, master_key: None }, current_logs };
+    call_any_shard(worker, context, region, request, |worker, context, result| match result {
+        Ok(ArchiveResponse::Erased { key_count }) => receive(worker, context, Ok(key_count)),
+        result => receive(worker, context, result.and(Err(build_unexpected_reply_error()))),
+    });
 }
