@@ -18,7 +18,7 @@ use crate::state::database::Database;
 use crate::state::outcome::{DatabasePosition, build_inherited_records};
 use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan_records};
 use crate::state::write_set::append_write;
-use crate::sweep::write_partial_copy_row;
+use crate::sweep::update_unused_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use hearthdb_base::DatabaseId;
 use hearthdb_protocol::catalog::{StagedName, get_original_name};
@@ -42,8 +42,9 @@ fn list_unused_copies(shard: &mut Shard<'_>) -> Result<LifecycleResponse, Blocke
     let (own_shard, override_term) = (shard.context.get_shard(), ownership::get_override_term(shard.context));
     let copies = page.records.into_iter().flat_map(|(database, record)| {
         // The ownership check may still revoke the decision. A move that stands is in its target's listing.
-        let retired = record.retired.zip(record.get_home(own_shard)).filter(|_| !record.is_unchecked(override_term));
-        let retired = retired.map(|(copy, home)| UnusedCopyKind::Retired { epoch: copy.epoch, home });
+        let retired_epoch = record.retired.map(|copy| copy.epoch).or(record.erased_epoch);
+        let retired = retired_epoch.zip(record.get_home(own_shard)).filter(|_| !record.is_unchecked(override_term));
+        let retired = retired.map(|(epoch, home)| UnusedCopyKind::Retired { epoch, home });
         let incoming =
             record.incoming.and(record.last_attempt).map(|attempt| UnusedCopyKind::Incoming(attempt.move_id));
         let arrived = record.get_serving_copy().filter(|copy| copy.epoch > 1);
@@ -93,7 +94,7 @@ impl Database {
         details: ChangeDetails,
         write_rows: impl FnOnce(&mut WriteBatch),
     ) {
-        if record.list_keyspaces().next().is_none() {
+        if record.list_keyspaces().next().is_none() && record.erased_epoch.is_none() {
             record.name.clear();
         }
         record.is_staged &= record.get_serving_copy().is_some_and(|copy| copy.epoch == 1);
@@ -108,9 +109,7 @@ impl Database {
             feed_writes.write_rows(batch);
             archive_rows.write_rows(batch);
             batch.put(RECORD_KEYSPACE, &key, &self.record.encode_record());
-            if previous.has_partial_copy() != self.record.has_partial_copy() {
-                write_partial_copy_row(batch, database, self.record.has_partial_copy());
-            }
+            update_unused_copy_row(batch, database, &previous, &self.record);
             write_rows(batch);
             for keyspace in previous.list_keyspaces() {
                 if !self.record.list_keyspaces().any(|kept| kept == keyspace) {
@@ -178,7 +177,7 @@ impl Database {
             }
             LifecycleOperation::Activate { epoch } => self.activate_if_prepared(shard, epoch)?,
             LifecycleOperation::Release { source_epoch } => self.update_record(shard, |record| {
-                record.retired.take_if(|copy| copy.epoch <= source_epoch);
+                record.release_copy(|epoch| epoch <= source_epoch);
             })?,
             LifecycleOperation::FindRetiredCopy { epoch } => {
                 if self.record.retired.is_none_or(|copy| copy.epoch != epoch) {

@@ -25,6 +25,7 @@ mod link_check;
 mod queue;
 mod source;
 mod target;
+mod unused_copy;
 
 pub(crate) use attempt::{compute_next_epoch, create_transfer_window};
 use bytes::Bytes;
@@ -34,6 +35,7 @@ pub(crate) use incoming_queue::IncomingQueue;
 pub(crate) use queue::MoveQueue;
 pub(crate) use source::OutgoingMove;
 pub(crate) use target::IncomingMove;
+pub(crate) use unused_copy::{UnusedCopyLag, UnusedCopyWait};
 
 fn list_fields(part: &TransferPart) -> impl Iterator<Item = Option<&Bytes>> {
     let changes = part.changes.iter().flat_map(|(key, value)| [Some(key), value.as_ref()]);

@@ -43,8 +43,6 @@ pub(crate) fn reconcile_record(
     if record.last_attempt.is_some_and(|attempt| attempt.move_id <= last_ended_move) {
         record.incoming = None;
     }
-    record.retired.take_if(|copy| {
-        copy.epoch < home.epoch && activating_source != Some(Home { shard: own_shard, epoch: copy.epoch })
-    });
+    record.release_copy(|epoch| epoch < home.epoch && activating_source != Some(Home { shard: own_shard, epoch }));
     record
 }

@@ -51,6 +51,7 @@ pub(crate) struct ShardState {
     pub applied_actions: VecDeque<(ProposalId, AppliedAction)>,
     pub jobs: FxHashMap<JobId, (DatabaseId, JobContinuation)>,
     pub calls: FxHashMap<CallId, DatabaseId>,
+    pub unused_copy_lag: crate::moves::UnusedCopyLag,
     pub is_draining: bool,
     /// The proposals with parts of large commits, of which a prefix may be applied.
     pub unapplied_parts: VecDeque<ProposalId>,

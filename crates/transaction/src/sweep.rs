@@ -5,9 +5,10 @@
 //! visit costs about two disk reads, and writes nothing unless there is something to delete. A database that becomes
 //! idle with a known expiry also gets a visit at that time, for as long as this leader remembers it.
 //!
-//! A new leader first visits the databases with the partial copy of a move, which no request may ever activate.
+//! A new leader first visits the databases with the unused copy of a move, which no request may ever name.
 
-use crate::state::record::{RECORD_KEYSPACE, decode_value, encode_value, scan_records};
+use crate::state::record::{DatabaseRecord, RECORD_KEYSPACE, decode_value, encode_value, scan_records};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
@@ -18,7 +19,8 @@ use std::time::Duration;
 /// No database has this keyspace, because their ids start with a term above 0. Keyspace 1 has the schema reports.
 const PROGRESS_KEYSPACE: KeyspaceId = KeyspaceId(2);
 const PROGRESS_KEY: &[u8] = b"sweep";
-/// Followed by the id of each database whose record has a partial copy. The values are empty.
+/// Followed by the id of each database whose record has a partial copy or, since cluster version 5, any unused copy. The
+/// values are empty.
 const PARTIAL_COPY_PREFIX: &[u8] = b"partial";
 /// The margin lets a database miss a visit, at a move or a leader change, and still be visited within the period.
 const PASSES_PER_PERIOD: u32 = 4;
@@ -162,12 +164,20 @@ impl Sweep {
     }
 }
 
-pub(crate) fn write_partial_copy_row(batch: &mut WriteBatch, database: DatabaseId, has_partial_copy: bool) {
-    let key = [PARTIAL_COPY_PREFIX, &database.0.to_be_bytes()].concat();
-    if has_partial_copy {
-        batch.put(PROGRESS_KEYSPACE, &key, &[]);
-    } else {
-        batch.delete(PROGRESS_KEYSPACE, &key);
+pub(crate) fn update_unused_copy_row(
+    batch: &mut WriteBatch,
+    database: DatabaseId,
+    previous: &DatabaseRecord,
+    record: &DatabaseRecord,
+) {
+    // An earlier release deletes only the row of a partial copy.
+    let needs_row =
+        |record: &DatabaseRecord| record.has_partial_copy() || (record.has_unused_copy() && is_version_5_active());
+    let build_key = || [PARTIAL_COPY_PREFIX, &database.0.to_be_bytes()].concat();
+    match (needs_row(previous), needs_row(record)) {
+        (false, true) => batch.put(PROGRESS_KEYSPACE, &build_key(), &[]),
+        (true, false) => batch.delete(PROGRESS_KEYSPACE, &build_key()),
+        _ => {}
     }
 }
 
@@ -202,7 +212,7 @@ fn plan_step(
     let databases = page
         .records
         .into_iter()
-        .filter(|(_, record)| record.get_serving_copy().is_some() || record.has_partial_copy())
+        .filter(|(_, record)| record.get_serving_copy().is_some() || record.has_unused_copy())
         .map(|(id, _)| id);
     let remaining = pass_interval.saturating_sub(compute_age(pass_start_unix_ms));
     let delay = if next_database.is_some() { STEP_INTERVAL } else { remaining.max(STEP_INTERVAL) };

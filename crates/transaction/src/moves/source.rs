@@ -174,6 +174,8 @@ impl Database {
     ) {
         if self.ownership_check.owns_call(call) {
             self.continue_ownership_check(shard, result);
+        } else if self.unused_copy.owns_call(call) {
+            self.handle_move_completion(shard, result);
         } else if let Some(attempt) = self.get_attempt() {
             attempt.handle_response(call, result, shard.now);
             self.advance_move(shard);

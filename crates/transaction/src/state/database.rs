@@ -10,7 +10,7 @@ use super::record::{DatabaseRecord, OwnershipState};
 use crate::activity::{KilledRequests, RequestTimer};
 use crate::lifecycle::{OwnershipCheck, build_absence_response};
 use crate::memory::HeldCommands;
-use crate::moves::{IncomingMove, OutgoingMove};
+use crate::moves::{IncomingMove, OutgoingMove, UnusedCopyWait};
 use crate::resources::Charge;
 use crate::scheduler::TaskScheduler;
 use crate::serving::{self, ServingCopy};
@@ -42,6 +42,7 @@ pub(crate) struct Database {
     pub copy: Option<ServingCopy>,
     pub outgoing: Option<Box<OutgoingMove>>,
     pub incoming: Option<IncomingMove>,
+    pub unused_copy: UnusedCopyWait,
     pub scheduler: TaskScheduler,
     pub killed_requests: KilledRequests,
     held_commands: HeldCommands,
@@ -73,6 +74,7 @@ impl Database {
             copy: None,
             outgoing: None,
             incoming: None,
+            unused_copy: UnusedCopyWait::default(),
             scheduler: TaskScheduler::new(shard.now),
             killed_requests: KilledRequests::default(),
             held_commands: HeldCommands::default(),
@@ -104,6 +106,7 @@ impl Database {
             && self.outgoing.is_none()
             && self.incoming.is_none()
             && self.record.incoming.is_none()
+            && self.unused_copy.is_idle()
             && self.killed_requests.is_empty()
             && !self.is_unchecked(shard)
             && shard.resources.has_capacity_for_summary();
@@ -120,7 +123,8 @@ impl Database {
         now - self.last_used_at >= IDLE_TIMEOUT
             && self.record_proposal.is_none()
             && self.outgoing.is_none()
-            && !self.record.has_partial_copy()
+            && !self.record.has_unused_copy()
+            && self.unused_copy.is_idle()
             && self.scheduler.is_empty()
             && self.killed_requests.is_empty()
             && self.copy.as_ref().is_none_or(ServingCopy::is_idle)
@@ -227,6 +231,7 @@ impl Database {
                 copy.request_due_expiry(shard);
             }
             self.delete_abandoned_copy(shard);
+            self.advance_unused_copy(shard);
             self.check_stalled_tasks(shard);
         } else if let Some(copy) = &mut self.copy {
             copy.continue_pruning(shard);

@@ -48,13 +48,15 @@ pub(crate) struct IncomingCopy {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DatabaseRecord {
-    /// Empty while the shard holds no copy.
+    /// Empty while the shard holds no copy and no `erased_epoch`.
     pub name: String,
     /// The serving copy does not have `name` yet. It is false for a database that was staged before cluster version 5.
     pub is_staged: bool,
     pub ownership_state: OwnershipState,
     /// The copy that served before the latest move away, until the catalog releases it.
     pub retired: Option<ActivatedCopy>,
+    /// The epoch of a retired copy that the shard has erased itself. Until the catalog releases it, it shows the move.
+    pub erased_epoch: Option<u64>,
     /// The copy of `last_attempt`.
     pub incoming: Option<IncomingCopy>,
     /// The highest attempt to move the database to this shard.
@@ -107,6 +109,23 @@ impl DatabaseRecord {
         self.incoming.is_some_and(|copy| copy.prepared_epoch.is_none())
     }
 
+    /// Returns the epoch of the retired copy and the database's later home, unless the database has come back.
+    pub fn get_retired_move(&self) -> Option<(u64, Home)> {
+        let OwnershipState::Moved(home) = self.ownership_state else { return None };
+        Some((self.retired?.epoch, home))
+    }
+
+    /// Returns whether a move has left a copy that does not serve.
+    pub fn has_unused_copy(&self) -> bool {
+        self.incoming.is_some() || self.get_retired_move().is_some()
+    }
+
+    /// Deletes the retired copy, or the marker of its erasure, if `is_released` for its epoch.
+    pub fn release_copy(&mut self, is_released: impl Fn(u64) -> bool) {
+        self.retired.take_if(|copy| is_released(copy.epoch));
+        self.erased_epoch.take_if(|epoch| is_released(*epoch));
+    }
+
     /// Returns the newest home that the record knows. `own_shard` is the shard that stores the record.
     pub fn get_home(&self, own_shard: ShardId) -> Option<Home> {
         match self.ownership_state {
@@ -127,6 +146,7 @@ impl DatabaseRecord {
     /// Records that the database has moved to `home`, and keeps the serving copy until the catalog releases it.
     pub fn retire_copy(&mut self, home: Home) {
         self.retired = self.get_activated_copy();
+        self.erased_epoch.take_if(|_| self.retired.is_some());
         (self.ownership_state, self.rebalancing_move) = (OwnershipState::Moved(home), None);
     }
 

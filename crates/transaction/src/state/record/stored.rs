@@ -6,6 +6,7 @@
 //! | 2 | `StoredRecord`, `StoredRecovery` |
 //! | 3 | `StoredRecord`, `StoredRecovery`, `Option<StoredRebalancingMove>` |
 //! | 4 | The same, for a record with `is_staged`. Since cluster version 5 |
+//! | 5 | The same as 3 and a `u64`, for a record with `erased_epoch`. Since cluster version 5 |
 
 use super::{ActivatedCopy, DatabaseRecord, IncomingCopy, OwnershipState, encode_with_version};
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 3;
 const STAGED_FORMAT_VERSION: u8 = 4;
+const ERASED_FORMAT_VERSION: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 struct StoredRecord<'a> {
@@ -122,6 +124,10 @@ impl DatabaseRecord {
         let rebalancing_move = self.rebalancing_move.map(|(move_id, ShardId { region, index, worker })| {
             StoredRebalancingMove { move_id: move_id.0, region: region.0, shard_index: index, worker }
         });
+        if let Some(epoch) = self.erased_epoch {
+            debug_assert!(!self.is_staged, "a staged copy has never moved: erased_epoch={epoch}");
+            return encode_with_version(ERASED_FORMAT_VERSION, &((record, recovery, rebalancing_move), epoch));
+        }
         let version = if self.is_staged { STAGED_FORMAT_VERSION } else { FORMAT_VERSION };
         encode_with_version(version, &(record, recovery, rebalancing_move))
     }
@@ -133,10 +139,16 @@ impl DatabaseRecord {
 }
 
 fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
+    let mut erased_epoch = None;
     let (record, recovery, rebalancing_move): (StoredRecord<'_>, StoredRecovery, _) = match value.split_first()? {
         (1, body) => (postcard::from_bytes(body).ok()?, StoredRecovery::default(), None),
         (2, body) => postcard::from_bytes(body).ok().map(|(record, recovery)| (record, recovery, None))?,
         (&FORMAT_VERSION | &STAGED_FORMAT_VERSION, body) => postcard::from_bytes(body).ok()?,
+        (&ERASED_FORMAT_VERSION, body) => {
+            let (fields, epoch) = postcard::from_bytes(body).ok()?;
+            erased_epoch = Some(epoch);
+            fields
+        }
         _ => return None,
     };
     Some(DatabaseRecord {
@@ -152,6 +164,7 @@ fn decode_stored_record(value: &[u8]) -> Option<DatabaseRecord> {
             StoredOwnershipState::Dropped => OwnershipState::Dropped,
         },
         retired: record.retired.map(Into::into),
+        erased_epoch,
         incoming: (record.incoming)
             .map(|copy| IncomingCopy { keyspace: KeyspaceId(copy.keyspace), prepared_epoch: copy.prepared_epoch }),
         last_attempt: record.last_attempt.map(Into::into),
@@ -214,6 +227,10 @@ mod tests {
             let expected = [&[3], &body[..], &[1, 18, 19, 20, 21]].concat();
             assert_eq!(record.encode_record(), expected);
             assert_eq!(decode_stored_record(&expected), Some(record.clone()));
+
+            let erased = DatabaseRecord { erased_epoch: Some(22), ..record.clone() };
+            assert_eq!(erased.encode_record(), [&[5], &expected[1..], &[22]].concat());
+            assert_eq!(decode_stored_record(&erased.encode_record()), Some(erased));
 
             let (record, expected) = (DatabaseRecord { is_staged: true, ..record }, [&[4], &expected[1..]].concat());
             assert_eq!(record.encode_record(), expected);

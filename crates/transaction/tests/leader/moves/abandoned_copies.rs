@@ -1,12 +1,16 @@
-//! The target deletes the copy of an attempt that has ended, without a request from the source.
+//! The target deletes the copy of an attempt that has ended, and the source that of a decided move, without a request.
 
 use super::{deliver_response, read_any, start_move, transfer_until_prepared};
 use crate::harness::TestShard;
 use crate::session::*;
 use bson::doc;
-use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse, MoveId};
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
+use hearthdb_protocol::data::{DataResponse, Home};
+use hearthdb_protocol::lifecycle::{
+    LifecycleOperation, LifecycleRequest, LifecycleResponse, MoveId, UnusedCopy, UnusedCopyKind,
+};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::message::{Request, Response};
+use hearthdb_protocol::message::{CallId, Request, Response};
 use hearthdb_protocol::transfer::TransferResponse;
 use std::time::Duration;
 
@@ -149,5 +153,55 @@ fn delete_the_prepared_copy_of_an_abandoned_attempt() {
         deliver_operation(target, operation);
         target.route_epoch = 2;
         assert_eq!(decode_documents(&read_any(target)).len(), 1);
+    }
+}
+
+/// Returns the source's calls of `CompleteMove` within `seconds`, for a move that the catalog does not finish.
+fn collect_completions(source: &mut TestShard, seconds: u64) -> Vec<(CallId, Request)> {
+    (0..seconds).for_each(|_| source.advance_time(Duration::from_secs(1)));
+    let is_completion = |request: &Request| {
+        matches!(
+            request,
+            Request::Lifecycle(LifecycleRequest { operation: LifecycleOperation::CompleteMove { .. }, .. })
+        )
+    };
+    source.context.calls.drain(..).filter(|(_, request)| is_completion(request)).collect()
+}
+
+#[test]
+fn erase_a_retired_copy_without_the_catalog_once_the_target_has_served() {
+    set_thread_version(SUPPORTED_VERSIONS.max);
+    for replaces_leader in [false, true] {
+        let (source, target) = &mut start_marked_move();
+        let prepared = transfer_until_prepared(source, target, &mut Vec::new(), |_| {});
+        deliver_response(source, prepared);
+        if replaces_leader {
+            source.replace_leader();
+        }
+        // Neither time nor the return of the database releases the last copy.
+        let [(call, _)] = collect_completions(source, 60).try_into().unwrap();
+        let returned = LifecycleResponse::Moved(Home { shard: source.context.shard, epoch: 3 });
+        deliver_response(source, (call, Response::Lifecycle(returned)));
+        let [(call, request)] = collect_completions(source, 3).try_into().unwrap();
+        assert!(source.has_stored_bytes(MARKER.as_bytes()));
+
+        let caller = target.send_request(request);
+        target.run_until_idle();
+        deliver_response(source, (call, target.context.responses[&caller].0.clone()));
+        assert!(!source.has_stored_bytes(MARKER.as_bytes()), "replaces_leader={replaces_leader}");
+        assert!(collect_completions(source, 10).is_empty());
+
+        // A catalog that has lost the move still finds it, and no request serves the erased copy.
+        let caller = source.send_lifecycle(LifecycleOperation::ListUnusedCopies);
+        source.run_until_idle();
+        let kind = UnusedCopyKind::Retired { epoch: 1, home: Home { shard: target.context.shard, epoch: 2 } };
+        let expected = [UnusedCopy { database: source.database, name: "user_42".into(), kind }];
+        let response = &source.context.responses[&caller].0;
+        assert!(
+            matches!(response, Response::Lifecycle(LifecycleResponse::UnusedCopies { copies, .. }) if *copies == expected),
+            "{response:?}"
+        );
+        source.route_epoch = 3;
+        assert!(matches!(read_any(source), DataResponse::Lost));
     }
 }
