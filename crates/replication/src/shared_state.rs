@@ -31,6 +31,9 @@ pub struct SharedGroupState {
     pub timer_deadline: Instant,
     pub random: SmallRng,
     pub log: SharedLog,
+    /// The first frame of the oldest segment if that has exceeded `max_log_age`, and since when.
+    pub overdue_frame: Option<(FrameNumber, Instant)>,
+    pub erasure_lag_gauge: metrics::Gauge,
     pub outbox: Outbox,
     pub peers: PeerMonitor,
     pub events: VecDeque<ReplicationEvent>,
@@ -68,6 +71,10 @@ impl SharedGroupState {
             node: context.get_address().node,
             incarnation: Incarnation(context.generate_random()),
             group_cache_bytes: config.max_in_flight_bytes / 4,
+            overdue_frame: None,
+            erasure_lag_gauge: metrics::gauge!(
+                "hearthdb_storage_erasure_lag_seconds", "directory" => config.log_directory.clone()
+            ),
             config,
             now,
             stalled_duration: Duration::ZERO,

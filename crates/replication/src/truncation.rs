@@ -10,6 +10,7 @@ use crate::Replication;
 use crate::group::Groups;
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::ShardId;
+use std::time::Duration;
 
 /// How much more log is retained for a follower whose rebuild is in progress, since truncation would restart it.
 const REBUILD_RETENTION_FACTOR: u64 = 8;
@@ -66,4 +67,9 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
         groups.values_mut().for_each(|group| group.write_state(shared));
         shared.log.release_file(file);
     }
+
+    let first_frame = shared.log.get_first_attached_frame();
+    let previous = shared.overdue_frame.filter(|(frame, _)| *frame == first_frame);
+    shared.overdue_frame = (first_frame <= aged_frame).then(|| previous.unwrap_or((first_frame, shared.now)));
+    shared.erasure_lag_gauge.set(shared.overdue_frame.map_or(Duration::ZERO, |(_, time)| shared.now - time));
 }

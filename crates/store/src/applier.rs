@@ -56,13 +56,15 @@ fn can_apply_on_full_disk(host: &ReplicaHost) -> bool {
 pub(crate) struct Applier {
     /// Shards that may have committed entries. Duplicates are harmless.
     pending_shards: VecDeque<ShardId>,
+    /// Corrupt replicas that wait for a snapshot. They are no backlog.
+    paused_shards: Vec<ShardId>,
     applied_bytes: Counter,
 }
 
 impl Applier {
     pub fn new() -> Self {
         let applied_bytes = counter!("hearthdb_store_applied_bytes_total");
-        Self { pending_shards: VecDeque::new(), applied_bytes }
+        Self { pending_shards: VecDeque::new(), paused_shards: Vec::new(), applied_bytes }
     }
 
     pub fn schedule_shard(&mut self, shard: ShardId) {
@@ -94,8 +96,14 @@ impl Applier {
         };
         let deadline = context.get_time() + BUDGET_DURATION;
         let mut budget = Budget { max_bytes, used_bytes: 0, deadline, is_exhausted: false };
+        self.pending_shards
+            .extend(self.paused_shards.extract_if(.., |shard| !receiver.is_awaiting_repair(host, *shard)));
         for _ in 0..self.pending_shards.len() {
             let Some(shard) = self.pending_shards.pop_front_if(|_| !budget.is_exhausted) else { break };
+            if receiver.is_awaiting_repair(host, shard) {
+                self.paused_shards.push(shard);
+                continue;
+            }
             let is_skipped = host.is_leader(shard) != (role == Role::Leader) || receiver.is_installing(shard);
             if !is_skipped {
                 self.apply_shard_entries(context, host, leaders, shard, &mut budget);

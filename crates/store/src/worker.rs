@@ -233,7 +233,10 @@ impl StoreWorker {
                 self.handle_replication_events(context);
             }
             StoreMessage::RebuildRequest { shard, max_size_bytes } => {
-                self.rebuild_coordinator.handle_request(context, host, shard, from.node, max_size_bytes)
+                self.rebuild_coordinator.handle_request(context, host, shard, from.node, max_size_bytes);
+                if self.rebuild_coordinator.needs_snapshot(host, shard, from.node) {
+                    self.snapshot_sender.queue_transfer_unless_pending(shard, from.node, now);
+                }
             }
             StoreMessage::RebuildGrant { shard, term, index }
                 if self.rebuild_coordinator.accept_grant(host, shard, Grant { term, index }, now) =>

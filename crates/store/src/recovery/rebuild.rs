@@ -2,7 +2,9 @@
 //!
 //! A corrupt replica may still be needed: its log for the quorum, and its intact files as the last copy.
 //! So the replica requests permission from its leader, which agrees for one replica at a time, and only if the leader's
-//! own data is intact and the other voters form a majority.
+//! own data is intact and the other voters form a majority. Without that majority the leader sends a snapshot instead,
+//! which replaces the data and keeps the log: a corrupt replica writes no checkpoint, so it stops the truncation of the
+//! log that it shares with other shards.
 //!
 //! A replica on a full disk requests a rebuild too. It cannot write the entries that precede a drop, nor a snapshot
 //! beside its data, so nothing else frees its space. The leader agrees only if its own copy is small enough for that to
@@ -33,6 +35,8 @@ const RECORD_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a full disk blocks the worker before it requests a rebuild. It exceeds the time that a discarded replica
 /// takes to free space.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(4);
+/// How long a corrupt replica requests a grant before it gets a snapshot, which needs space beside its data.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A rebuild that would free less than this, plus a sixteenth of the replica, is not requested.
 const MIN_FREED_BYTES: u64 = 1 << 20;
 
@@ -41,7 +45,8 @@ pub(crate) struct RebuildCoordinator {
     last_corruption_time: Option<Instant>,
     /// Since when a full disk has blocked this worker, without a discarded replica since.
     full_disk_time: Option<Instant>,
-    request_times: BTreeMap<(ShardId, NodeId), Instant>,
+    /// The first and the last request of each corrupt replica.
+    request_times: BTreeMap<(ShardId, NodeId), (Instant, Instant)>,
     grant_times: BTreeMap<ShardId, Instant>,
     issued_grants: BTreeMap<ShardId, IssuedGrants>,
     /// What each requester held at a recent time. Under load the others never reach its current index.
@@ -65,6 +70,12 @@ impl RebuildCoordinator {
         self.request_times.contains_key(&(shard, node))
     }
 
+    pub fn needs_snapshot(&self, host: &ReplicaHost, shard: ShardId, node: NodeId) -> bool {
+        self.request_times.get(&(shard, node)).is_some_and(|(first, last)| *last - *first >= GRANT_TIMEOUT)
+            && host.is_leader(shard)
+            && !host.is_corrupt(shard)
+    }
+
     /// `has_backlog` says whether committed entries wait to be applied.
     pub fn handle_tick(
         &mut self,
@@ -74,7 +85,7 @@ impl RebuildCoordinator {
         has_backlog: bool,
     ) {
         let now = context.get_time();
-        self.request_times.retain(|_, time| now - *time < RECORD_LIFETIME);
+        self.request_times.retain(|_, (_, time)| now - *time < RECORD_LIFETIME);
         self.grant_times.retain(|_, time| now - *time < RECORD_LIFETIME);
         self.required_indexes.retain(|_, (_, time)| now - *time < RECORD_LIFETIME);
         self.issued_grants.retain(|shard, _| host.is_leader(*shard));
@@ -132,7 +143,7 @@ impl RebuildCoordinator {
     ) {
         let now = context.get_time();
         if max_size_bytes.is_none() {
-            self.request_times.insert((shard, node), now);
+            self.request_times.entry((shard, node)).or_insert((now, now)).1 = now;
         }
         if !host.is_leader(shard)
             || host.is_corrupt(shard)

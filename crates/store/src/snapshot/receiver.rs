@@ -20,6 +20,8 @@ const SENDER_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica's size exceeds that of its copy by up to about this factor.
 const MAX_SIZE_RATIO: u64 = 3;
 const DEFICIT_LIFETIME: Duration = Duration::from_secs(60);
+/// The unapplied entries up to which a corrupt replica waits for a snapshot's first chunk, which may never come.
+const MAX_PAUSED_BYTES: u64 = 16 << 20;
 
 /// A snapshot for which the disk had no space.
 struct SpaceDeficit {
@@ -53,6 +55,14 @@ pub(crate) struct SnapshotReceiver {
 impl SnapshotReceiver {
     pub fn is_installing(&self, shard: ShardId) -> bool {
         self.imports.get(&shard).is_some_and(|import| import.is_installing)
+    }
+
+    /// Returns whether a corrupt replica should leave its entries unapplied, because it could not install a snapshot
+    /// that precedes them. It keeps appending, up to the log's limit on the backlog.
+    pub fn is_awaiting_repair(&self, host: &ReplicaHost, shard: ShardId) -> bool {
+        host.is_corrupt(shard)
+            && host.replication.get_leader(shard).is_some_and(|leader| leader != host.address.node)
+            && (self.imports.contains_key(&shard) || host.replication.get_unapplied_bytes(shard) < MAX_PAUSED_BYTES)
     }
 
     pub fn handle_chunk(

@@ -90,6 +90,15 @@ impl SnapshotSender {
         self.queued_transfers.push_back((shard, node));
     }
 
+    /// For a corrupt replica, which repeats its request, and continues to receive entries.
+    pub fn queue_transfer_unless_pending(&mut self, shard: ShardId, node: NodeId, now: Instant) {
+        let active = self.active_transfers.iter().map(|transfer| (transfer.shard, transfer.node));
+        let failed = self.failed_transfers.iter().map(|(_, shard, node)| (*shard, *node));
+        if active.chain(failed).chain(self.queued_transfers.iter().copied()).all(|pending| pending != (shard, node)) {
+            self.queue_transfer(shard, node, now);
+        }
+    }
+
     pub fn handle_import_notice(
         &mut self,
         host: &mut ReplicaHost,
