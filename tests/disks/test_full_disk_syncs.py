@@ -17,7 +17,6 @@ DROP_COUNT = 6
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("ENOSPC at the sync after a hole counts as damage")
 @pytest.mark.cluster_settings(arguments=("--set", f"storage.erasure_deadline_seconds={ERASURE_DEADLINE_S}"))
 @pytest.mark.parametrize("has_drops", [True, False], ids=["trigger", "control"])
 def test_full_disks_at_the_sync(small_cluster: Cluster, has_drops: bool) -> None:

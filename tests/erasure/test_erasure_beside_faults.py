@@ -51,7 +51,6 @@ def find_segment_paths(store: ManagedNode, marker: bytes) -> list[Path]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A damaged replica stops the erasure of the shared log")
 @pytest.mark.cluster_settings(arguments=("--store-threads", 1, *ERASURE_ARGUMENTS))
 @pytest.mark.parametrize("has_corruption", [True, False], ids=["trigger", "control"])
 def test_erasure_beside_damaged_replica(small_cluster: Cluster, has_corruption: bool) -> None:
@@ -89,7 +88,6 @@ def test_erasure_beside_damaged_replica(small_cluster: Cluster, has_corruption: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A store without a leader keeps a dropped database's received segments")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--store-threads", 1, *ERASURE_ARGUMENTS))
 @pytest.mark.parametrize("has_move", [True, False], ids=["trigger", "control"])
 def test_erasure_of_received_segment_without_leader(small_cluster: Cluster, has_move: bool) -> None:
@@ -121,7 +119,6 @@ def test_erasure_of_received_segment_without_leader(small_cluster: Cluster, has_
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A move's source keeps its copy while the catalog is down")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "300-300", *ERASURE_ARGUMENTS))
 @pytest.mark.parametrize("stops_during_move", [True, False], ids=["trigger", "control"])
 def test_erasure_at_source_during_catalog_outage(small_cluster: Cluster, stops_during_move: bool) -> None:

@@ -44,6 +44,7 @@ use std::sync::atomic::Ordering;
 const MAX_STORED_BYTES: u64 = 1 << 48;
 
 /// What the manifest holds to open an `ImageShard`. Since version 2, the next segment number and an `ErasureState` follow.
+/// Since version 3, `ImageShard::obsolete_received_numbers` follows them unless it is empty.
 #[derive(Serialize, Deserialize)]
 struct Root {
     segments: Vec<(u64, SegmentUsage)>,
@@ -59,6 +60,8 @@ pub(crate) struct ImageShard {
     /// The keyspaces that have a merge left to do.
     merging_keyspaces: BTreeSet<KeyspaceId>,
     erasure: ErasureState,
+    /// The received segments that checkpoints have replaced, while their files may exist. No log entry needs them again.
+    pub obsolete_received_numbers: BTreeSet<u64>,
     delta_rotation: DeltaRotation,
     /// The number of checkpoints since the shard was opened.
     version: u64,
@@ -72,6 +75,7 @@ impl ImageShard {
             keyspace_table: Image::default(),
             merging_keyspaces: BTreeSet::new(),
             erasure: ErasureState::default(),
+            obsolete_received_numbers: BTreeSet::new(),
             delta_rotation: DeltaRotation::default(),
             version: 0,
         }
@@ -80,8 +84,11 @@ impl ImageShard {
     /// Opens no segment. Adds those that `root` does not list to `obsolete_paths`.
     pub fn open(directory: Arc<ShardDirectory>, root: &[u8], obsolete_paths: &mut Vec<ObsoletePath>) -> Result<Self> {
         let (root, extension): (Root, _) = decode_record_prefix(root)?;
-        let extension: Option<(u64, ErasureState)> =
-            (!extension.is_empty()).then(|| decode_record(extension)).transpose()?;
+        let (extension, rest): (Option<(u64, ErasureState)>, _) = match extension {
+            [] => (None, extension),
+            _ => decode_record_prefix(extension).map(|(extension, rest)| (Some(extension), rest))?,
+        };
+        let mut obsolete_received_numbers = if rest.is_empty() { BTreeSet::new() } else { decode_record(rest)? };
         let names = directory.get_file_system().list_directory(&directory.path)?;
         let mut unlisted_numbers: BTreeSet<_> = names.iter().filter_map(|name| Segment::parse_name(name)).collect();
         let unused_number =
@@ -103,9 +110,10 @@ impl ImageShard {
             segments.insert(number, (segment, usage));
         }
         let keyspace_table = Image::decode(&root.keyspace_table, &segments)?;
-        // The log may still name a received segment.
-        let unlisted_segments =
-            unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).map(|number| Segment::new(&directory, *number));
+        obsolete_received_numbers.retain(|number| unlisted_numbers.contains(number));
+        // The log may still name any other received segment.
+        let obsolete_numbers = unlisted_numbers.range(..FIRST_RECEIVED_NUMBER).chain(&obsolete_received_numbers);
+        let unlisted_segments = obsolete_numbers.map(|number| Segment::new(&directory, *number));
         obsolete_paths.extend(unlisted_segments.map(|segment| segment.get_obsolete_path(&SegmentUsage::default())));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
@@ -114,6 +122,7 @@ impl ImageShard {
             keyspace_table,
             merging_keyspaces: root.merging_keyspaces,
             erasure,
+            obsolete_received_numbers,
             ..Self::new(directory)
         })
     }
@@ -181,6 +190,10 @@ impl ImageShard {
         self.erasure.last_job_time
     }
 
+    pub fn find_oldest_purge_request(&self) -> Option<hearthdb_base::Instant> {
+        self.erasure.find_oldest_purge_request()
+    }
+
     pub fn get_pass_urgency(&self, clock: Clock) -> PassUrgency {
         self.erasure.get_pass_urgency(clock, &self.directory.resources.options.settings)
     }
@@ -192,6 +205,10 @@ impl ImageShard {
             merging_keyspaces: self.merging_keyspaces.clone(),
         };
         let next_file_number = self.directory.next_file_number.load(Ordering::Relaxed);
-        append_record(Vec::new(), &(root, next_file_number, &self.erasure)).into()
+        let encoded = append_record(Vec::new(), &(root, next_file_number, &self.erasure));
+        match self.obsolete_received_numbers.is_empty() {
+            true => encoded.into(),
+            false => append_record(encoded, &self.obsolete_received_numbers).into(),
+        }
     }
 }

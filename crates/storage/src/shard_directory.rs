@@ -16,11 +16,12 @@ use hearthdb_base::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 /// Also the version of every format that the manifest leads to: segments, tables and keyspace descriptors.
 /// Version 2 extends the root and the descriptors for erasure, so that each of version 1 is a valid one of version 2.
-const FORMAT_VERSION: u8 = 2;
+/// Version 3 extends the root by the obsolete received segments. It is written since cluster version 5.
+const FORMAT_VERSION: u8 = 3;
 const MANIFEST_NAME: &str = "manifest";
 const NEW_MANIFEST_NAME: &str = "manifest.new";
 /// A file system that discards freed blocks makes every sync wait for that, about 0.2 ms per MiB.
@@ -55,6 +56,8 @@ pub(crate) struct ShardDirectory {
     /// What the running write job has added to the disk, or 0 without one.
     pub checkpoint_progress_bytes: AtomicU64,
     pub readers: ReaderRegistry,
+    /// The files of the manifests whose rename a full disk has left unsynced. A restart may find such a manifest.
+    unconfirmed_paths: Mutex<Vec<String>>,
     corruption: OnceLock<String>,
 }
 
@@ -68,6 +71,7 @@ impl ShardDirectory {
             next_file_number: AtomicU64::new(0),
             checkpoint_progress_bytes: AtomicU64::new(0),
             readers: ReaderRegistry::default(),
+            unconfirmed_paths: Mutex::default(),
             corruption: OnceLock::new(),
         })
     }
@@ -150,9 +154,16 @@ impl ShardDirectory {
         read_file().map_err(|error| error.add_location(&path))
     }
 
-    /// After an `Exhausted` error the previous manifest is still current.
-    pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        let mut contents = append_record(vec![FORMAT_VERSION], manifest);
+    /// After an `Exhausted` error the previous manifest is still valid, and the files that remain in `created_paths` are
+    /// unused.
+    pub fn write_manifest(
+        &self,
+        manifest: &Manifest,
+        needs_version_3: bool,
+        created_paths: &mut Vec<String>,
+    ) -> Result<()> {
+        let version = if needs_version_3 { FORMAT_VERSION } else { 2 };
+        let mut contents = append_record(vec![version], manifest);
         append_checksum(&mut contents, 0);
         let (file_system, new_path) = (self.get_file_system(), self.get_file_path(NEW_MANIFEST_NAME));
         let file = self.create_file(&new_path)?;
@@ -163,7 +174,13 @@ impl ShardDirectory {
         file_system.sync_directory(&self.path)?;
         let sync_directory = file_system.prepare_directory_sync(&self.path)?;
         file_system.rename_file(&new_path, &self.get_file_path(MANIFEST_NAME))?;
-        sync_directory().map_err(|error| StorageError::Corrupt(error.to_string()))
+        let result = sync_directory();
+        let mut unconfirmed_paths = self.unconfirmed_paths.lock().expect("a panic ends the process");
+        match result {
+            Ok(()) => self.remove_unused_files(&std::mem::take(&mut *unconfirmed_paths)),
+            Err(_) => unconfirmed_paths.append(created_paths),
+        }
+        result.map_err(StorageError::from_sync_error)
     }
 
     pub fn remove_manifest(&self) -> io::Result<()> {

@@ -10,7 +10,7 @@ use super::keyspace::{Image, Run};
 use super::planner::{DeltaAction, PlannedKeyspace, Planner, VisitReasons};
 use super::policy;
 use super::purge::{MAX_PURGED_KEYSPACE_COUNT, may_have_dead_rows, select_pass_step};
-use super::segment::FIRST_RECEIVED_NUMBER;
+use super::segment::{FIRST_RECEIVED_NUMBER, Segment};
 use super::segment_writer::{Lifetime, SegmentWriter};
 use super::size_estimate::estimate_new_size_bytes;
 use crate::changes::ChangeSet;
@@ -22,6 +22,7 @@ use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
 use crate::table::merge::{MergeInput, RowSlice, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
+use hearthdb_base::cluster_version::is_version_5_active;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -48,6 +49,7 @@ pub(crate) fn write_checkpoint(
 ) -> Result<WriteOutput> {
     shard.directory.readers.register_shard(shard);
     let (sizes, mut erasure) = (shard.directory.resources.sizes, shard.erasure.clone());
+    erasure.start_job(clock);
     erasure.erase_ranges(shard, clock)?;
     let mut collected_segments = policy::select_segments_to_collect(&shard.segments, &sizes);
     collected_segments.extend(policy::select_segments_to_rewrite(
@@ -169,6 +171,12 @@ impl CheckpointWriter<'_> {
             self.new_numbers
         );
         shard.segments.append(&mut new_segments);
+        if !shard.obsolete_received_numbers.is_empty() {
+            // The manifest's write makes the deletions durable first.
+            let names = shard.directory.get_file_system().list_directory(&shard.directory.path)?;
+            let numbers = BTreeSet::from_iter(names.iter().filter_map(|name| Segment::parse_name(name)));
+            shard.obsolete_received_numbers.retain(|number| numbers.contains(number));
+        }
         let mut replaced_paths = Vec::new();
         shard.segments.retain(|number, (segment, usage)| {
             usage.live_bytes = self.live_bytes.get(number).copied().unwrap_or(0);
@@ -180,6 +188,9 @@ impl CheckpointWriter<'_> {
             );
             let is_live = usage.live_bytes > 0;
             replaced_paths.extend((!is_live).then(|| segment.get_obsolete_path(usage)));
+            if !is_live && *number >= FIRST_RECEIVED_NUMBER && is_version_5_active() {
+                shard.obsolete_received_numbers.insert(*number);
+            }
             is_live
         });
         shard.version += 1;
@@ -210,9 +221,11 @@ impl CheckpointWriter<'_> {
         sorted_rows.clear();
         changes.inspect(|changes| changes.newest_rows.sort_rows(sorted_rows));
         let layers = changes.map_or(Ok(Vec::new()), |changes| change_set.open_older_layers(keyspace, changes))?;
-        let should_purge = is_dropped
-            || changes.is_some_and(|changes| changes.is_purge_requested)
-            || self.pass_keyspaces.binary_search(&keyspace).is_ok();
+        let is_purge_requested = is_dropped || changes.is_some_and(|changes| changes.is_purge_requested);
+        if is_purge_requested {
+            self.erasure.request_purge(keyspace, image.is_purging(), self.clock);
+        }
+        let should_purge = is_purge_requested || self.pass_keyspaces.binary_search(&keyspace).is_ok();
         let rows = NewRows { newest_rows: sorted_rows, older_layers: &layers };
         let is_written = !rows.is_empty() || (changes.is_none() && delta_action != DeltaAction::Keep);
         self.update_image(image, is_written.then_some((rows, delta_action)), should_purge)
@@ -237,23 +250,40 @@ impl CheckpointWriter<'_> {
         write: Option<(NewRows<'_>, DeltaAction)>,
         should_purge: bool,
     ) -> Result<()> {
-        let is_purged = should_purge || image.is_purging();
+        let was_purging = image.is_purging();
         if let Some((rows, delta_action)) = write {
             self.write_rows(image, rows, delta_action)?;
         }
-        if should_purge {
-            self.prepare_reads(image)?;
-            let is_purging = may_have_dead_rows(image, &self.shard.directory.resources)?;
-            image.runs.iter_mut().for_each(|run| run.is_purging = is_purging);
+        // Runs that joined a purge at each request would keep it from reaching the oldest one. An earlier release would
+        // lose a queued request.
+        if should_purge && !(was_purging && self.keyspace.is_some() && is_version_5_active()) {
+            self.start_purge(image)?;
         }
         self.merge_runs(image)?;
+        if let Some(keyspace) = self.keyspace
+            && !image.is_purging()
+            && self.erasure.finish_purge(keyspace)
+        {
+            self.start_purge(image)?;
+            self.merge_runs(image)?;
+            if !image.is_purging() {
+                self.erasure.finish_purge(keyspace);
+            }
+        }
         for table in image.runs.iter_mut().flat_map(|run| &mut run.tables) {
             if self.collected_segments.contains(&table.file_number) {
                 *table = self.copy_table(table)?;
             }
             *self.live_bytes.entry(table.file_number).or_default() += table.summary.stored_bytes;
         }
-        self.record_dead_ranges(image, is_purged)
+        self.record_dead_ranges(image, should_purge || was_purging)
+    }
+
+    fn start_purge(&mut self, image: &mut Image) -> Result<()> {
+        self.prepare_reads(image)?;
+        let is_purging = may_have_dead_rows(image, &self.shard.directory.resources)?;
+        image.runs.iter_mut().for_each(|run| run.is_purging = is_purging);
+        Ok(())
     }
 
     /// Runs the merge steps that the job's budgets allow.

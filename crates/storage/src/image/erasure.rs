@@ -66,6 +66,13 @@ pub(super) struct PurgePass {
     pub next_keyspace: KeyspaceId,
 }
 
+/// When the oldest request was made that a keyspace's running purge serves, and the oldest that needs another purge.
+#[derive(Clone, Copy)]
+struct PurgeRequests {
+    running_since: Instant,
+    queued_since: Option<Instant>,
+}
+
 /// Stored in the manifest.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct ErasureState {
@@ -85,6 +92,9 @@ pub(super) struct ErasureState {
     stale_time: Option<Instant>,
     #[serde(skip)]
     pub last_job_time: Option<Instant>,
+    /// After a restart, each of `purging_keyspaces` counts as having a queued request.
+    #[serde(skip)]
+    purge_requests: BTreeMap<KeyspaceId, PurgeRequests>,
 }
 
 /// A time in the future precedes a restart with a clock that has gone back. Its age is unknown, so it is due.
@@ -114,6 +124,33 @@ impl ErasureState {
             || !self.segments_to_rewrite.is_empty()
             || (is_waiting
                 && self.last_job_time.is_none_or(|time| clock.now - time >= settings.get_erasure_step_interval()))
+    }
+
+    /// If the keyspace `is_purging`, the request is queued for a further purge.
+    pub fn request_purge(&mut self, keyspace: KeyspaceId, is_purging: bool, clock: Clock) {
+        let requests = self
+            .purge_requests
+            .entry(keyspace)
+            .or_insert(PurgeRequests { running_since: clock.now, queued_since: None });
+        requests.queued_since = requests.queued_since.or(Some(clock.now)).filter(|_| is_purging);
+    }
+
+    /// Returns whether a request is queued, whose purge the caller must start.
+    pub fn finish_purge(&mut self, keyspace: KeyspaceId) -> bool {
+        let queued_since = self.purge_requests.remove(&keyspace).and_then(|requests| requests.queued_since);
+        let next_requests = queued_since.map(|running_since| PurgeRequests { running_since, queued_since: None });
+        self.purge_requests.extend(next_requests.map(|requests| (keyspace, requests)));
+        queued_since.is_some()
+    }
+
+    pub fn find_oldest_purge_request(&self) -> Option<Instant> {
+        self.purge_requests.values().map(|requests| requests.running_since).min()
+    }
+
+    pub fn start_job(&mut self, clock: Clock) {
+        if self.last_job_time.replace(clock.now).is_none() {
+            self.purging_keyspaces.clone().into_iter().for_each(|keyspace| self.request_purge(keyspace, true, clock));
+        }
     }
 
     /// A pass starts at half of the period, and stops pacing itself at five eighths.
@@ -176,7 +213,6 @@ impl ErasureState {
     /// Erases the released ranges of `shard`, which is durable, or adds their segments to `segments_to_rewrite`.
     /// Blocks.
     pub fn erase_ranges(&mut self, shard: &ImageShard, clock: Clock) -> Result<()> {
-        self.last_job_time = Some(clock.now);
         if self.released_ranges.is_empty() {
             return Ok(());
         }

@@ -83,7 +83,9 @@ pub(super) fn find_run_to_merge(image: &Image, sizes: &Sizes) -> Option<usize> {
     image.runs.array_windows().position(|[newer, older]| {
         newer_bytes += Some(newer.get_raw_bytes()).filter(|raw_bytes| !is_delta(*raw_bytes, sizes)).unwrap_or(0);
         let is_small = should_merge_run(older.get_raw_bytes(), newer_bytes, sizes);
-        newer.is_merging || (!older.is_merging && (is_small || should_merge_all || newer.is_purging))
+        // A run that joined a purge would use its budget.
+        let can_merge = !older.is_merging && (newer.is_purging || !older.is_purging);
+        newer.is_merging || (can_merge && (is_small || should_merge_all || newer.is_purging))
     })
 }
 

@@ -122,8 +122,9 @@ impl Segment {
             result.map_err(|error| self.describe_error(error, start))?;
             metrics::counter!("hearthdb_storage_erased_bytes_total").increment(end - start);
         }
-        // After a failed sync, the live bytes that share a block with a range may be lost.
-        file.sync_data().map_err(|error| self.describe_error(StorageError::Corrupt(error.to_string()), 0))
+        // After a failed sync, the live bytes that share a block with a range may be lost. A full disk keeps the
+        // earlier block, which has them too, and the caller erases the ranges again.
+        file.sync_data().map_err(|error| self.describe_error(StorageError::from_sync_error(error), 0))
     }
 
     pub(super) fn read_footer(&self, usage: &SegmentUsage) -> Result<Footer> {

@@ -76,15 +76,19 @@ pub(super) struct ReceivedSegments {
     states: BTreeMap<u64, SegmentState>,
     queued_operations: VecDeque<FileOperation>,
     running_job_count: usize,
+    /// A stored segment may be an orphan, but only a leader can show that.
+    pub is_awaiting_leader: bool,
 }
 
 impl ReceivedSegments {
     /// Finds the segments that `stored` does not list. Blocks.
     pub fn load(directory: &ShardDirectory, stored: &ImageShard) -> Result<Self> {
         let mut segments = Self::default();
+        let is_known =
+            |number: &u64| stored.contains_segment(*number) || stored.obsolete_received_numbers.contains(number);
         for name in directory.get_file_system().list_directory(&directory.path)? {
             let number = Segment::parse_name(&name).filter(|number| *number >= FIRST_RECEIVED_NUMBER);
-            if let Some(number) = number.filter(|number| !stored.contains_segment(*number)) {
+            if let Some(number) = number.filter(|number| !is_known(number)) {
                 let state =
                     SegmentState::Stored { max_log_index: UNKNOWN_LOG_INDEX, idle_since: None, is_recovered: true };
                 segments.states.insert(number, state);
@@ -154,6 +158,7 @@ impl ReceivedSegments {
         let (settings, mut paths) = (&directory.resources.options.settings, Vec::new());
         // A late duplicate can recreate the name of an obsolete segment, whose readers need that name for one step.
         let orphan_timeout = 2 * settings.get_erasure_step_interval();
+        self.is_awaiting_leader = false;
         self.states.retain(|number, state| {
             match state {
                 SegmentState::Stored { max_log_index, idle_since, is_recovered } => {
@@ -161,7 +166,9 @@ impl ReceivedSegments {
                         *max_log_index = log.last_index;
                     }
                     let is_term_over = number / FIRST_RECEIVED_NUMBER < log.applied_term;
-                    idle_since.take_if(|_| !log.has_leader && !is_term_over);
+                    if !log.has_leader && !is_term_over {
+                        (*idle_since, self.is_awaiting_leader) = (None, true);
+                    }
                     let has_timed_out = now - *idle_since.get_or_insert(now) >= orphan_timeout;
                     if (is_term_over && (has_timed_out || *is_recovered))
                         || (has_timed_out && *max_log_index <= log.applied_index)
@@ -232,7 +239,10 @@ fn write_file(directory: &Arc<ShardDirectory>, number: u64, pieces: &[Bytes]) ->
             file.sync_data()?;
         }
         file_system.rename_file(&partial_path, &path)?;
-        sync_directory().map_err(|error| StorageError::Corrupt(error.to_string()))?;
+        sync_directory().map_err(StorageError::from_sync_error).inspect_err(|_| {
+            // A repetition must create the name again, because a second sync may omit it.
+            directory.remove_unused_files(std::slice::from_ref(&path));
+        })?;
         directory.resources.written_bytes.increment(length as u64);
         counter!("hearthdb_storage_received_segments_total").increment(1);
         Ok(())

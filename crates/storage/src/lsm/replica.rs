@@ -333,11 +333,16 @@ impl Replica {
             let frozen = sets.last().expect("a write has frozen changes");
             let merged = (sets.len() > 1).then(|| ChangeSet::merge_frozen(sets.iter().map(|set| &set.changes)));
             let changes = merged.as_ref().unwrap_or(&frozen.changes);
-            let output = write_checkpoint(&stored, changes, clock, should_advance_pass)?;
-            let write_manifest = || {
+            let mut output = write_checkpoint(&stored, changes, clock, should_advance_pass)?;
+            let mut write_manifest = || {
                 let uncommitted_parts = is_installing.then(|| UncommittedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();
-                directory.write_manifest(&Manifest { checkpoint: frozen.checkpoint.clone(), root })?;
+                let manifest = Manifest { checkpoint: frozen.checkpoint.clone(), root };
+                directory.write_manifest(
+                    &manifest,
+                    !output.stored.obsolete_received_numbers.is_empty(),
+                    &mut output.created_paths,
+                )?;
                 Ok(uncommitted_parts)
             };
             let result = if frozen.needs_manifest { write_manifest() } else { Ok(None) };

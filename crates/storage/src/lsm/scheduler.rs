@@ -63,15 +63,23 @@ impl LsmEngine {
         self.working_sets.handle_tick();
         self.resources.block_cache.handle_tick();
         self.cleanup.handle_tick(&self.resources);
-        let due_replicas =
-            self.replicas.values().filter(|replica| replica.has_exhausted_disk || self.needs_erasure(replica));
-        let due_replicas = Vec::from_iter(
-            due_replicas.map(|replica| (replica.directory.generation, replica.stored.get_last_job_time())),
-        );
         metrics::gauge!("hearthdb_storage_erasure_lag_seconds", "directory" => self.resources.options.directory.clone())
-            .set(self.erasure_lag.measure_lag(due_replicas.into_iter(), now));
+            .set(self.measure_erasure_lag(now));
         let disk_bytes = self.iterate_replicas().map(|replica| replica.stored.get_disk_bytes()).sum();
         self.health.handle_tick(self.unwritten_bytes, self.get_retained_bytes(), disk_bytes, &self.working_sets);
+    }
+
+    fn measure_erasure_lag(&mut self, now: Instant) -> Duration {
+        let due_replicas = Vec::from_iter(self.replicas.values().filter_map(|replica| {
+            // No job erases the files of a damaged replica.
+            let is_blocked = replica.role == Role::Corrupt || replica.received.is_awaiting_leader;
+            let job_time = replica.stored.get_last_job_time().filter(|_| !is_blocked);
+            (is_blocked || replica.has_exhausted_disk || self.needs_erasure(replica))
+                .then_some((replica.directory.generation, job_time))
+        }));
+        let request_times = self.replicas.values().filter_map(|replica| replica.stored.find_oldest_purge_request());
+        let purge_age = request_times.min().map_or(Duration::ZERO, |time| now - time);
+        self.erasure_lag.measure_lag(due_replicas.into_iter(), now).max(purge_age)
     }
 
     pub(super) fn start_next_job(&mut self) -> Option<Job> {

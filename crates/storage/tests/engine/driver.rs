@@ -74,11 +74,26 @@ impl Driver {
     }
 
     pub fn apply_batch(&mut self, fill_batch: impl FnOnce(&mut WriteBatch)) {
+        self.apply_without_jobs(fill_batch);
+        self.run_jobs();
+    }
+
+    /// Takes a second, in which no job runs after the one that writes the batch, as on saturated CPUs.
+    pub fn write_batch_slowly(&mut self, fill_batch: impl FnOnce(&mut WriteBatch)) {
+        self.apply_without_jobs(fill_batch);
+        self.engine.request_checkpoint(SHARD);
+        self.now = self.now + Duration::from_secs(1);
+        while self.engine.list_shards()[0].1.applied_index < self.log_index {
+            let job = self.engine.poll_job(self.now).expect("a checkpoint is due");
+            self.engine.handle_job(job.run());
+        }
+    }
+
+    fn apply_without_jobs(&mut self, fill_batch: impl FnOnce(&mut WriteBatch)) {
         let mut batch = WriteBatch::default();
         fill_batch(&mut batch);
         self.log_index += 1;
         self.engine.apply(SHARD, self.log_index, &batch.into_bytes()).unwrap();
-        self.run_jobs();
     }
 
     pub fn run_jobs(&mut self) {

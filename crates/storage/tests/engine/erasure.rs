@@ -2,6 +2,7 @@
 
 use crate::driver::{ALL_ROWS, Driver, SHARD, generate_bytes, get_options, read_rows};
 use hearthdb_base::MemoryFileSystem;
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
 use hearthdb_storage::*;
 use rand::prelude::*;
 
@@ -112,6 +113,45 @@ fn purge_completes_while_the_keyspace_is_written() {
         batch.purge_keyspace(SECRET);
     });
     (0..DEADLINE_S / 2).for_each(|second| store.insert_rows(second * 37 % 150));
+    store.assert_erased();
+}
+
+#[test]
+fn repeated_requests_neither_postpone_a_purge_nor_are_lost() {
+    const LARGE_ROW_COUNT: u64 = 4000;
+    set_thread_version(SUPPORTED_VERSIONS.max);
+    let mut store = Store::open();
+    let later_value = generate_bytes(&mut store.random, 24);
+    store.driver.apply_batch(|batch| {
+        (0..LARGE_ROW_COUNT)
+            .for_each(|row| batch.put(SECRET, &row.to_be_bytes(), &generate_bytes(&mut store.random, 8000)));
+        batch.put(SECRET, b"later", &later_value);
+        batch.purge_keyspace(SECRET);
+    });
+    store.driver.advance_time(DEADLINE_S);
+    for second in 0..40 {
+        store.driver.write_batch_slowly(|batch| {
+            for _ in 0..100 {
+                let row = store.random.random_range(0..LARGE_ROW_COUNT);
+                batch.put(SECRET, &row.to_be_bytes(), &generate_bytes(&mut store.random, 8000));
+            }
+            batch.delete(SECRET, &store.key);
+            batch.purge_keyspace(SECRET);
+        });
+        if second > 0 && store.disk.find_files_containing(&store.value).is_empty() {
+            break;
+        }
+    }
+    assert_eq!(store.disk.find_files_containing(&store.value), [""; 0]);
+
+    // The running purge does not serve this request, which only the memory records.
+    store.driver.write_batch_slowly(|batch| {
+        batch.delete(SECRET, b"later");
+        batch.purge_keyspace(SECRET);
+    });
+    store.restart_engine();
+    store.driver.advance_time(DEADLINE_S);
+    assert_eq!(store.disk.find_files_containing(&later_value), [""; 0]);
     store.assert_erased();
 }
 

@@ -3,6 +3,7 @@
 use crate::driver::*;
 use bytes::Bytes;
 use hearthdb_base::MemoryFileSystem;
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
 use hearthdb_storage::*;
 use rand::{SeedableRng, rngs::SmallRng};
 
@@ -177,4 +178,22 @@ fn report_corruption_for_an_entry_without_its_segment() {
     driver.run_jobs();
     assert_eq!(driver.count_corruption_events(), 1);
     assert!(driver.read_keyspace(KEYSPACE.0).is_err());
+}
+
+#[test]
+fn delete_an_obsolete_segment_after_a_restart_without_a_leader() {
+    set_thread_version(SUPPORTED_VERSIONS.max);
+    let ((segment, _), (mut driver, disk)) = (create_segment(), open_target(0));
+    assert!(write_segment(&mut driver, &segment));
+    ingest_segment(&mut driver, &segment);
+    driver.apply_batch(|batch| batch.drop_keyspace(KEYSPACE));
+    // The file stays for a lagging replica, through several checkpoints.
+    (0..100).for_each(|_| driver.advance_time(1));
+    assert!(driver.engine.prepare_segment_read(SHARD, segment.id)().is_ok());
+    disk.crash();
+    driver.restart_engine(get_options(&disk, BUDGET_BYTES));
+    let log = LogProgress { has_leader: false, last_index: 5, applied_index: 2, applied_term: 1, replicated_index: 0 };
+    driver.engine.review_segments(SHARD, log);
+    driver.advance_time(1);
+    assert!(driver.engine.prepare_segment_read(SHARD, segment.id)().is_err());
 }
