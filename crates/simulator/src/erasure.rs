@@ -1,10 +1,12 @@
 //! Searches the nodes' files for data that must have been erased.
 
+use crate::control::choose_home_region;
 use crate::driver::Driver;
 use crate::executor::Simulation;
-use crate::history::ErasedMarker;
+use crate::history::{ErasedMarker, Marker};
 use crate::layout::SHORT_OUTCOME_RETENTION_MS;
-use crate::network::SECOND;
+use crate::network::{MILLISECOND, NodeIndex, SECOND};
+use crate::node::Node;
 use crate::replicas::{compare_replicas, list_replicas};
 use aho_corasick::AhoCorasick;
 use bson::spec::BinarySubtype;
@@ -12,15 +14,71 @@ use bson::{Binary, doc};
 use hearthdb_protocol::topology::NodeRole;
 
 /// Waits for the erasure deadline, which a fault may restart, and panics if a file then holds an erased marker.
-/// Half of the runs then erase another marker without a quorum.
+/// Each run then erases another marker without a quorum, a store or the catalog.
 pub async fn check_erasure(driver: &Driver, database_names: &[String], deadline_seconds: u64) {
     let simulation = &driver.simulation;
     let start_time = simulation.get_world().network.last_slow_job_time;
     simulation.sleep_for(start_time.saturating_sub(simulation.get_time()) + deadline_seconds * SECOND).await;
-    assert_markers_erased(simulation);
+    assert_markers_erased(simulation, &[]);
     if simulation.draw_bool(0.5) {
         check_erasure_without_quorum(driver, database_names, deadline_seconds).await;
+    } else {
+        check_erasure_beside_outage(&mut driver.clone_settings(), deadline_seconds).await;
+        simulation.get_world().network.blocked_links.clear();
+        crate::verification::wait_for_recovery(&mut driver.clone_settings()).await;
     }
+}
+
+/// The deadline starts at a drop beside an isolated store, or at a move during which the catalog is cut off. Returns
+/// `None` if the outage prevents that operation.
+async fn check_erasure_beside_outage(driver: &mut Driver, deadline_seconds: u64) -> Option<()> {
+    const NAME: &str = "erased_beside_outage";
+    let simulation = driver.simulation.clone();
+    let (source, target) = (choose_home_region(&simulation), choose_home_region(&simulation));
+    driver.run_command("admin", &doc! {"createDatabase": NAME, "region": source}).await.ok()?;
+    let marker = insert_marker(driver, NAME).await?;
+    let (isolated_nodes, event) = if source == target {
+        let is_store = |node: &Node| node.descriptor.role == NodeRole::Store && node.descriptor.region == source;
+        let stores = simulation.get_world().find_nodes(is_store);
+        let store = simulation.choose_value(&stores);
+        isolate_nodes(&simulation, &[store]);
+        driver.run_command(NAME, &doc! {"dropDatabase": 1}).await.ok()?;
+        (vec![store], "ErasureCheckedWithoutStore")
+    } else {
+        driver.run_command("admin", &doc! {"moveDatabase": NAME, "toRegion": target, "wait": false}).await.ok()?;
+        simulation.sleep_up_to(300 * MILLISECOND).await;
+        let catalog_nodes = simulation.get_world().find_nodes(|node| node.descriptor.role == NodeRole::Catalog);
+        isolate_nodes(&simulation, &catalog_nodes);
+        simulation.sleep_for(2 * SECOND).await;
+        let reply = driver.run_command(NAME, &doc! {"count": "erased"}).await.ok()?;
+        (reply.get_str("homeRegion").ok()? == target).then_some(())?;
+        (catalog_nodes, "ErasureCheckedWithoutCatalog")
+    };
+    simulation.sleep_for(deadline_seconds * SECOND).await;
+    let (cause, home_region) = (format!("the deadline of {event}"), (source != target).then(|| target.to_owned()));
+    simulation.history.borrow_mut().erased_markers.push(ErasedMarker { marker, cause, home_region });
+    assert_markers_erased(&simulation, &isolated_nodes);
+    simulation.count_event(event);
+    Some(())
+}
+
+fn isolate_nodes(simulation: &Simulation, nodes: &[NodeIndex]) {
+    let mut world = simulation.get_world();
+    let other_nodes = Vec::from_iter(world.find_nodes(|_| true).into_iter().filter(|node| !nodes.contains(node)));
+    let links = nodes.iter().flat_map(|node| other_nodes.iter().flat_map(|other| [(*node, *other), (*other, *node)]));
+    world.network.blocked_links.extend(links);
+}
+
+async fn insert_marker(driver: &mut Driver, database_name: &str) -> Option<Marker> {
+    let marker = driver.simulation.draw_bytes();
+    let data = Binary { subtype: BinarySubtype::Generic, bytes: marker.into() };
+    driver.run_command(database_name, &doc! {"insert": "erased", "documents": [{"data": data}]}).await.ok()?;
+    // No deadline starts before the shard has uploaded the insert, for which it needs a quorum.
+    let interval = driver.simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
+    if let Some(interval) = interval {
+        driver.simulation.sleep_for(interval.as_micros() as u64 + 2 * SECOND).await;
+    }
+    Some(marker)
 }
 
 /// The stores spend the deadline of a new marker without a quorum, and with entries that cannot commit.
@@ -29,14 +87,14 @@ async fn check_erasure_without_quorum(driver: &Driver, database_names: &[String]
     erase_new_marker(driver, &database_names[0]).await;
     isolate_stores_during_writes(driver, database_names);
     simulation.sleep_for(deadline_seconds * SECOND).await;
-    assert_markers_erased(simulation);
+    assert_markers_erased(simulation, &[]);
     let replicas = list_replicas(&mut simulation.get_world());
     if replicas.values().flatten().any(|(_, status)| status.last_index > status.commit_index) {
         simulation.count_event("ErasureCheckedWithoutQuorum");
     }
     simulation.get_world().network.blocked_links.clear();
     crate::verification::wait_for_recovery(&mut driver.clone_settings()).await;
-    assert_markers_erased(simulation);
+    assert_markers_erased(simulation, &[]);
 }
 
 /// Leaves an erased marker in the log segments that are about to receive the entries that cannot commit.
@@ -46,20 +104,10 @@ async fn erase_new_marker(driver: &Driver, database_name: &str) {
     if simulation.get_world().layout.limits.outcome_retention_ms == SHORT_OUTCOME_RETENTION_MS {
         return;
     }
-    let marker = simulation.draw_bytes();
-    let data = Binary { subtype: BinarySubtype::Generic, bytes: marker.into() };
-    for command in [
-        doc! {"insert": "erased", "documents": [{"data": data}]},
-        doc! {"delete": "erased", "deletes": [{"q": {}, "limit": 0}]},
-        doc! {"compact": "erased"},
-    ] {
+    let Some(marker) = insert_marker(&mut driver, database_name).await else { return };
+    for command in [doc! {"delete": "erased", "deletes": [{"q": {}, "limit": 0}]}, doc! {"compact": "erased"}] {
         if driver.run_command(database_name, &command).await.is_err() {
             return;
-        }
-        // No deadline starts before the shard has uploaded the insert, for which it needs a quorum.
-        let upload_interval = simulation.get_world().layout.archive.as_ref().map(|settings| settings.upload_interval);
-        if let Some(interval) = upload_interval.filter(|_| command.contains_key("insert")) {
-            simulation.sleep_for(interval.as_micros() as u64 + 2 * SECOND).await;
         }
     }
     let cause = format!("the last compaction of {database_name}");
@@ -81,10 +129,12 @@ fn isolate_stores_during_writes(driver: &Driver, database_names: &[String]) {
     }
 }
 
-fn assert_markers_erased(simulation: &Simulation) {
+fn assert_markers_erased(simulation: &Simulation, exempt_nodes: &[NodeIndex]) {
     let (world, history) = (simulation.get_world(), simulation.history.borrow());
     let searcher = AhoCorasick::new(history.erased_markers.iter().map(|erased| erased.marker)).unwrap();
-    for node in world.nodes.iter().filter(|node| node.is_in_use()) {
+    for (_, node) in
+        world.nodes.iter().enumerate().filter(|(index, node)| node.is_in_use() && !exempt_nodes.contains(index))
+    {
         for (path, contents) in node.disk.read_files() {
             for found in searcher.find_iter(&contents) {
                 let ErasedMarker { cause, home_region, .. } = &history.erased_markers[found.pattern()];

@@ -17,6 +17,8 @@ const EXPECTED_EVENTS: &[&str] = &[
     "Restored",
     "Compacted",
     "ErasureChecked",
+    "ErasureCheckedWithoutStore",
+    "ErasureCheckedWithoutCatalog",
     "LateRetryAnswered",
     "SplitTransaction",
     "StreamVerified",
