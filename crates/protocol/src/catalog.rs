@@ -282,6 +282,8 @@ pub enum Query {
     /// Since cluster version 5. Replies `Done` if `user` has had `DbOwner` on `name` since before any drop of `database`,
     /// and else fails with `Unauthorized`.
     CheckOwnership { user: Actor, name: String, database: DatabaseId },
+    /// Since cluster version 5. Replies `Archives`, with those that have been stopped or replaced by another URL.
+    ListFormerArchives,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
