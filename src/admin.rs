@@ -13,6 +13,7 @@ mod users;
 
 pub use regions::build_add_region_command;
 
+use crate::input::NameArg;
 use crate::output::print_reply;
 use crate::remote::{Connection, Remote};
 use bson::{Document, doc};
@@ -117,11 +118,6 @@ pub enum AdminCommand {
     KillOperation(Remote<operations::KillArgs>),
 }
 
-#[derive(clap::Args)]
-pub struct NameArg {
-    name: String,
-}
-
 pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
     match command {
         AdminCommand::Status(remote) => remote.run_with(status::print_cluster_status).await,
@@ -135,7 +131,7 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::DropDatabase(remote) => remote.run_with(databases::drop_database).await,
         AdminCommand::RestoreDatabase(remote) => remote.run_with(archive::restore_database).await,
         AdminCommand::UndropDatabase(remote) => run_name_command(remote, "undropDatabase").await,
-        AdminCommand::EraseDatabase(remote) => run_name_command(remote, "eraseDatabase").await,
+        AdminCommand::EraseDatabase(remote) => remote.run_with(databases::erase_database).await,
         AdminCommand::ApplySchema(remote) => remote.run_with(databases::apply_schema).await,
         AdminCommand::ListSchemas(remote) => print_listing(remote, &listing::SCHEMAS).await,
         AdminCommand::ListSchemaFailures(remote) => print_listing(remote, &listing::SCHEMA_FAILURES).await,
@@ -161,7 +157,9 @@ pub async fn run_command(command: AdminCommand) -> anyhow::Result<()> {
 
 /// Runs a command whose only argument is a name.
 async fn run_name_command(remote: Remote<NameArg>, command_name: &str) -> anyhow::Result<()> {
-    remote.run_with(async |connection, args| run_and_print(connection, doc! {command_name: args.name}).await).await
+    remote
+        .run_with(async |connection, args| run_and_print(connection, doc! {command_name: args.get_name()?}).await)
+        .await
 }
 
 async fn run_and_print(connection: &Connection, command: Document) -> anyhow::Result<()> {

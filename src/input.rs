@@ -11,7 +11,7 @@ mod names;
 
 pub use characters::check_characters;
 pub use json::read_json_document;
-pub use names::{DatabaseNames, InvalidName};
+pub use names::{DatabaseNames, InvalidName, NameArg, NameCheck};
 
 use anyhow::anyhow;
 use encoding_rs_io::DecodeReaderBytesBuilder;

@@ -1,6 +1,6 @@
 //! `restore-database`, and the archives' part of `status`.
 
-use super::run_and_print;
+use super::{NameArg, run_and_print};
 use crate::backup::parse_time;
 use crate::output::{format_fields, format_size, format_value, list_documents, print_line, print_table};
 use crate::remote::{Connection, remove_null_fields};
@@ -11,7 +11,8 @@ const MAX_LAG_SECONDS: f64 = 60.0;
 
 #[derive(clap::Args)]
 pub struct RestoreDatabaseArgs {
-    name: String,
+    #[command(flatten)]
+    name: NameArg,
     /// The time to restore, such as 2027-01-31T12:00:00Z
     #[arg(long, alias = "at-time", value_name = "TIME", value_parser = parse_time)]
     at: DateTime,
@@ -28,6 +29,8 @@ pub struct RestoreDatabaseArgs {
 
 pub async fn restore_database(connection: &Connection, args: RestoreDatabaseArgs) -> anyhow::Result<()> {
     let RestoreDatabaseArgs { name, at, new_name, replace, region } = args;
+    new_name.iter().try_for_each(|new_name| name.check.check_argument(new_name))?;
+    let name = name.get_name()?;
     let command = doc! {"restoreDatabase": name, "atTime": at, "as": new_name, "replace": replace, "region": region};
     run_and_print(connection, remove_null_fields(command)).await
 }

@@ -38,7 +38,8 @@ pub struct MoveArgs {
 
 #[derive(clap::Args)]
 pub struct SchemaArgs {
-    name: String,
+    #[command(flatten)]
+    name: NameArg,
     /// Extended JSON of the form {"COLLECTION": {"validator": {...}, "indexes": [...]}}; - is standard input
     #[arg(long)]
     file: PathBuf,
@@ -59,11 +60,22 @@ pub async fn move_databases(connection: &Connection, args: MoveArgs) -> anyhow::
 }
 
 pub async fn drop_database(connection: &Connection, args: NameArg) -> anyhow::Result<()> {
-    print_reply(connection.run_command(&args.name, &doc! {"dropDatabase": 1}).await?, connection.prints_json)
+    print_reply(connection.run_command(args.get_name()?, &doc! {"dropDatabase": 1}).await?, connection.prints_json)
+}
+
+/// A repetition succeeds, because it completes an erasure that has failed after the drop.
+pub async fn erase_database(connection: &Connection, args: NameArg) -> anyhow::Result<()> {
+    let name = args.get_name()?;
+    let reply = connection.run_admin_command(doc! {"eraseDatabase": name}).await?;
+    if !reply.get_bool("wasDropped")? && reply.get_i64("erasedKeyCount")? == 0 {
+        eprintln!("warning: nothing was erased, because no database and no archive has the name {name:?}");
+    }
+    print_reply(reply, connection.prints_json)
 }
 
 pub async fn apply_schema(connection: &Connection, args: SchemaArgs) -> anyhow::Result<()> {
     let (collections, expected_version) = (read_json_document(&args.file)?, args.expected_version.map(i64::from));
-    let command = doc! {"applySchema": &args.name, "collections": collections, "expectedVersion": expected_version};
+    let command =
+        doc! {"applySchema": args.name.get_name()?, "collections": collections, "expectedVersion": expected_version};
     run_and_print(connection, remove_null_fields(command)).await
 }

@@ -1,5 +1,6 @@
 //! Streams paginated listings to standard output, one tab-separated or JSON line per item.
 
+use crate::input::{InvalidName, NameCheck};
 use crate::output::{format_fields, format_json};
 use crate::remote::{Connection, MAX_PAGE_SIZE, Remote, remove_null_fields};
 use bson::{Document, doc};
@@ -49,6 +50,8 @@ pub struct ListArgs {
     /// Print only the names, which is the format that --file reads
     #[arg(long)]
     name_only: bool,
+    #[command(flatten)]
+    check: NameCheck,
 }
 
 #[derive(clap::Args)]
@@ -62,7 +65,7 @@ pub struct ListDatabasesArgs {
 
 pub async fn print_listing(remote: Remote<ListArgs>, listing: &Listing) -> anyhow::Result<()> {
     let print_all = async |connection: &Connection, args: ListArgs| {
-        let items = connection.stream_items(listing.build_command(&args, args.limit), listing.reply_field);
+        let items = connection.stream_items(listing.build_command(&args, args.limit)?, listing.reply_field);
         listing.print_items(items, &args, connection.prints_json).await
     };
     remote.run_with(print_all).await
@@ -70,17 +73,18 @@ pub async fn print_listing(remote: Remote<ListArgs>, listing: &Listing) -> anyho
 
 pub async fn print_databases(connection: &Connection, args: ListDatabasesArgs) -> anyhow::Result<()> {
     // The region is filtered here, so small pages would only add round trips.
-    let command = DATABASES.build_command(&args.list, args.list.limit.filter(|_| args.region.is_none()));
+    let command = DATABASES.build_command(&args.list, args.list.limit.filter(|_| args.region.is_none()))?;
     let items = connection.stream_databases(command, args.region.as_deref()).await?;
     DATABASES.print_items(items, &args.list, connection.prints_json).await
 }
 
 impl Listing {
-    fn build_command(&self, args: &ListArgs, item_limit: Option<NonZeroU32>) -> Document {
+    fn build_command(&self, args: &ListArgs, item_limit: Option<NonZeroU32>) -> Result<Document, InvalidName> {
+        args.prefix.iter().try_for_each(|prefix| args.check.check_argument(prefix))?;
         let page_size = item_limit.map_or(MAX_PAGE_SIZE, |limit| limit.get().min(MAX_PAGE_SIZE));
-        remove_null_fields(
+        Ok(remove_null_fields(
             doc! {self.command_name: 1, "prefix": &args.prefix, "after": &args.after, "limit": page_size},
-        )
+        ))
     }
 
     async fn print_items(

@@ -72,9 +72,10 @@ pub async fn print_cluster_status(connection: &Connection, args: StatusArgs) -> 
     Ok(())
 }
 
-pub async fn print_region_status(connection: &Connection, NameArg { name }: NameArg) -> anyhow::Result<()> {
+pub async fn print_region_status(connection: &Connection, args: NameArg) -> anyhow::Result<()> {
+    let name = args.get_name()?;
     let region = connection.run_admin_command(doc! {"describeRegion": &name}).await?;
-    if connection.prints_json { print_reply(region, true) } else { print_region(&name, &region, |_| true) }
+    if connection.prints_json { print_reply(region, true) } else { print_region(name, &region, |_| true) }
 }
 
 fn is_catalog_healthy(catalog: &Document) -> bool {

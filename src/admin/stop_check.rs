@@ -9,7 +9,8 @@ use crate::remote::Connection;
 use anyhow::{bail, ensure};
 use bson::{Document, doc};
 
-pub async fn check_stop(connection: &Connection, NameArg { name }: NameArg) -> anyhow::Result<()> {
+pub async fn check_stop(connection: &Connection, args: NameArg) -> anyhow::Result<()> {
+    let name = args.get_name()?.to_owned();
     let cluster = connection.run_admin_command(doc! {"describeCluster": 1}).await?;
     let shards = list_shards_losing_quorum(&cluster, &name)?;
     if connection.prints_json {

@@ -1,6 +1,6 @@
 //! The subcommands that create and change users. A password is never taken from the command line.
 
-use super::run_and_print;
+use super::{NameArg, run_and_print};
 use crate::input::check_characters;
 use crate::output::print_reply;
 use crate::remote::{Connection, Remote, remove_null_fields};
@@ -13,7 +13,8 @@ const CLUSTER_ROLES: [&str; 4] = ["root", "clusterMonitor", "backup", "restore"]
 
 #[derive(clap::Args)]
 pub struct UserArgs {
-    name: String,
+    #[command(flatten)]
+    name: NameArg,
     /// The file with the password, for example /dev/stdin. Without it, create-user generates one and prints it
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
@@ -28,7 +29,8 @@ pub struct UserArgs {
 
 #[derive(clap::Args)]
 pub struct RoleArgs {
-    name: String,
+    #[command(flatten)]
+    name: NameArg,
     /// The roles, as for create-user
     #[arg(long, alias = "role", required = true, value_name = "ROLE@DATABASE", value_delimiter = ',', value_parser = parse_role)]
     roles: Vec<Document>,
@@ -47,6 +49,10 @@ fn parse_role(text: &str) -> Result<Document, String> {
     Ok(doc! {"role": role, "db": database})
 }
 
+fn check_roles(user: &NameArg, roles: &[Document]) -> anyhow::Result<()> {
+    roles.iter().try_for_each(|role| Ok(user.check.check_argument(role.get_str("db")?)?))
+}
+
 fn read_password(path: &Path) -> anyhow::Result<Secret> {
     let password = Secret::load(path)?;
     // SASLprep normalizes a password, so every normalization form is accepted.
@@ -59,7 +65,9 @@ impl UserArgs {
     fn build_command(self, command_name: &str) -> anyhow::Result<Document> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
         let password = password.as_ref().map(Secret::expose_text);
-        let mut command = remove_null_fields(doc! {command_name: self.name, "pwd": password, "roles": self.roles});
+        check_roles(&self.name, self.roles.as_deref().unwrap_or_default())?;
+        let mut command =
+            remove_null_fields(doc! {command_name: self.name.get_name()?, "pwd": password, "roles": self.roles});
         if let Some(region) = self.auto_create_region {
             command.insert("autoCreateRegion", Some(region).filter(|region| !region.is_empty()));
         }
@@ -86,8 +94,11 @@ pub async fn update_user(connection: &Connection, args: UserArgs) -> anyhow::Res
 }
 
 pub async fn change_roles(remote: Remote<RoleArgs>, command_name: &str) -> anyhow::Result<()> {
-    let build_command = |args: RoleArgs| doc! {command_name: args.name, "roles": args.roles};
-    remote.run_with(async |connection, args| run_and_print(connection, build_command(args)).await).await
+    let run_command = async |connection: &Connection, RoleArgs { name, roles }| {
+        check_roles(&name, &roles)?;
+        run_and_print(connection, doc! {command_name: name.get_name()?, "roles": roles}).await
+    };
+    remote.run_with(run_command).await
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Database names from the command line and from a file with one name per line.
+//! Names from the command line, and database names from a file with one name per line.
 
 use super::characters::check_name_characters;
 use super::{Utf16Encoder, open_text_file};
@@ -21,9 +21,41 @@ pub struct DatabaseNames {
     /// Read names from this file, one per line; - is standard input
     #[arg(long)]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    check: NameCheck,
+}
+
+#[derive(clap::Args)]
+pub struct NameCheck {
     /// Accept names that contain punctuation, invisible characters or non-normalized Unicode
     #[arg(long)]
     verbatim: bool,
+}
+
+impl NameCheck {
+    /// The shell has already removed quotes and comments from an argument, so most punctuation in it is intended.
+    pub fn check_argument(&self, name: &str) -> Result<(), InvalidName> {
+        let result = match name.chars().find(|character| matches!(character, ',' | ';')) {
+            _ if self.verbatim => Ok(()),
+            Some(separator) => Err(format!("contains {separator:?}, but names are separated by spaces")),
+            None => check_name_characters(name),
+        };
+        result.map_err(|problem| InvalidName { name: name.to_owned(), location: String::new(), problem })
+    }
+}
+
+// The field `name` is private, so that no command can skip the check.
+#[derive(clap::Args)]
+pub struct NameArg {
+    name: String,
+    #[command(flatten)]
+    pub check: NameCheck,
+}
+
+impl NameArg {
+    pub fn get_name(&self) -> Result<&str, InvalidName> {
+        self.check.check_argument(&self.name).map(|()| self.name.as_str())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,7 +95,7 @@ impl DatabaseNames {
             }
             let result = check_line(&name, std::mem::take(&mut is_first_name));
             Some(Ok(match result.and(encoder.flatten().map_or(Ok(()), |encoder| check_utf16_line(&line, encoder))) {
-                Err(problem) if !self.verbatim || name.contains(char::REPLACEMENT_CHARACTER) => {
+                Err(problem) if !self.check.verbatim || name.contains(char::REPLACEMENT_CHARACTER) => {
                     let name = name.chars().take(100).collect();
                     Err(InvalidName { name, location: format!("line {line_number}: "), problem })
                 }
@@ -90,14 +122,8 @@ impl DatabaseNames {
         self.read_names()?.try_fold(0, |count, name| name.map(|_| count + 1)).map(Some)
     }
 
-    /// The shell has already removed quotes and comments from an argument, so most punctuation in it is intended.
     pub fn check_argument(&self, name: &str) -> Result<(), InvalidName> {
-        let result = match name.chars().find(|character| matches!(character, ',' | ';')) {
-            _ if self.verbatim => Ok(()),
-            Some(separator) => Err(format!("contains {separator:?}, but names are separated by spaces")),
-            None => check_name_characters(name),
-        };
-        result.map_err(|problem| InvalidName { name: name.to_owned(), location: String::new(), problem })
+        self.check.check_argument(name)
     }
 }
 
@@ -173,7 +199,7 @@ mod tests {
     fn read_file(contents: impl AsRef<[u8]>, verbatim: bool) -> Vec<Result<String, String>> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, contents).unwrap();
-        let names = DatabaseNames { names: Vec::new(), file: Some(file.path().into()), verbatim };
+        let names = DatabaseNames { names: Vec::new(), file: Some(file.path().into()), check: NameCheck { verbatim } };
         names.read_names().unwrap().map(|name| name.unwrap().map_err(|error| error.to_string())).collect()
     }
 

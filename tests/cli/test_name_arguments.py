@@ -1,6 +1,7 @@
 """Names in arguments, as other programs write them."""
 
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
@@ -9,7 +10,6 @@ from markers import with_trigger
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("erase-database succeeds for a name with an invisible character or a comma")
 @pytest.mark.parametrize("template", ["\ufeff{}", "{}\u00a0", "{},user_other"], ids=["bom", "nbsp", "comma"])
 @with_trigger
 def test_erasure_fails_or_erases(cluster: Cluster, database: Database, is_triggered: bool, template: str) -> None:
@@ -23,7 +23,6 @@ def test_erasure_fails_or_erases(cluster: Cluster, database: Database, is_trigge
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("restore-database accepts a comma in --as")
 @pytest.mark.cluster_settings(arguments=["--archive"])
 @with_trigger
 def test_restore_database_rejects_a_comma_in_as(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -34,3 +33,42 @@ def test_restore_database_rejects_a_comma_in_as(small_cluster: Cluster, is_trigg
     small_cluster.run_cli("restore-database", *arguments, check=not is_triggered)
     names = small_cluster.client.list_database_names()
     assert_promise(not any("," in name for name in names), f"the databases are {names}")
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "erase-database {}",
+        "drop-database {}",
+        "undrop-database {}",
+        "cancel-move {}",
+        "restore-database {} --at 2027-01-01T00:00:00Z",
+        "restore-database user_a --at 2027-01-01T00:00:00Z --as {}",
+        "apply-schema {} --file {schema_path}",
+        "create-user {}",
+        "create-user ada --roles read@{}",
+        "revoke-roles root --roles read@{}",
+        "drop-user {}",
+        "list-databases --prefix {}",
+    ],
+)
+def test_reject_an_invisible_character_in_any_name(cluster: Cluster, tmp_path: Path, arguments: str) -> None:
+    schema_path = tmp_path / "schema.json"
+    schema_path.write_text("{}")
+    words = [word.format("user_a\u00a0", schema_path=schema_path) for word in arguments.split()]
+    result = run_hearthdb(*words, "--dir", cluster.directory, check=False)
+    assert result.returncode == 2
+    assert "U+00A0" in result.stderr
+
+
+def test_erase_an_unusual_name_verbatim(cluster: Cluster) -> None:
+    cluster.create_named_database("user_a,b")
+    arguments = ("erase-database", "--dir", cluster.directory, "--verbatim")
+    assert "nothing was erased" in run_hearthdb(*arguments, "User_a,b").stderr
+    assert not run_hearthdb(*arguments, "user_a,b").stderr
+    assert "user_a,b" not in cluster.client.list_database_names()
+
+
+def test_refuse_a_misspelled_tls_option(cluster: Cluster) -> None:
+    result = run_hearthdb("list-users", "--uri", f"{cluster.get_uri()}&tsl=true", check=False)
+    assert (result.returncode, result.stdout) == (2, "")

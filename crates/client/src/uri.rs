@@ -5,6 +5,12 @@ use percent_encoding::percent_decode_str;
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
 const DEFAULT_PORT: u16 = 27017;
+/// The drivers' options that select neither the encryption nor the login. Any other name may be a misspelled `tls`.
+const IGNORABLE_OPTIONS: &str = "appName compressors connectTimeoutMS directConnection enableOverloadRetargeting \
+    heartbeatFrequencyMS journal loadBalanced localThresholdMS maxAdaptiveRetries maxConnecting maxIdleTimeMS \
+    maxPoolSize maxStalenessSeconds minPoolSize readConcernLevel readPreference readPreferenceTags replicaSet \
+    retryReads retryWrites serverMonitoringMode serverSelectionTimeoutMS serverSelectionTryOnce socketTimeoutMS \
+    timeoutMS uuidRepresentation w waitQueueTimeoutMS wTimeoutMS zlibCompressionLevel";
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -24,7 +30,7 @@ pub struct ConnectionString {
     pub connect_timeout: Duration,
     /// How long a command waits for any host to accept a connection.
     pub server_selection_timeout: Duration,
-    /// The names of the unsupported options and of those with an invalid value, of which the user should be warned.
+    /// The names of the options in `IGNORABLE_OPTIONS` that have no effect, of which the user should be warned.
     pub ignored_options: Vec<String>,
     /// The driver that the handshake names. A server selects its checks of sessions by it.
     pub driver_name: String,
@@ -38,6 +44,14 @@ fn decode_component(text: &str) -> Result<String> {
 
 fn parse_option<T: FromStr>(name: &str, value: &str) -> Result<T> {
     value.parse().map_err(|_| Error::Configuration(format!("option {name} has the invalid value {value:?}")))
+}
+
+/// After a wrong separator, such as in `w=1;tls=true`, `component` contains the next option.
+fn check_separators(component: &str, description: &str) -> Result<()> {
+    if !component.contains('=') {
+        return Ok(());
+    }
+    Err(Error::Configuration(format!("{description} contains '=': options follow '?', and are separated by '&'")))
 }
 
 fn parse_host(host: &str) -> Result<String> {
@@ -57,7 +71,7 @@ impl FromStr for ConnectionString {
         let address = uri.trim().strip_prefix("mongodb://");
         let address = address.ok_or_else(|| Error::Configuration("it must start with mongodb://".into()))?;
         let (address, query) = address.split_once('?').unwrap_or((address, ""));
-        let (authority, _default_database) = address.split_once('/').unwrap_or((address, ""));
+        let (authority, default_database) = address.split_once('/').unwrap_or((address, ""));
         let (user_info, hosts) = authority.rsplit_once('@').unwrap_or(("", authority));
         let credentials = match user_info.split_once(':') {
             Some((user, password)) => {
@@ -77,12 +91,14 @@ impl FromStr for ConnectionString {
             driver_name: env!("CARGO_PKG_NAME").into(),
             driver_version: env!("CARGO_PKG_VERSION").into(),
         };
+        check_separators(hosts, "a host")?;
+        check_separators(default_database, "the database name")?;
         let mut is_tls_requested = None;
         for option in query.split('&').filter(|option| !option.is_empty()) {
             let (name, value) = option.split_once('=').filter(|(name, _)| !name.contains('@')).ok_or_else(|| {
                 Error::Configuration("each option must be NAME=VALUE, and a password must be percent-encoded".into())
             })?;
-            let value = decode_component(value)?;
+            let (encoded_value, value) = (value, decode_component(value)?);
             let duration = value.parse::<u32>().ok().map(|milliseconds| Duration::from_millis(milliseconds.into()));
             match (name.to_ascii_lowercase().as_str(), value.as_str(), duration) {
                 // The specification would ignore an invalid value, and so send the data unencrypted.
@@ -102,11 +118,11 @@ impl FromStr for ConnectionString {
                 ("authsource", "admin", _)
                 | ("authmechanism", "SCRAM-SHA-256", _)
                 | ("retrywrites" | "directconnection", "true", _) => {}
-                // Without one of these, the client would log in or connect in another way than the user expects.
-                ("authsource" | "authmechanism" | "proxyhost", ..) => {
-                    return Err(Error::Configuration(format!("option {name} or its value is not supported")));
+                _ if IGNORABLE_OPTIONS.split(' ').any(|option| option.eq_ignore_ascii_case(name)) => {
+                    check_separators(encoded_value, &format!("the value of option {name}"))?;
+                    parsed.ignored_options.push(name.to_owned());
                 }
-                _ => parsed.ignored_options.push(name.to_owned()),
+                _ => return Err(Error::Configuration(format!("option {name:?} or its value is not supported"))),
             }
         }
         if is_tls_requested == Some(false) && parsed.tls_ca_file.is_some() {
@@ -149,6 +165,14 @@ mod tests {
             ("mongodb://app:secret@a/?tls=true&ssl=false", "contradict"),
             ("mongodb://app:secret@a/?tls=yes", "invalid value"),
             ("mongodb://app:secret@a/?authMechanism=PLAIN", "authMechanism"),
+            ("mongodb://app:secret@a/?tsl=true", "\"tsl\""),
+            ("mongodb://app:secret@a/?tls=true&tlsCAFil=ca.pem", "tlsCAFil"),
+            ("mongodb://app:secret@a/?w=1&amp;tls=true", "amp;tls"),
+            ("mongodb://app:secret@a/?tlsAllowInvalidHostnames=true", "tlsAllowInvalidHostnames"),
+            ("mongodb://app:secret@a/?w=1;tls=true", "option w contains '='"),
+            ("mongodb://app:secret@a/?appName=tool?tls=true", "option appName contains '='"),
+            ("mongodb://app:secret@a/admin&tls=true", "database name contains '='"),
+            ("mongodb://app:secret@a&tls=true", "host contains '='"),
         ] {
             let message = uri.parse::<ConnectionString>().err().unwrap().to_string();
             assert!(message.contains(expected) && !message.contains("secret"), "{message}");
