@@ -29,6 +29,7 @@ use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{self, CommandOrder, Reply, Role, User};
 use hearthdb_protocol::topology::Topology;
 use hearthdb_protocol::worker::Context;
+use std::rc::Rc;
 use std::sync::Arc;
 
 /// Bounds the name of a user, schema, region or node.
@@ -114,8 +115,8 @@ impl FrontWorker {
         command: &Command<'_>,
         start_command: ControlHandler,
     ) -> Result {
-        audit::check_log_capacity()?;
-        let audit_record = AuditRecord::new(&user, command);
+        let audit_record = Rc::new(AuditRecord::new(&user, command)?);
+        let start_record = (request.kind == RequestKind::Write).then(|| audit_record.clone());
         let respond: Responder = Box::new(move |worker, context, result| {
             audit_record.log_outcome(&result);
             let result = result.map_err(|error| match worker.find_checked_request(&request) {
@@ -131,7 +132,9 @@ impl FrontWorker {
             require_admin_database(command.database, command.name)?;
         }
         self.start_origin_check(&request, command);
-        start_command(self, context, ControlRequest { user, client: request, command, respond })
+        start_command(self, context, ControlRequest { user, client: request, command, respond })?;
+        start_record.inspect(|record| record.log_start());
+        Ok(())
     }
 
     fn run_catalog_command(

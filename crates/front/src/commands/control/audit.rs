@@ -4,22 +4,30 @@
 //! reaches the log. A value of the wrong shape, such as a pair of a name and a password, is logged as its type. Error
 //! messages can quote other fields, so the outcome is only an error's code.
 //!
+//! A password may also be sent in place of a role or of a user's name. So an unknown role is logged as its type, and so
+//! is a name that the outcome gives no reason to log.
+//!
 //! The arguments of a command that may have taken effect are never truncated. A large bulk command takes several records.
 
+mod capacity;
+
 use super::{ClientRequest, FrontWorker, ReplyFields, find_control_handler};
+use crate::authorization::{ROLES, get_role_name};
 use crate::commands::parser::Command;
 use crate::connection::Login;
 use crate::connection::wire::HEADER_BYTES;
 use bson::raw::{RawBsonRef, RawDocument};
-use hearthdb_base::log_status::IS_LOG_FULL;
+use capacity::LogAccount;
 use hearthdb_document::{CommandError, ErrorCode};
+use hearthdb_protocol::archive::validate_url;
 use hearthdb_protocol::catalog::User;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fmt::{self, Write};
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
-const LOGGED_FIELDS: [&str; 28] = [
+const LOGGED_FIELDS: [&str; 29] = [
     "address",
     "archive",
     "as",
@@ -45,6 +53,7 @@ const LOGGED_FIELDS: [&str; 28] = [
     "source",
     "stores",
     "toRegion",
+    "url",
     "user",
     "wait",
     "zone",
@@ -52,84 +61,165 @@ const LOGGED_FIELDS: [&str; 28] = [
 /// A record ends with the item of a bulk command that reaches this size. With the escapes of JSON, that is below the
 /// line limit of journald, 48 KiB.
 const RECORD_TARGET_BYTES: usize = 16 << 10;
-/// Bounds the arguments of a command that is rejected as a whole, which have not been validated.
-const MAX_REJECTED_ARGUMENTS_BYTES: usize = 1 << 20;
+/// About the size of a record without its user, database and arguments.
+const RECORD_OVERHEAD_BYTES: usize = 256;
+/// Bounds the arguments of `root`'s command that is rejected as a whole. Those of other users get one record.
+const MAX_REJECTED_ROOT_ARGUMENTS_BYTES: usize = 1 << 20;
+const OUTCOME_MESSAGE: &str = "control command";
+/// The errors after which the command may have taken effect, its user exists, or its sender has exceeded its rights.
+const OUTCOMES_WITH_USER_NAMES: [ErrorCode; 4] =
+    [ErrorCode::HostUnreachable, ErrorCode::ExceededTimeLimit, ErrorCode::IllegalOperation, ErrorCode::Unauthorized];
+const USER_EXISTS_CODE: i32 = 51003;
 const MAX_STRING_CHARACTERS: usize = 256;
 /// The flags, the kind of the first section, the length of its document, and the type of the first field.
 const COMMAND_NAME_OFFSET: usize = HEADER_BYTES + 10;
 
 pub struct AuditRecord {
+    account: LogAccount,
     user_name: String,
     command_name: String,
     database_name: String,
-    arguments: String,
-    /// The offset in `arguments` after each item of a bulk command.
+    arguments: Arguments,
+    /// Set from `log_start` until `log_outcome`.
+    is_running: Cell<bool>,
+    has_outcome: Cell<bool>,
+}
+
+#[derive(Default)]
+struct Arguments {
+    text: String,
+    /// The offset in `text` after each item of a bulk command.
     item_ends: Vec<usize>,
+    /// Where `text` has the name of a user, with its quotes.
+    user_names: Vec<Range<usize>>,
+}
+
+impl Arguments {
+    fn from_command(command: &Command<'_>, max_bytes: usize) -> Self {
+        let mut writer = ArgumentWriter { command_name: command.name, max_bytes, output: Self::default() };
+        if writer.write_document(&command.body).is_err() {
+            writer.output.text.push_str("...");
+        }
+        writer.output
+    }
+
+    /// Returns the range of `text` in each record, and the indexes of its items.
+    fn split_parts(&self) -> Vec<(Range<usize>, Range<usize>)> {
+        let (mut parts, mut start, mut first_index) = (Vec::new(), 0, 0);
+        for (item_count, &end) in (1..self.item_ends.len()).zip(&self.item_ends) {
+            if end - start >= RECORD_TARGET_BYTES {
+                parts.push((start..end, first_index..item_count));
+                (start, first_index) = (end, item_count);
+            }
+        }
+        parts.push((start..self.text.len(), first_index..usize::MAX));
+        parts
+    }
+
+    /// Returns `part` of `text`, with the type in place of each name of a user that `is_logged` rejects.
+    fn format_part(&self, part: Range<usize>, is_logged: impl Fn(&str) -> bool) -> String {
+        let (mut output, mut offset) = (String::new(), part.start);
+        let names = &self.user_names[self.user_names.partition_point(|name| name.start < part.start)..];
+        for name in names.iter().take_while(|name| name.end <= part.end) {
+            if !is_logged(&self.text[name.clone()]) {
+                output.extend([&self.text[offset..name.start], "String"]);
+                offset = name.end;
+            }
+        }
+        output + &self.text[offset..part.end]
+    }
 }
 
 impl AuditRecord {
-    pub fn new(user: &User, command: &Command<'_>) -> Self {
-        Self::with_limit(user, command, usize::MAX)
+    /// Fails if the log has no capacity for the record, in which case the command must not start.
+    pub fn new(user: &User, command: &Command<'_>) -> Result<Self, CommandError> {
+        Self::build_record(user, command.name, command.database, || Arguments::from_command(command, usize::MAX))
     }
 
-    fn with_limit(user: &User, command: &Command<'_>, max_bytes: usize) -> Self {
-        let mut writer = ArgumentWriter { command_name: command.name, max_bytes, ..ArgumentWriter::default() };
-        if writer.write_document(&command.body).is_err() {
-            writer.output.push_str("...");
-        }
-        Self {
+    fn build_record(
+        user: &User,
+        command_name: &str,
+        database_name: &str,
+        build_arguments: impl FnOnce() -> Arguments,
+    ) -> Result<Self, CommandError> {
+        let account = LogAccount::for_command(user, command_name);
+        account.check_capacity()?;
+        Ok(Self {
+            account,
             user_name: user.name.clone(),
-            command_name: command.name.into(),
-            database_name: format!("{:.MAX_STRING_CHARACTERS$}", command.database),
-            arguments: writer.output,
-            item_ends: writer.item_ends,
+            command_name: command_name.into(),
+            database_name: format!("{database_name:.MAX_STRING_CHARACTERS$}"),
+            arguments: build_arguments(),
+            is_running: Cell::new(false),
+            has_outcome: Cell::new(false),
+        })
+    }
+
+    /// Must precede the flush that sends the command, so that a crash of the front leaves no change without a record.
+    pub fn log_start(&self) {
+        if !self.has_outcome.get() {
+            self.is_running.set(true);
+            let is_creation = matches!(&*self.command_name, "createUser" | "createUsers");
+            self.log_parts("command started", None, None, |_| is_creation);
         }
     }
 
     pub fn log_outcome(&self, result: &ReplyFields) {
+        self.is_running.set(false);
+        self.has_outcome.set(true);
         let outcome = result.as_ref().map_or_else(|error| error.code.get_name(), |_| "ok".into());
-        let item_errors = result.as_ref().ok().and_then(|fields| fields.get_array("errors").ok());
-        let get_index = |error: RawBsonRef<'_>| Some(error.as_document()?.get_i32("index").ok()? as usize);
-        let failed_indexes =
-            item_errors.map(|errors| Vec::from_iter(errors.into_iter().flatten().filter_map(get_index)));
-        let parts = self.split_arguments();
-        for (part_index, (arguments, item_indexes)) in parts.iter().enumerate() {
+        let list_documents = |field| {
+            let items = result.as_ref().ok()?.get_array(field).ok()?;
+            Some(items.into_iter().flatten().filter_map(RawBsonRef::as_document))
+        };
+        let failed_indexes = list_documents("errors")
+            .map(|errors| Vec::from_iter(errors.filter_map(|error| Some(error.get_i32("index").ok()? as usize))));
+        let listed_names = list_documents("users").map(|users| {
+            BTreeSet::from_iter(users.filter_map(|user| Some(format!("{:?}", user.get_str("user").ok()?))))
+        });
+        let is_logged = |name: &str| match result {
+            Ok(_) => listed_names.as_ref().is_none_or(|names| names.contains(name)),
+            Err(_) if self.command_name == "usersInfo" => false,
+            Err(error) => OUTCOMES_WITH_USER_NAMES.contains(&error.code) || error.code.get_number() == USER_EXISTS_CODE,
+        };
+        self.log_parts(OUTCOME_MESSAGE, Some(&outcome), failed_indexes, is_logged);
+    }
+
+    fn log_parts(
+        &self,
+        message: &str,
+        outcome: Option<&str>,
+        failed_indexes: Option<Vec<usize>>,
+        is_logged: impl Fn(&str) -> bool,
+    ) {
+        let parts = self.arguments.split_parts();
+        for (part_index, (part, item_indexes)) in parts.iter().enumerate() {
+            let arguments = self.arguments.format_part(part.clone(), &is_logged);
             let failed_items: Vec<_> =
                 failed_indexes.iter().flatten().filter(|index| item_indexes.contains(*index)).collect();
             tracing::info!(
                 user = self.user_name,
                 command = self.command_name,
                 database = self.database_name,
-                %outcome,
+                outcome = outcome.map(tracing::field::display),
                 part = (parts.len() > 1).then(|| format!("{}/{}", part_index + 1, parts.len())),
                 failed_item_count = failed_indexes.as_ref().map(|_| failed_items.len()),
                 failed_items = (!failed_items.is_empty()).then(|| format!("{failed_items:?}")),
                 %arguments,
-                "control command"
+                "{message}"
             );
+            let field_bytes = self.user_name.len() + self.database_name.len() + arguments.len();
+            self.account.charge_record(RECORD_OVERHEAD_BYTES + field_bytes);
         }
-    }
-
-    /// Returns the text of each record, and the indexes of its items.
-    fn split_arguments(&self) -> Vec<(&str, Range<usize>)> {
-        let (mut parts, mut start, mut first_index) = (Vec::new(), 0, 0);
-        for (item_count, &end) in (1..self.item_ends.len()).zip(&self.item_ends) {
-            if end - start >= RECORD_TARGET_BYTES {
-                parts.push((&self.arguments[start..end], first_index..item_count));
-                (start, first_index) = (end, item_count);
-            }
-        }
-        parts.push((&self.arguments[start..], first_index..usize::MAX));
-        parts
     }
 }
 
-pub fn check_log_capacity() -> Result<(), CommandError> {
-    let message = "the command was not executed, because the front's log is full: nothing reads its standard error";
-    if IS_LOG_FULL.load(Ordering::Relaxed) {
-        Err(CommandError::new(ErrorCode::OperationFailed, message))
-    } else {
-        Ok(())
+/// A stopping front drops the commands that still await their outcomes.
+impl Drop for AuditRecord {
+    fn drop(&mut self) {
+        if self.is_running.get() {
+            self.log_parts(OUTCOME_MESSAGE, Some("unknown"), None, |_| true);
+        }
     }
 }
 
@@ -147,21 +237,23 @@ impl FrontWorker {
         command: &Command<'_>,
     ) -> Option<AuditRecord> {
         find_control_handler(command.name)?;
-        Some(AuditRecord::with_limit(self.find_user_to_log(request)?, command, MAX_REJECTED_ARGUMENTS_BYTES))
+        let user = self.find_user_to_log(request)?;
+        let max_bytes = if user.has_any_role(&[]) { MAX_REJECTED_ROOT_ARGUMENTS_BYTES } else { RECORD_TARGET_BYTES };
+        let build_arguments = || Arguments::from_command(command, max_bytes);
+        // Nothing would bound the records of the rejections that a lack of capacity causes.
+        AuditRecord::build_record(user, command.name, command.database, build_arguments).ok()
     }
 
     /// Logs a control command that cannot be parsed, without its database and arguments.
     pub(crate) fn log_parse_failure(&self, request: &ClientRequest, command_name: String, error: &CommandError) {
-        if let Some(user) = self.find_user_to_log(request) {
-            let (database_name, arguments, item_ends) = Default::default();
-            AuditRecord { user_name: user.name.clone(), command_name, database_name, arguments, item_ends }
-                .log_outcome(&Err(error.clone()));
+        if let Some(user) = self.find_user_to_log(request)
+            && let Ok(record) = AuditRecord::build_record(user, &command_name, "", Arguments::default)
+        {
+            record.log_outcome(&Err(error.clone()));
         }
     }
 
-    /// A rejection is not logged while the log is full, because nothing would bound those records.
     fn find_user_to_log(&self, request: &ClientRequest) -> Option<&User> {
-        check_log_capacity().ok()?;
         if let Login::Active(user) = &self.connections.get(&request.connection)?.login { Some(user) } else { None }
     }
 }
@@ -172,6 +264,26 @@ struct Shape {
     allows_scalar: bool,
     allows_array: bool,
     allows_scalar_items: bool,
+    string_kind: StringKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StringKind {
+    UserName,
+    Role,
+    Url,
+    Other,
+}
+
+impl StringKind {
+    fn allows_text(self, text: &str) -> bool {
+        match self {
+            Self::Role => ROLES.into_iter().any(|role| get_role_name(role) == text),
+            // An invalid URL may contain credentials.
+            Self::Url => validate_url(text).is_ok(),
+            Self::UserName | Self::Other => true,
+        }
+    }
 }
 
 impl Shape {
@@ -182,55 +294,75 @@ impl Shape {
             "usersInfo" => (true, true, true),
             _ => (true, false, false),
         };
-        Self { allows_scalar, allows_array, allows_scalar_items }
+        let string_kind = match name {
+            "user"
+            | "usersInfo"
+            | "createUser"
+            | "updateUser"
+            | "dropUser"
+            | "grantRolesToUser"
+            | "revokeRolesFromUser" => StringKind::UserName,
+            "role" | "roles" => StringKind::Role,
+            "url" => StringKind::Url,
+            _ => StringKind::Other,
+        };
+        Self { allows_scalar, allows_array, allows_scalar_items, string_kind }
     }
 }
 
-#[derive(Default)]
 struct ArgumentWriter<'a> {
     command_name: &'a str,
     /// Writing fails once `output` has this length.
     max_bytes: usize,
-    output: String,
-    item_ends: Vec<usize>,
+    output: Arguments,
 }
 
 impl ArgumentWriter<'_> {
     fn write_document(&mut self, document: &RawDocument) -> fmt::Result {
-        let (is_command, command_name) = (self.output.is_empty(), self.command_name);
-        self.output.push('{');
+        let (is_command, command_name) = (self.output.text.is_empty(), self.command_name);
+        self.output.text.push('{');
         let is_logged = |name: &str| name == command_name || LOGGED_FIELDS.contains(&name);
         for (index, (name, value)) in document.iter().flatten().filter(|(name, _)| is_logged(name.as_str())).enumerate()
         {
-            write!(self.output, "{}{}: ", if index == 0 { "" } else { ", " }, name.as_str())?;
+            write!(self.output.text, "{}{}: ", if index == 0 { "" } else { ", " }, name.as_str())?;
             self.write_value(value, Shape::for_field(name.as_str()), is_command && index == 0)?;
         }
-        self.output.write_char('}')
+        self.output.text.write_char('}')
     }
 
     fn write_value(&mut self, value: RawBsonRef<'_>, shape: Shape, is_command_value: bool) -> fmt::Result {
         match value {
-            _ if self.output.len() >= self.max_bytes => Err(fmt::Error),
+            _ if self.output.text.len() >= self.max_bytes => Err(fmt::Error),
             RawBsonRef::Document(document) => self.write_document(document),
             _ if !shape.allows_scalar && value.as_array().is_none() => {
-                write!(self.output, "{:?}", value.element_type())
+                write!(self.output.text, "{:?}", value.element_type())
             }
-            RawBsonRef::String(text) => write!(self.output, "{:?}", format!("{text:.MAX_STRING_CHARACTERS$}")),
-            RawBsonRef::Boolean(flag) => write!(self.output, "{flag}"),
-            RawBsonRef::Int32(number) => write!(self.output, "{number}"),
-            RawBsonRef::Int64(number) => write!(self.output, "{number}"),
-            RawBsonRef::Double(number) => write!(self.output, "{number}"),
+            RawBsonRef::String(text) if shape.string_kind.allows_text(text) => {
+                let start = self.output.text.len();
+                write!(self.output.text, "{:?}", format!("{text:.MAX_STRING_CHARACTERS$}"))?;
+                let is_user_name = shape.string_kind == StringKind::UserName;
+                self.output.user_names.extend(is_user_name.then_some(start..self.output.text.len()));
+                Ok(())
+            }
+            RawBsonRef::DateTime(time) => match time.try_to_rfc3339_string() {
+                Ok(text) => self.output.text.write_str(&text),
+                Err(_) => write!(self.output.text, "{}", time.timestamp_millis()),
+            },
+            RawBsonRef::Boolean(flag) => write!(self.output.text, "{flag}"),
+            RawBsonRef::Int32(number) => write!(self.output.text, "{number}"),
+            RawBsonRef::Int64(number) => write!(self.output.text, "{number}"),
+            RawBsonRef::Double(number) => write!(self.output.text, "{number}"),
             RawBsonRef::Array(items) if shape.allows_array => {
                 let item_shape = Shape { allows_scalar: shape.allows_scalar_items, allows_array: false, ..shape };
-                self.output.push('[');
+                self.output.text.push('[');
                 for (index, item) in items.into_iter().flatten().enumerate() {
-                    self.output.push_str(if index == 0 { "" } else { ", " });
+                    self.output.text.push_str(if index == 0 { "" } else { ", " });
                     self.write_value(item, item_shape, false)?;
-                    self.item_ends.extend(is_command_value.then_some(self.output.len()));
+                    self.output.item_ends.extend(is_command_value.then_some(self.output.text.len()));
                 }
-                self.output.write_char(']')
+                self.output.text.write_char(']')
             }
-            _ => write!(self.output, "{:?}", value.element_type()),
+            _ => write!(self.output.text, "{:?}", value.element_type()),
         }
     }
 }
@@ -246,8 +378,8 @@ mod tests {
             "user": "a\nb", "pwd": "secret", "password": "secret", "credentials": { "name": "secret" },
             "roles": [{ "role": "read", "db": "user_1" }],
         };
-        let mut writer = ArgumentWriter { command_name: "createUsers", max_bytes: 1000, ..ArgumentWriter::default() };
+        let mut writer = ArgumentWriter { command_name: "createUsers", max_bytes: 1000, output: Arguments::default() };
         writer.write_document(&rawdoc! { "createUsers": [user], "pwd": "secret" }).unwrap();
-        assert_eq!(writer.output, r#"{createUsers: [{user: "a\nb", roles: [{role: "read", db: "user_1"}]}]}"#);
+        assert_eq!(writer.output.text, r#"{createUsers: [{user: "a\nb", roles: [{role: "read", db: "user_1"}]}]}"#);
     }
 }
