@@ -21,7 +21,6 @@ from scenarios.empty_restarts import has_marker, restart_on_empty_disks
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("After a catalog loss, listDatabases names a moved database's old home")
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "300-300"))
 @with_trigger
 def test_listing_after_the_catalog_has_lost_a_move(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -50,7 +49,6 @@ def test_listing_after_the_catalog_has_lost_a_move(small_cluster: Cluster, is_tr
     )
 
 
-@pytest.mark.known_issue("After a catalog loss, a repeated createDatabase succeeds without a database")
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=("--rtt-ms", "150-150"))
 @with_trigger

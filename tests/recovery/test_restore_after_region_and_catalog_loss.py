@@ -14,10 +14,7 @@ SHARD_COUNT = 20
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "is_catalog_lost",
-    [
-        pytest.param(True, marks=pytest.mark.known_issue("A recovered catalog waits for a lost shard's answer")),
-        False,
-    ],
+    [True, False],
     ids=["trigger", "control"],
 )
 def test_restore_of_database_on_unlisted_shard(is_catalog_lost: bool) -> None:

@@ -19,7 +19,6 @@ from scenarios.empty_restarts import restart_on_empty_disks
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A pending listing returns the successor cluster's users")
 @with_trigger
 def test_pending_listing_across_a_rebuild(is_triggered: bool) -> None:
     """A user of a lost cluster gets no credentials of its successor. The control outlasts the front's proof."""

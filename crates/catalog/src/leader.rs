@@ -175,7 +175,7 @@ impl Catalog {
         request: &CatalogRequest,
     ) -> Result<(), Blocked> {
         let outcome = match request {
-            CatalogRequest::Command { history, .. }
+            CatalogRequest::Command { history, .. } | CatalogRequest::QueryInHistory { history, .. }
                 if self.state.metadata.history.iterate_starts().all(|start| start != *history) =>
             {
                 return Err(Blocked::Temporarily("the catalog does not have the front's history".to_owned()));
@@ -201,13 +201,15 @@ impl Catalog {
             CatalogRequest::LocateDatabase { name, database } => self.locate_database(context, name, *database)?,
             CatalogRequest::Rebalance(request) => self.start_rebalancing_move(context, request)?,
             CatalogRequest::ReportSchema(report) => self.record_schema_report(context, report)?,
-            CatalogRequest::Query(query) => match self.confirm_described_home(context, query)? {
-                Some(rejection) => waiters::Outcome::from_rejection(rejection),
-                None => {
-                    self.serve_query(context, caller, query.clone());
-                    return Ok(());
+            CatalogRequest::Query(query) | CatalogRequest::QueryInHistory { query, .. } => {
+                match self.confirm_described_home(context, query)? {
+                    Some(rejection) => waiters::Outcome::from_rejection(rejection),
+                    None => {
+                        self.serve_query(context, caller, query.clone());
+                        return Ok(());
+                    }
                 }
-            },
+            }
         };
         let is_command = matches!(request, CatalogRequest::Command { .. });
         self.reply_when_applied(context, Waiter { caller, arrival_time, is_command, outcome });

@@ -442,6 +442,11 @@ pub enum CatalogRequest {
     ReportSchema(Box<SchemaReport>),
     /// From a region's placement. Succeeds once the database has moved, and fails if it stays.
     Rebalance(Box<RebalancingMove>),
+    /// A client's `Query`, from cluster version 5. `history` is as in `Command`.
+    QueryInHistory {
+        history: HistoryStart,
+        query: Query,
+    },
 }
 
 /// A move between two shards of one region. It has no effect unless the database with this name and id is at `source`.

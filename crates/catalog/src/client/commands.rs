@@ -6,6 +6,7 @@
 
 use super::caches::Caches;
 use super::{CorrelationId, DirectoryEvent, StartCall};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{
@@ -107,7 +108,13 @@ impl Commands {
             }
             let call = match &operation.step {
                 Step::QueryCatalog(request) => {
-                    start_call(ShardId::CATALOG, Request::Catalog(request.clone()), CALL_TIMEOUT)
+                    let request = match request.clone() {
+                        CatalogRequest::Query(query) if is_version_5_active() => {
+                            CatalogRequest::QueryInHistory { history: caches.history.start, query }
+                        }
+                        request => request,
+                    };
+                    start_call(ShardId::CATALOG, Request::Catalog(request), CALL_TIMEOUT)
                 }
                 Step::QueryHome(description) => {
                     let route = &description.route;

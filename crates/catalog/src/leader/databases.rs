@@ -69,8 +69,7 @@ impl Catalog {
         }
         if self.read_route(context, name)?.is_some() {
             let database = self.read_existing_database(context, name)?;
-            self.confirm_home(context, &database)?;
-            self.require_stored_database(&database)?;
+            self.require_stored_database(context, &database)?;
             return self.repeat_create(context, name, database.route, region, schema);
         }
         let drop_record = self.read_drop_record(context, name)?;

@@ -8,6 +8,8 @@
 //! no shard is told that it is a home before the first pass has read all of them.
 //!
 //! Until the scan has ended, a command whose reply rests on a database's home first confirms that home with its shard.
+//! A listing of databases awaits the first pass instead. No pass finds a creation that was lost before it reached its
+//! shard, so a repeated creation of a database from before the loss always asks the home.
 
 use crate::leader::commands::{Failure, build_rejection, defer_command, reject_command};
 use crate::leader::moves::Database;
@@ -34,6 +36,10 @@ use std::time::Duration;
 /// but finishes a running one, which the second pass finds if its database is large.
 const PASS_DELAYS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(240)];
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// After the scan, the result of a home check is kept only until the deferred command has run again.
+const HOME_CHECK_RETENTION: Duration = Duration::from_secs(2);
+/// The key in `Table::Metadata` of the highest id that a database from before the latest loss can have.
+const UNVERIFIED_ID_KEY: &[u8] = b"last_unverified_database";
 
 /// Returns the key in `Table::Metadata` that marks `database` as dropped while a lost move of it could be unknown. The
 /// value is the epoch to which the drop was sent.
@@ -41,10 +47,13 @@ fn build_drop_key(database: DatabaseId) -> Vec<u8> {
     [&b"dropped"[..], &database.0.to_be_bytes()].concat()
 }
 
-#[derive(PartialEq, Eq)]
 enum HomeCheck {
     Running,
-    Confirmed { has_database: bool },
+    /// `missing_epoch` is the epoch of the home, if its shard does not have the database.
+    Confirmed {
+        missing_epoch: Option<u64>,
+        time: Instant,
+    },
 }
 
 #[derive(Default)]
@@ -63,7 +72,11 @@ pub struct LostMoveScan {
     abandoned_shards: BTreeSet<ShardId>,
     /// Unresponsive shards that their region no longer lists, because it has given them up before they formed.
     unlisted_shards: BTreeSet<ShardId>,
-    /// The calls that only update those two sets, at most one for each region.
+    /// The shards that each region has listed last.
+    listed_shards: BTreeMap<RegionId, BTreeSet<ShardId>>,
+    /// The commit that has the homes which the first pass has found on all shards that respond.
+    first_pass_commit_number: Option<u64>,
+    /// The calls that only update the abandoned, unlisted and listed shards, at most one for each region.
     status_calls: BTreeMap<RegionId, CallId>,
     home_checks: FxHashMap<DatabaseId, HomeCheck>,
     /// The name and the route of the database whose home each call confirms.
@@ -86,6 +99,7 @@ impl LostMoveScan {
         let names = BTreeSet::from_iter(stores.map(|store| &store.node));
         if let Some(region) = status.shards.first().map(|shard| shard.id.region) {
             self.unlisted_shards.extend(self.failed_shards.iter().filter(|shard| shard.region == region));
+            self.listed_shards.insert(region, status.shards.iter().map(|shard| shard.id).collect());
         }
         for shard in &status.shards {
             self.unlisted_shards.remove(&shard.id);
@@ -98,6 +112,11 @@ impl LostMoveScan {
                 self.abandoned_shards.remove(&shard.id);
             }
         }
+    }
+
+    fn is_shard_lost(&self, shard: ShardId) -> bool {
+        self.abandoned_shards.contains(&shard)
+            || self.listed_shards.get(&shard.region).is_some_and(|shards| !shards.contains(&shard))
     }
 
     /// If the call fails, the shard is read again from `database` on, which repeats it.
@@ -117,8 +136,12 @@ impl LostMoveScan {
 
 impl Catalog {
     pub(crate) fn advance_lost_move_scan(&mut self, context: &mut dyn LeaderContext) {
-        let scan = &mut self.lost_move_scan;
-        if scan.pass_times.pop_front_if(|time| *time <= context.get_time()).is_some() {
+        let (scan, now) = (&mut self.lost_move_scan, context.get_time());
+        if scan.pass_times.pop_front_if(|time| *time <= now).is_some() {
+            if !self.state.metadata.unscanned_regions.is_empty() {
+                let last_id = self.state.metadata.history.build_id(0);
+                self.state.put_row(Table::Metadata, UNVERIFIED_ID_KEY, &last_id);
+            }
             let regions = self.state.metadata.unscanned_regions.iter();
             scan.unread_shards.extend(regions.map(|region| (ShardId::for_placement(*region), DatabaseId(0))));
         }
@@ -133,13 +156,28 @@ impl Catalog {
                 scan.pass_times.len() < PASS_DELAYS.len() && scan.unresumed_count == count_deferred_copies();
             scan.pending_shards = has_merged_pages.then(|| scan.calls.values().map(|(shard, _)| *shard).collect());
         }
+        // Both shards of a lost move know of it, so it stays unknown only if neither responds.
+        let is_silent =
+            |shard: &ShardId| scan.failed_shards.contains(shard) || !self.regions.is_reachable(shard.region, now);
+        if scan.pending_shards.as_ref().is_some_and(|shards| shards.iter().all(is_silent)) {
+            scan.first_pass_commit_number.get_or_insert(self.state.get_last_commit_number());
+        }
         if scan.pass_times.is_empty() && scan.unresumed_count == 0 {
             let is_being_read = |region: &RegionId| scan.calls.values().any(|(shard, _)| shard.region == *region);
             self.state.metadata.unscanned_regions.retain(is_being_read);
         }
         if self.state.metadata.unscanned_regions.is_empty() {
-            scan.home_checks = FxHashMap::default();
+            scan.home_checks.retain(|_, check| match check {
+                HomeCheck::Running => true,
+                HomeCheck::Confirmed { time, .. } => now - *time < HOME_CHECK_RETENTION,
+            });
+            scan.home_checks.shrink_to_fit();
         }
+    }
+
+    fn has_applied_first_pass(&self) -> bool {
+        let commit_number = self.lost_move_scan.first_pass_commit_number;
+        commit_number.is_some_and(|number| number <= self.state.get_applied_commit_number())
     }
 
     /// A source that has lost a move does not redirect a drop, so the scan must repeat that drop at the move's target.
@@ -179,10 +217,21 @@ impl Catalog {
 
     /// Succeeds once no lost move can have taken the database from the home of its route, or can still do so.
     pub(crate) fn confirm_home(&mut self, context: &mut dyn LeaderContext, database: &Database) -> Result<(), Failure> {
+        let shard = database.route.home.shard;
+        // A lost shard never responds. If the database has left it, the first pass has found the copy that has arrived.
+        let is_home_lost = self.lost_move_scan.is_shard_lost(shard)
+            && self.has_applied_first_pass()
+            && self.find_unread_source(shard.region).is_none();
+        if is_home_lost || !self.state.metadata.unscanned_regions.contains(&shard.region) {
+            return Ok(());
+        }
+        self.await_home_check(context, database)
+    }
+
+    fn await_home_check(&mut self, context: &mut dyn LeaderContext, database: &Database) -> Result<(), Failure> {
         let Database { name, route, .. } = database;
         let (region, task) = (route.home.shard.region, self.tasks.find_task(route.database));
-        if !self.state.metadata.unscanned_regions.contains(&region)
-            || matches!(self.lost_move_scan.home_checks.get(&route.database), Some(HomeCheck::Confirmed { .. }))
+        if matches!(self.lost_move_scan.home_checks.get(&route.database), Some(HomeCheck::Confirmed { .. }))
             // The source's response to a running move names any later home.
             || task.is_some_and(|task| task.get_move().is_some())
         {
@@ -202,22 +251,42 @@ impl Catalog {
         defer_command(format!("the catalog has lost commits, and is confirming the home of database {name:?}"))
     }
 
-    /// Fails if `confirm_home` has found that the database's shard does not have it.
-    pub(crate) fn require_stored_database(&self, Database { name, route, .. }: &Database) -> Result<(), Failure> {
-        if self.lost_move_scan.home_checks.get(&route.database) != Some(&HomeCheck::Confirmed { has_database: false }) {
+    /// Like `confirm_home`, and fails if the creation of the database was lost before it reached its shard.
+    pub(crate) fn require_stored_database(
+        &mut self,
+        context: &mut dyn LeaderContext,
+        database: &Database,
+    ) -> Result<(), Failure> {
+        let Database { name, route, .. } = database;
+        let last_unverified_id = self.state.read_row::<u64>(context, Table::Metadata, UNVERIFIED_ID_KEY)?;
+        if !self.state.metadata.unscanned_regions.contains(&route.home.shard.region)
+            && last_unverified_id.is_none_or(|id| route.database.0 > id)
+        {
             return Ok(());
         }
-        let message = format!("database {name:?} has no data after a loss of commits: drop it, and create it again");
-        reject_command(ErrorCode::OperationFailed, message)
+        self.await_home_check(context, database)?;
+        match self.lost_move_scan.home_checks.get(&route.database) {
+            // The source of a move that has ended since the check does not have the database either.
+            Some(HomeCheck::Confirmed { missing_epoch, .. }) if *missing_epoch == Some(route.home.epoch) => {
+                let message =
+                    format!("database {name:?} has no data after a loss of commits: drop it, and create it again");
+                reject_command(ErrorCode::OperationFailed, message)
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Returns a rejection if `query` requests the home of one database, and that cannot be confirmed.
+    /// Blocks while the homes in the reply to `query` are unconfirmed. Returns a rejection if they cannot be confirmed.
     pub(crate) fn confirm_described_home(
         &mut self,
         context: &mut dyn LeaderContext,
         query: &Query,
     ) -> Result<Option<Rejection>, Blocked> {
         let is_scanning = !self.state.metadata.unscanned_regions.is_empty();
+        if is_scanning && matches!(query, Query::ListDatabases(_)) && !self.has_applied_first_pass() {
+            let reason = "the catalog has lost commits, and is confirming the homes of the databases";
+            return Err(Blocked::Temporarily(reason.to_owned()));
+        }
         let (Query::DescribeDatabase { name }, true) = (query, is_scanning) else { return Ok(None) };
         let Some(database) = self.read_database(context, name)? else { return Ok(None) };
         match self.confirm_home(context, &database) {
@@ -246,8 +315,9 @@ impl Catalog {
         scan.home_checks.remove(&route.database);
         match response {
             Some(Response::Lifecycle(response @ (LifecycleResponse::Done | LifecycleResponse::NotHere))) => {
-                let has_database = matches!(response, LifecycleResponse::Done);
-                scan.home_checks.insert(route.database, HomeCheck::Confirmed { has_database });
+                let missing_epoch = matches!(response, LifecycleResponse::NotHere).then_some(route.home.epoch);
+                let time = context.get_time();
+                scan.home_checks.insert(route.database, HomeCheck::Confirmed { missing_epoch, time });
             }
             Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => {
                 scan.unresumed_count += 1;
