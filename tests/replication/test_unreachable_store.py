@@ -51,3 +51,24 @@ def test_store_without_descriptors_hands_over_its_leaders() -> None:
         host, port = store.address.rsplit(":", 1)
         with socket.create_connection((host, int(port))):
             wait_until(lambda: not is_leader(), "the store has handed over its leaders", timeout_s=30)
+
+
+def test_store_that_fronts_cannot_reach_hands_over_its_leaders() -> None:
+    with run_region() as cluster:
+        store, databases = cluster.list_nodes("store")[0], create_databases(cluster)
+        cluster.wait_for_replicas(REGION)
+        (front,) = cluster.list_nodes("front")
+        cluster.kill_nodes(front.name)
+        override = f"--set=peer_addresses.{store.name}={find_free_address()}"
+        process = cluster.start_process("front", "--config", get_config_path(cluster, front), override)
+
+        def is_reported_unreachable() -> bool:
+            return f"none reaches {store.address}" in (get_unreadiness(cluster, store.name) or "")
+
+        wait_until(is_reported_unreachable, "the store reports that no front reaches it", timeout_s=20)
+        for database in databases:
+            check_entries(database, [write_entry(database)])
+        process.kill()
+        process.wait()
+        cluster.restart_node(front.name)
+        wait_until(lambda: get_unreadiness(cluster, store.name) is None, "the store is ready again")

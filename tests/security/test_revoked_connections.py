@@ -13,6 +13,8 @@ from faults.tenant_load import Load, create_user, encode_message, open_connectio
 from faults.wire_client import Connection, get_code
 from harness import (
     PASSWORD,
+    REGIONS,
+    Cluster,
     assert_promise,
     run_small_cluster,
     wait_until,
@@ -24,7 +26,6 @@ CASES = ["trigger", "control"]
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A reader's refused commands fill the log, so that dropUser fails")
 @pytest.mark.parametrize("is_control_command", [True, False], ids=CASES)
 def test_reader_cannot_block_its_own_revocation(is_control_command: bool) -> None:
     """The front logs to a pipe whose reader never stalls. One connection of a `read` user sends refused commands."""
@@ -71,7 +72,6 @@ def test_reader_cannot_block_its_own_revocation(is_control_command: bool) -> Non
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Revoked connections keep their share of max_connections")
 @pytest.mark.parametrize("sends_pings", [True, False], ids=CASES)
 def test_revoked_connections_do_not_lock_out_the_new_password(sends_pings: bool) -> None:
     """The holder of the old password keeps the user's share of connections open, and in the trigger sends `ping`."""
@@ -100,3 +100,30 @@ def test_revoked_connections_do_not_lock_out_the_new_password(sends_pings: bool)
 
         reply = asyncio.run(log_in_after_revocation())
         assert_promise(reply["ok"], f"24 s after the password change, a login with the new password gets {reply}")
+
+
+def test_revocations_pass_a_log_that_is_not_read(small_cluster: Cluster) -> None:
+    """One tenant exhausts only its share of the log. Several fill it, and each can still be dropped."""
+    names = [f"tenant_{index}" for index in range(5)]
+    for name in names:
+        create_user(small_cluster, name, ("dbOwner", name))
+    (front,) = small_cluster.list_nodes("front")
+    small_cluster.close_clients()
+    small_cluster.kill_nodes(front.name)
+    config_path = small_cluster.directory / "config" / f"{front.name}.toml"
+    process = subprocess.Popen([small_cluster.binary, "front", "--config", config_path], stderr=subprocess.PIPE)
+    small_cluster.cleanup.enter_context(process)
+    small_cluster.cleanup.callback(process.kill)
+    wait_until(lambda: is_listening(small_cluster.base_port), "the front listens")
+    admin, command = small_cluster.client.admin, {"createDatabases": ["x" * 250] * 4000, "region": REGIONS[0]}
+
+    def send_until_refused(name: str) -> str:
+        tenant = small_cluster.connect_client(username=name, password=PASSWORD).admin
+        replies = (tenant.command(command, check=False) for _ in range(100))
+        return next(str(reply["errmsg"]) for reply in replies if reply.get("code") == 96)
+
+    assert "the user's share" in send_until_refused(names[0])
+    admin.command("listMoves")
+    assert "because the front's log is full" in [send_until_refused(name) for name in names[1:]][-1]
+    for name in names:
+        admin.command("dropUser", name)

@@ -18,7 +18,7 @@ use hearthdb_base::{DatabaseId, Instant, RegionId, ShardId};
 use hearthdb_document::CommandError;
 use hearthdb_protocol::catalog::{
     CatalogRequest, CatalogResponse, Command, CommandOrder, DirectoryResponse, EntryKey, Query, Reply, RevocationProof,
-    Route, Schema, User, UserId,
+    Route, Schema, User,
 };
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::message::{CallId, Request, Response};
@@ -73,8 +73,8 @@ pub enum DirectoryEvent {
         correlation_id: CorrelationId,
         result: Result<Reply, CommandError>,
     },
-    /// Every `Arc<User>` with this id that the front holds, also in an unfinished login, is revoked.
-    UserRevoked(UserId),
+    /// Has the user as it was before the revocation. Every `Arc<User>` with its id that the front holds, also in an unfinished login, is revoked.
+    UserRevoked(Arc<User>),
     /// The user changed without a revocation. The front must replace every `Arc<User>` that has this id.
     UserUpdated(Arc<User>),
     TopologyChanged(Arc<Topology>),

@@ -121,6 +121,8 @@ impl Connection {
             && user.id == user_id
         {
             (self.login, self.revoked_user) = (Login::Revoked, Some(user.clone()));
+            // The user's next credential needs its share of the connections.
+            self.login_charge = None;
         }
         self.conversation.take_if(|conversation| conversation.user.id == user_id);
     }

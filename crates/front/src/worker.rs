@@ -5,6 +5,7 @@ pub mod continuation;
 mod isolation;
 mod session_checks;
 mod shutdown;
+mod store_heartbeats;
 
 use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
@@ -144,6 +145,8 @@ pub struct FrontWorker {
     pub(crate) admission: FrontAdmission,
     next_control_time: Instant,
     next_maintenance_time: Instant,
+    /// Only the first worker sends heartbeats.
+    next_heartbeat_time: Option<Instant>,
     pub(crate) shutdown: Option<Shutdown>,
     pub(crate) isolation: isolation::IsolationMonitor,
     pub(crate) reply_encoder: ReplyEncoder,
@@ -180,6 +183,7 @@ impl FrontWorker {
             admission: FrontAdmission::new(&settings.options),
             next_control_time: now,
             next_maintenance_time: now,
+            next_heartbeat_time: (context.get_address().worker == 0).then_some(now),
             shutdown: None,
             isolation: isolation::IsolationMonitor::new(Arc::clone(&shared.redirection)),
             reply_encoder: ReplyEncoder::new(),
@@ -242,7 +246,8 @@ impl FrontWorker {
     fn handle_directory_event(&mut self, context: &mut dyn Context, event: DirectoryEvent) {
         match event {
             DirectoryEvent::UserRevoked(user) => {
-                self.connections.values_mut().for_each(|connection| connection.revoke_user(user));
+                self.connections.values_mut().for_each(|connection| connection.revoke_user(user.id));
+                self.end_revoked_work(context, &user);
             }
             DirectoryEvent::UserUpdated(user) => {
                 self.connections.values_mut().for_each(|connection| connection.update_user(&user));
@@ -286,6 +291,7 @@ impl FrontWorker {
             self.close_connection(context, id, reason);
         }
         self.advance_hello_streams();
+        self.send_store_heartbeats(context);
         self.shared.quarantine.sweep_candidates(now);
         self.shared.feed_pacer.sweep_users(now);
         self.cancel_abandoned_operations();

@@ -9,6 +9,8 @@ use hearthdb_storage::SegmentId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+pub const FRONT_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreMessage {
     SnapshotChunk(Box<SnapshotChunk>),
@@ -81,6 +83,10 @@ pub enum StoreMessage {
     WorkingSetsLoaded {
         shard: ShardId,
     },
+    /// Since cluster version 5. From a front to each worker of its region's stores that has a replica.
+    FrontHeartbeat,
+    /// Since cluster version 5. The sender has just received a `FrontHeartbeat`.
+    FrontHeartbeatNotice,
 }
 
 /// Replicates a file of an incoming move, which the log only names.

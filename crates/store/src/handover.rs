@@ -64,7 +64,7 @@ pub(crate) enum Condition {
     Lagging,
     DiskFull,
     CheckpointsStalled,
-    /// No other node has been able to connect to this one.
+    /// No other node, or no front, has been able to connect to this one.
     Unreachable,
     Stopping,
 }
@@ -110,6 +110,15 @@ pub(crate) struct Handover {
     next_rejection_time: Instant,
 }
 
+/// Sends `message` to the other voters of this worker's groups.
+pub(crate) fn send_to_voters(context: &mut dyn Context, host: &ReplicaHost, message: &StoreMessage) {
+    let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
+    let peers: BTreeSet<_> = statuses.flat_map(|status| status.membership.voters).collect();
+    for peer in peers.into_iter().filter(|peer| *peer != host.address.node) {
+        host.send_to_peer(context, peer, message.clone());
+    }
+}
+
 impl Handover {
     pub fn record_rejection(&mut self, node: NodeId, is_stopping: bool, now: Instant) {
         let first_time = self.rejections.get(&node).map_or(now, |rejection| rejection.first_time);
@@ -133,12 +142,8 @@ impl Handover {
         self.rejections.retain(|_, rejection| now - rejection.time < REJECTION_LIFETIME);
         if condition != Condition::Healthy && (condition > self.condition || now >= self.next_rejection_time) {
             self.next_rejection_time = now + REJECTION_INTERVAL;
-            let statuses = host.replicas.keys().filter_map(|shard| host.replication.get_status(*shard));
-            let peers: BTreeSet<_> = statuses.flat_map(|status| status.membership.voters).collect();
             let is_stopping = condition == Condition::Stopping;
-            for peer in peers.into_iter().filter(|peer| *peer != host.address.node) {
-                host.send_to_peer(context, peer, StoreMessage::LeadershipRejection { is_stopping });
-            }
+            send_to_voters(context, host, &StoreMessage::LeadershipRejection { is_stopping });
         }
         if (condition == Condition::DiskFull) != (self.condition == Condition::DiskFull) {
             tracing::warn!(is_disk_full = host.is_disk_full(), "disk space changed");

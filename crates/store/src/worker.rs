@@ -10,6 +10,7 @@ use crate::bootstrap::store_registry::StoreRegistry;
 use crate::bulk::SegmentReplication;
 use crate::catalog_reachability::CatalogReachability;
 use crate::data_directory::{Identity, ViewCache, WorkerDirectory};
+use crate::front_reachability::FrontReachability;
 use crate::handover::Handover;
 use crate::host::{CallOwner, JobOwner, ReplicaHost, ServiceId};
 use crate::leader::send_response;
@@ -56,6 +57,7 @@ pub struct StoreWorker {
     handover: Handover,
     hint_loader: HintLoader,
     catalog_reachability: CatalogReachability,
+    front_reachability: FrontReachability,
     rebuild_coordinator: RebuildCoordinator,
     quorum_override: QuorumOverride,
     snapshot_sender: SnapshotSender,
@@ -103,6 +105,7 @@ impl StoreWorker {
             handover: Handover::default(),
             hint_loader: HintLoader::default(),
             catalog_reachability: CatalogReachability::default(),
+            front_reachability: FrontReachability::default(),
             rebuild_coordinator: RebuildCoordinator::default(),
             quorum_override: QuorumOverride::new(&host),
             snapshot_sender: SnapshotSender::default(),
@@ -244,6 +247,12 @@ impl StoreWorker {
             StoreMessage::OverrideQuery { .. } | StoreMessage::OverrideReply { .. } => {
                 self.quorum_override.handle_message(context, host, from.node, message);
             }
+            StoreMessage::FrontHeartbeat => {
+                if self.front_reachability.record_heartbeat(now) {
+                    crate::handover::send_to_voters(context, host, &StoreMessage::FrontHeartbeatNotice);
+                }
+            }
+            StoreMessage::FrontHeartbeatNotice => self.front_reachability.record_notice(now),
             StoreMessage::CatalogSuccessorQuery => {
                 self.catalog_reachability.handle_query(context, host, from.node, now)
             }

@@ -80,7 +80,7 @@ impl Caches {
         if history.continues(&old_history, self.highest_sequences) || is_planted(PlantedBug::NoHistoryCheck) {
             return Ok(());
         }
-        self.events.extend(self.users.iter().map(|(_, cached)| DirectoryEvent::UserRevoked(cached.user.id)));
+        self.events.extend(self.users.iter().map(|(_, cached)| DirectoryEvent::UserRevoked(cached.user.clone())));
         self.users.clear();
         self.routes.clear_routes(history.get_number());
         self.schemas.clear();
@@ -171,7 +171,7 @@ impl Caches {
                 Some(user) if (user.id, user.revocation_count) == (cached.user.id, cached.user.revocation_count) => {
                     DirectoryEvent::UserUpdated(user.clone())
                 }
-                _ => DirectoryEvent::UserRevoked(cached.user.id),
+                _ => DirectoryEvent::UserRevoked(cached.user.clone()),
             });
             self.users.pop(name);
         }

@@ -406,7 +406,7 @@ impl Cluster {
                         .map_or(correlation_id, |(first_correlation_id, _)| first_correlation_id);
                     assert!(front.results.insert(correlation_id, event).is_none());
                 }
-                DirectoryEvent::UserRevoked(id) => front.logins.retain(|user| user.id != id),
+                DirectoryEvent::UserRevoked(revoked) => front.logins.retain(|user| user.id != revoked.id),
                 DirectoryEvent::UserUpdated(user) => {
                     front.logins.iter_mut().filter(|login| login.id == user.id).for_each(|login| *login = user.clone());
                 }

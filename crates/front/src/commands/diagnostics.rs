@@ -10,7 +10,8 @@ use crate::connection::dispatch::ReplyFields;
 use crate::connection::reply::{ClientRequest, build_revoked_failure};
 use crate::connection::scram::MECHANISM;
 use crate::connection::wire::convert_bson_error;
-use crate::worker::FrontWorker;
+use crate::failure::Failure;
+use crate::worker::{FrontWorker, MISSING_PROOF_CAUSE};
 use bson::raw::{RawArrayBuf, RawDocumentBuf};
 use bson::{DateTime, rawdoc};
 use hearthdb_document::{CommandError, ErrorCode};
@@ -41,7 +42,11 @@ impl FrontWorker {
         request: &ClientRequest,
         _: &Command<'_>,
     ) -> ReplyFields {
+        let has_proof = self.directory.has_revocation_proof(self.now);
         let user = match self.find_connection(request).map(|connection| &connection.login) {
+            Some(Login::Active(_)) if !has_proof => {
+                return Err(Failure::for_outage(request.kind, MISSING_PROOF_CAUSE).error);
+            }
             Some(Login::Active(user)) => Some(user),
             Some(Login::Revoked) => return Err(build_revoked_failure().error),
             _ => None,

@@ -88,6 +88,14 @@ impl FrontWorker {
         })
     }
 
+    /// Ends the transactions and cursors of the credential `user`. Another worker may already serve its successor.
+    pub(crate) fn end_revoked_work(&mut self, context: &mut dyn Context, user: &User) {
+        self.sessions.abort_revoked_transactions(user);
+        self.kill_matching_cursors(context, (user.id, i64::MIN)..=(user.id, i64::MAX), |cursor| {
+            cursor.revocation_count <= user.revocation_count
+        });
+    }
+
     /// Returns whether the cursor existed.
     pub(crate) fn kill_cursor(
         &mut self,

@@ -519,6 +519,15 @@ impl SessionTable {
         visit_sessions(self.entries.get_map(), range, |session| session.abort_transaction(&mut self.releases));
     }
 
+    /// Aborts the open transactions that started with the credential `user`, or with an earlier one.
+    pub fn abort_revoked_transactions(&mut self, user: &User) {
+        visit_sessions(self.entries.get_map(), (user.id, SessionId::MIN)..=(user.id, SessionId::MAX), |session| {
+            if session.transaction.as_ref().is_some_and(|open| open.revocation_count <= user.revocation_count) {
+                session.abort_transaction(&mut self.releases);
+            }
+        });
+    }
+
     pub fn count_transactions_in_progress(&self) -> usize {
         let mut transaction_count = 0;
         visit_sessions(self.entries.get_map(), .., |session| {

@@ -105,7 +105,7 @@ impl StoreWorker {
     fn get_condition(&self, context: &dyn Context) -> Condition {
         if self.shutdown.as_ref().is_some_and(|shutdown| shutdown.last_drain_time.is_some()) {
             Condition::Stopping
-        } else if context.is_unreachable() {
+        } else if context.is_unreachable() || self.front_reachability.is_unreachable(context.get_time()) {
             Condition::Unreachable
         } else if self.host.is_disk_full() {
             Condition::DiskFull
@@ -133,7 +133,7 @@ impl StoreWorker {
             }
         }
         let reason = self.explain_unreadiness();
-        let reason = reason.or_else(|| (condition == Condition::Unreachable).then(|| self.explain_unreachability()));
+        let reason = reason.or_else(|| (condition == Condition::Unreachable).then(|| self.explain_unreachability(now)));
         let reason = reason.or_else(|| {
             self.session_registry
                 .is_recovering(now)
@@ -154,7 +154,11 @@ impl StoreWorker {
         self.status = WorkerStatus::NotReady { reason };
     }
 
-    fn explain_unreachability(&self) -> String {
+    fn explain_unreachability(&self, now: Instant) -> String {
+        if self.front_reachability.is_unreachable(now) {
+            let address = &self.host.settings.node.peer_address;
+            return format!("the region's fronts reach other stores, but none reaches {address}; check the firewall");
+        }
         format!(
             "no other node has been able to connect to {}; check --listen, the firewall and the certificate's hosts",
             self.host.settings.node.peer_address
