@@ -127,3 +127,11 @@ def test_revocations_pass_a_log_that_is_not_read(small_cluster: Cluster) -> None
     assert "because the front's log is full" in [send_until_refused(name) for name in names[1:]][-1]
     for name in names:
         admin.command("dropUser", name)
+
+
+def test_cut_off_front_shows_no_roles(small_cluster: Cluster) -> None:
+    """Such a front cannot know whether the credential has been revoked."""
+    admin, (front,) = small_cluster.client.admin, small_cluster.list_nodes("front")
+    assert admin.command("connectionStatus")["authInfo"]["authenticatedUserRoles"]
+    small_cluster.isolate_target(front.name)
+    wait_until(lambda: admin.command("connectionStatus", check=False).get("code") == 133, "the proof has expired", 20)

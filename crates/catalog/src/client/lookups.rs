@@ -240,6 +240,12 @@ impl Lookups {
             {
                 Some(Entry::Route(route.clone()))
             }
+            // A fence precedes a drop or a switch, which may have returned before this directory has it.
+            (Purpose::Refresh(failed_route, _), _)
+                if caches.fenced_shards.contains(&failed_route.home.shard) && !lookup.has_catalog_failed =>
+            {
+                None
+            }
             (
                 Purpose::Refresh(failed_route, RefreshReason::Unreachable),
                 LookupOutcome::Found(_) | LookupOutcome::Failed,

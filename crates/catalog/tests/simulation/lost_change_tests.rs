@@ -7,6 +7,7 @@ use crate::requests::{
     get_password,
 };
 use hearthdb_base::{RegionId, ShardId};
+use hearthdb_catalog::{DirectoryEvent, RefreshReason};
 use hearthdb_document::ErrorCode;
 use hearthdb_protocol::catalog::{
     CatalogRequest, Command, DatabaseDescription, DirectoryRequest, Feed, Query, Reply, Role, RoleGrant, StagedName,
@@ -286,6 +287,22 @@ fn no_front_uses_an_unlisted_shard_from_a_drop_until_the_shard_has_executed_it()
         assert_eq!(cluster.data_shards.databases[&route.database].get_home(), None);
         assert!((1..=3).all(|region| cluster.get_front(region).fenced_shards.is_empty()));
     }
+}
+
+#[test]
+fn a_route_to_a_fenced_shard_is_refreshed_beside_a_lagging_directory() {
+    let mut cluster = Cluster::new(3, 8);
+    let routes = ["a", "b", "c"].map(|name| (name, get_description(&mut cluster, 1, build_create(name, 1)).route));
+    let (name, route) = routes.into_iter().find(|(_, route)| route.home.shard.index == 4).unwrap();
+    cluster.run_for_ms(1000);
+    withhold_feed(&mut cluster, Feed::Names, &[2]);
+    let mut filter_request = std::mem::replace(&mut cluster.filter_request, Box::new(|_, _| true));
+    cluster.filter_request = Box::new(move |shard, request| shard.index != 4 && filter_request(shard, request));
+    cluster.listed_shard_count = 4;
+    cluster.run_command(1, build_drop(name)).unwrap();
+    assert_eq!(cluster.resolve_route(2, name).unwrap().as_ref(), Some(&route));
+    let event = cluster.run_request(2, |client, _| client.refresh_route(name, &route, RefreshReason::Unreachable));
+    assert!(matches!(event, DirectoryEvent::RouteResolved { result: Ok(None), .. }), "{event:?}");
 }
 
 #[test]

@@ -219,8 +219,12 @@ fn moves_that_only_the_data_shards_know_are_finished() {
         cluster.filter_request = Box::new(|_, _| true);
 
         cluster.roll_back(ShardId::CATALOG, surviving_index);
-        assert!(cluster.list_databases("", 100).iter().all(|database| database.region == "1"));
+        for name in &names {
+            assert_eq!(cluster.resolve_route(3, name).unwrap().unwrap().home.shard.region.0, 1);
+        }
+        cluster.run_for_ms(2000);
         cluster.elect_leader(ShardId::CATALOG);
+        assert!(cluster.list_databases("", 100).iter().all(|database| database.region == "2"));
         cluster.run_for_ms(20_000);
         assert!(cluster.check_converged().iter().all(|database| database.region == "2"));
     }
