@@ -204,16 +204,20 @@ fn a_description_names_the_target_of_a_lost_move_before_the_scan() {
 
 #[test]
 fn a_repeated_creation_fails_if_the_catalog_has_lost_the_first_midway() {
-    let mut cluster = Cluster::new(3, 6);
-    cluster.data_shards.accepts_stale_homes = true;
-    cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Lifecycle(_)));
-    execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
-    wipe_catalog(&mut cluster, 1);
-    assert_eq!(cluster.run_command(1, build_create("journal", 1)).unwrap_err().code, ErrorCode::OperationFailed);
-    for command in [build_drop("journal"), build_create("journal", 1)] {
-        cluster.run_command(1, command).unwrap();
+    // The scan for lost moves ends after 240 s.
+    for delay_ms in [0, 300_000] {
+        let mut cluster = Cluster::new(3, 6);
+        cluster.data_shards.accepts_stale_homes = true;
+        cluster.filter_request = Box::new(|_, request| !matches!(request, Request::Lifecycle(_)));
+        execute_commands(&mut cluster, 1, [build_create("journal", 1)]);
+        wipe_catalog(&mut cluster, 1);
+        cluster.run_for_ms(delay_ms);
+        assert_eq!(cluster.run_command(1, build_create("journal", 1)).unwrap_err().code, ErrorCode::OperationFailed);
+        for command in [build_drop("journal"), build_create("journal", 1)] {
+            cluster.run_command(1, command).unwrap();
+        }
+        assert_eq!(list_names(&mut cluster), ["journal"]);
     }
-    assert_eq!(list_names(&mut cluster), ["journal"]);
 }
 
 #[test]
