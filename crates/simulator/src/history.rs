@@ -194,6 +194,14 @@ impl History {
         self.losses.iter().find(|loss| loss.region.is_some())
     }
 
+    /// Returns whether faults outside the model may have advanced a shard's commit times. After an override, one store can
+    /// be a majority.
+    pub fn may_have_commit_lead(&self) -> bool {
+        let min_count = if self.find_store_loss().is_some() { 1 } else { self.min_majority_count };
+        let has_been_ahead = |changes: &&Vec<(u64, i64)>| changes.iter().any(|(_, offset_ms)| *offset_ms > 10_000);
+        self.clock_changes.values().any(|stores| stores.values().filter(has_been_ahead).count() >= min_count)
+    }
+
     /// Returns whether a majority of a shard's clocks may have been ahead, or behind, by more than `min_error_ms`.
     pub fn may_have_wrong_clock_majority(&self, min_error_ms: i64) -> bool {
         let count_wrong_stores = |stores: &BTreeMap<String, Vec<(u64, i64)>>, sign: i64| {

@@ -39,7 +39,26 @@ pub async fn wait_for_recovery(driver: &mut Driver) {
     for region in REGION_NAMES.into_iter().chain(added_region) {
         driver.run_until("admin", &doc! {"describeRegion": region}, is_region_healthy).await;
     }
-    driver.run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").next().is_none()).await;
+    wait_for_moves(driver).await;
+}
+
+/// No database leaves a shard whose commit times lead. Only a majority of wrong clocks may cause that, and the operator
+/// then cancels the move.
+async fn wait_for_moves(driver: &mut Driver) {
+    let may_have_lead = driver.simulation.history.borrow().may_have_commit_lead();
+    let is_blocked = |entry: &Document| {
+        may_have_lead && entry.get_str("reason").is_ok_and(|reason| reason.contains("a wrong clock"))
+    };
+    let deadline = driver.simulation.get_time() + RECOVERY_TIMEOUT;
+    loop {
+        let reply = driver
+            .run_until("admin", &doc! {"listMoves": 1}, |reply| list_documents(reply, "moves").all(is_blocked))
+            .await;
+        let Some(entry) = list_documents(&reply, "moves").next() else { return };
+        assert!(driver.simulation.get_time() < deadline, "no recovery: the move is not cancelled: {entry}");
+        _ = driver.run_command("admin", &doc! {"cancelMove": entry.get_str("database").unwrap()}).await;
+        driver.simulation.count_event("BlockedMoveCancelled");
+    }
 }
 
 /// Checks that the database accepts writes, and that its final state and its history keep the promises.

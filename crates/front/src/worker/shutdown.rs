@@ -36,6 +36,7 @@ impl Shutdown {
 
 impl FrontWorker {
     pub(crate) fn start_shutdown(&mut self) {
+        self.coordinator.announce_stop();
         let deadline = self.now + DRAIN_TIMEOUT;
         self.shutdown.get_or_insert(Shutdown {
             deadline,

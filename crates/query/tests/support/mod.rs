@@ -41,10 +41,17 @@ pub struct MemoryKeyspace {
     pub has_full_batches: bool,
     /// The reads that an excerpt has served.
     pub excerpt_count: usize,
+    /// The row at `UNRECORDED_DELETION_KEY`, which is kept apart so that `rows` has only definitions and data.
+    pub unrecorded_deletion_row: Option<Bytes>,
 }
+
+const UNRECORDED_DELETION_KEY: &[u8] = &[0x00, 0x09];
 
 impl KeyValueAccess for MemoryKeyspace {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Interrupt> {
+        if key == UNRECORDED_DELETION_KEY {
+            return Ok(self.unrecorded_deletion_row.clone());
+        }
         self.read_count += 1;
         if let Some(ranges) = &mut self.read_ranges {
             ranges.push(Bytes::copy_from_slice(key)..[key, &[0]].concat().into());
@@ -99,6 +106,10 @@ impl KeyValueAccess for MemoryKeyspace {
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
+        if key == UNRECORDED_DELETION_KEY {
+            self.unrecorded_deletion_row = Some(value);
+            return Ok(());
+        }
         self.undo_log.push((key.clone(), self.rows.insert(key, value)));
         Ok(())
     }
