@@ -171,15 +171,8 @@ pub async fn verify_restores(driver: &mut Driver, name: &str, final_lists: &List
     let simulation = driver.simulation.clone();
     let (has_wrong_clock, margin_ms) = {
         let history = simulation.history.borrow();
-        let regions = history.clock_changes.values();
-        let counts = regions.map(|stores| stores.values().filter(|changes| changes.len() > 1).count());
-        let wrong_clock_count = counts.max().unwrap_or(0);
-        let margin_ms = TIME_MARGIN_MS + if wrong_clock_count > 0 { MAX_LEADER_LEAD_MS } else { 0 };
-        (
-            wrong_clock_count >= history.min_majority_count
-                || (wrong_clock_count > 0 && history.find_store_loss().is_some()),
-            margin_ms,
-        )
+        let margin_ms = TIME_MARGIN_MS + if history.count_wrong_clocks() > 0 { MAX_LEADER_LEAD_MS } else { 0 };
+        (history.exceeds_clock_model(), margin_ms)
     };
     let description = driver.run_until("admin", &doc! {"describeDatabase": name}, |_| true).await;
     let is_archived = REGION_NAMES.contains(&description.get_str("region").unwrap());

@@ -194,12 +194,17 @@ impl History {
         self.losses.iter().find(|loss| loss.region.is_some())
     }
 
-    /// Returns whether faults outside the model may have advanced a shard's commit times. After an override, one store can
-    /// be a majority.
-    pub fn may_have_commit_lead(&self) -> bool {
-        let min_count = if self.find_store_loss().is_some() { 1 } else { self.min_majority_count };
-        let has_been_ahead = |changes: &&Vec<(u64, i64)>| changes.iter().any(|(_, offset_ms)| *offset_ms > 10_000);
-        self.clock_changes.values().any(|stores| stores.values().filter(has_been_ahead).count() >= min_count)
+    /// Returns the greatest number of one region's stores whose clocks have jumped.
+    pub fn count_wrong_clocks(&self) -> usize {
+        let counts =
+            self.clock_changes.values().map(|stores| stores.values().filter(|changes| changes.len() > 1).count());
+        counts.max().unwrap_or(0)
+    }
+
+    /// Returns whether more clocks of a shard may have jumped than the fault model allows. After an override, one store
+    /// can be a majority.
+    pub fn exceeds_clock_model(&self) -> bool {
+        self.count_wrong_clocks() >= if self.find_store_loss().is_some() { 1 } else { self.min_majority_count }
     }
 
     /// Returns whether a majority of a shard's clocks may have been ahead, or behind, by more than `min_error_ms`.
