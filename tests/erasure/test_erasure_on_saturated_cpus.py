@@ -18,7 +18,6 @@ BATCH_SIZE = 100
 DOCUMENT_COUNT = 15_000
 MARKER_COUNT = 8
 SETTINGS = (f"storage.erasure_deadline_seconds={DEADLINE_S}", "storage.memory_budget_bytes=67108864")
-LATE_ERASURE = pytest.mark.known_issue("Erasure is late on saturated CPUs", is_deterministic=False)
 
 
 def list_stored_markers(cluster: Cluster, markers: list[str]) -> set[str]:
@@ -40,8 +39,8 @@ def start_busy_processes(cluster: Cluster) -> None:
 @pytest.mark.parametrize(
     ("is_saturated", "is_repeated"),
     [
-        pytest.param(True, True, marks=LATE_ERASURE, id="repeated_compact"),
-        pytest.param(True, False, marks=LATE_ERASURE, id="single_compact"),
+        pytest.param(True, True, id="repeated_compact"),
+        pytest.param(True, False, id="single_compact"),
         pytest.param(False, True, id="control"),
     ],
 )

@@ -46,6 +46,7 @@ pub(crate) fn write_checkpoint(
     changes: &ChangeSet,
     clock: Clock,
     should_advance_pass: bool,
+    spare_disk_bytes: i64,
 ) -> Result<WriteOutput> {
     shard.directory.readers.register_shard(shard);
     let (sizes, mut erasure) = (shard.directory.resources.sizes, shard.erasure.clone());
@@ -69,6 +70,7 @@ pub(crate) fn write_checkpoint(
     if !changes.keyspaces.is_empty() {
         erasure.record_change(clock);
     }
+    let is_purge_late = erasure.is_purge_late(clock, &shard.directory.resources.options.settings);
     let mut shard = Cow::Borrowed(&**shard);
     for (segment, usage) in &changes.received_segments {
         shard.to_mut().segments.insert(segment.number, (segment.clone(), *usage));
@@ -85,7 +87,7 @@ pub(crate) fn write_checkpoint(
         collected_segments,
         live_bytes: shard.segments.iter().map(|(number, (_, usage))| (*number, usage.live_bytes)).collect(),
         remaining_merge_bytes: policy::get_maintenance_bytes(&sizes),
-        remaining_purge_bytes: policy::get_maintenance_bytes(&sizes),
+        remaining_purge_bytes: policy::get_purge_bytes(&sizes, is_purge_late, spare_disk_bytes),
         erasure,
         pass_keyspaces,
     };

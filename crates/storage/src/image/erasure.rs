@@ -147,6 +147,12 @@ impl ErasureState {
         self.purge_requests.values().map(|requests| requests.running_since).min()
     }
 
+    /// Returns whether a requested purge has used a fifth of the deadline.
+    pub fn is_purge_late(&self, clock: Clock, settings: &StorageSettings) -> bool {
+        self.find_oldest_purge_request()
+            .is_some_and(|time| clock.now - time >= 2 * settings.get_erasure_step_interval())
+    }
+
     pub fn start_job(&mut self, clock: Clock) {
         if self.last_job_time.replace(clock.now).is_none() {
             self.purging_keyspaces.clone().into_iter().for_each(|keyspace| self.request_purge(keyspace, true, clock));

@@ -26,10 +26,19 @@ const LIVE_BYTES_PER_DEAD_BYTE: u64 = 3;
 const NEARLY_EMPTY_RATIO: u64 = 16;
 /// A shard with almost no data may have about this many segments.
 const MAX_SMALL_SEGMENT_COUNT: u64 = 16;
+const LATE_PURGE_FACTOR: u64 = 16;
 
 /// Returns the bytes that one job may write for merge steps, and again for collection.
 pub(super) fn get_maintenance_bytes(sizes: &Sizes) -> u64 {
     2 * sizes.merge_step_bytes
+}
+
+/// Returns the bytes that one job may read for purges. A late one gets more, which delays the shard's checkpoints and so
+/// slows the writers that compete with it. `spare_disk_bytes` must hold the job's output twice.
+pub(super) fn get_purge_bytes(sizes: &Sizes, is_late: bool, spare_disk_bytes: i64) -> u64 {
+    let normal_bytes = get_maintenance_bytes(sizes);
+    let max_bytes = if is_late { LATE_PURGE_FACTOR * normal_bytes } else { normal_bytes };
+    (spare_disk_bytes.max(0) as u64 / 2).clamp(normal_bytes, max_bytes)
 }
 
 /// Returns whether deleted and replaced rows are more than half of an image.

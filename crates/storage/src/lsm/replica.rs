@@ -315,6 +315,7 @@ impl Replica {
         is_maintenance: bool,
         clock: Clock,
         should_advance_pass: bool,
+        spare_disk_bytes: i64,
     ) -> impl FnOnce() -> Result<FinishedWrite> + Send + use<> {
         self.writing_set_count = self.count_sets_to_write();
         if is_maintenance {
@@ -333,7 +334,7 @@ impl Replica {
             let frozen = sets.last().expect("a write has frozen changes");
             let merged = (sets.len() > 1).then(|| ChangeSet::merge_frozen(sets.iter().map(|set| &set.changes)));
             let changes = merged.as_ref().unwrap_or(&frozen.changes);
-            let mut output = write_checkpoint(&stored, changes, clock, should_advance_pass)?;
+            let mut output = write_checkpoint(&stored, changes, clock, should_advance_pass, spare_disk_bytes)?;
             let mut write_manifest = || {
                 let uncommitted_parts = is_installing.then(|| UncommittedParts::load(&output.stored)).transpose()?;
                 let root = output.stored.encode_root();

@@ -154,12 +154,13 @@ impl LsmEngine {
         if is_erasure {
             self.erasing_generation = Some(directory.generation);
         }
-        let clock = self.clock;
+        let (clock, spare_disk_bytes) = (self.clock, self.get_spare_disk_bytes());
         let write_number = self.iterate_replicas().map(|replica| replica.last_write_number).max()? + 1;
         let replica = self.find_generation(&directory)?;
         replica.last_write_number = write_number;
         let had_large_changes = replica.has_large_changes();
-        let write = replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass);
+        let write =
+            replica.start_write(reason == WriteReason::Maintenance, clock, should_advance_pass, spare_disk_bytes);
         if had_large_changes && !replica.has_large_changes() {
             self.pacer.start_interval(clock.now);
         }

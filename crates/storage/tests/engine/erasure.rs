@@ -131,7 +131,7 @@ fn repeated_requests_neither_postpone_a_purge_nor_are_lost() {
     store.driver.advance_time(DEADLINE_S);
     for second in 0..40 {
         store.driver.write_batch_slowly(|batch| {
-            for _ in 0..100 {
+            for _ in 0..250 {
                 let row = store.random.random_range(0..LARGE_ROW_COUNT);
                 batch.put(SECRET, &row.to_be_bytes(), &generate_bytes(&mut store.random, 8000));
             }
