@@ -191,7 +191,6 @@ def test_densify_with_equal_bounds(database: Database, is_triggered: bool) -> No
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A covered query with a second batch conflicts on other fields")
 @with_trigger
 def test_covered_query_does_not_conflict_on_other_fields(database: Database, is_triggered: bool) -> None:
     """HearthDB's own promise: a covered query reads no document, also in the batches after its first."""
@@ -211,3 +210,19 @@ def test_covered_query_does_not_conflict_on_other_fields(database: Database, is_
             session.commit_transaction()
         except OperationFailure as error:
             assert_promise(False, f"the commit failed with code {error.code} after a change of view_count")
+
+
+def test_covered_cursor_follows_the_writes_of_its_transaction(database: Database) -> None:
+    """Its later batches equal those of a cursor that reads the documents."""
+    entries = database.entries
+    entries.create_index("day")
+    entries.insert_many({"_id": day, "day": day} for day in range(8))
+    with database.client.start_session() as session, session.start_transaction():
+        projections = [{"day": True}, {"day": True, "missing": True}]
+        cursors = [entries.find({"day": {"$gte": 0}}, fields, batch_size=2, session=session) for fields in projections]
+        assert [next(cursor)["day"] for cursor in cursors] == [0, 0]
+        entries.delete_one({"_id": 2}, session=session)
+        for entry_id, day in [(3, -1), (4, 40), (5, 5.0), (6, [6, 7])]:
+            entries.update_one({"_id": entry_id}, {"$set": {"day": day}}, session=session)
+        covered, fetched = ([repr(entry["day"]) for entry in cursor] for cursor in cursors)
+    assert covered == fetched == ["1", "40", "5.0", "[6, 7]", "7"]

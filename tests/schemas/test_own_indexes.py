@@ -1,6 +1,7 @@
 """A database's own indexes and views beside versions that declare the same keys and names."""
 
-import pytest
+from pathlib import Path
+
 from pymongo.errors import OperationFailure
 
 from harness import Cluster, Database, assert_promise, generate_name, require_condition, wait_until
@@ -31,7 +32,6 @@ def list_index_keys(database: Database) -> list[str]:
     return [field for index in database.entries.list_indexes() for field in index["key"]]
 
 
-@pytest.mark.known_issue("A skipped version that declares an own TTL index without a TTL does not stop it")
 @with_trigger
 def test_skipped_declaration_without_ttl_stops_own_ttl(small_cluster: Cluster, is_triggered: bool) -> None:
     """Version 2 declares the key of an own TTL index without a TTL, and version 3 removes it. The trigger skips 2."""
@@ -50,7 +50,6 @@ def test_skipped_declaration_without_ttl_stops_own_ttl(small_cluster: Cluster, i
     assert_promise(database.entries.count_documents({}) == 1, f"no TTL deletes the entry, but indexes are {indexes}")
 
 
-@pytest.mark.known_issue("A declared TTL index removes an own index without a TTL")
 @with_trigger
 def test_own_index_outlasts_a_declared_ttl(small_cluster: Cluster, is_triggered: bool) -> None:
     """Version 2 declares the key of an own plain index, with a TTL in the trigger, and version 3 withdraws it."""
@@ -66,7 +65,23 @@ def test_own_index_outlasts_a_declared_ttl(small_cluster: Cluster, is_triggered:
     assert_promise("created_at" in keys, f"the index of createIndexes survives new versions, but the keys are {keys}")
 
 
-@pytest.mark.known_issue("A TTL that an earlier version has removed takes over a later own index")
+def test_superseded_own_index_survives_a_backup(small_cluster: Cluster, tmp_path: Path) -> None:
+    database, schema = create_adopted_database(small_cluster)
+    database.entries.create_index("created_at")
+    apply_indexes(database.client, schema, build_ttl_index(YEAR_S))
+    wait_for_adoption(database, 2)
+    copy = database.client[generate_name("copy")]
+    small_cluster.run_cli("backup", database.name, "--output", tmp_path / "backup")
+    small_cluster.run_cli("restore", "--input", tmp_path / "backup", "--as", copy.name)
+    wait_for_adoption(copy, 2)
+    assert list(copy.entries.index_information()) == ["_id_", "retention"]
+
+    apply_indexes(database.client, schema)
+    wait_for_adoption(copy, 3)
+
+    assert list(copy.entries.index_information()) == ["_id_", "created_at_1"]
+
+
 @with_trigger
 def test_own_ttl_created_after_the_removal_stays(small_cluster: Cluster, is_triggered: bool) -> None:
     """Version 3 removes the TTL of the skipped version 2 and fails. Only then the application creates its own TTL.
@@ -89,7 +104,6 @@ def test_own_ttl_created_after_the_removal_stays(small_cluster: Cluster, is_trig
     assert_promise("created_at" in keys, f"the index of createIndexes survives the adoption, but the keys are {keys}")
 
 
-@pytest.mark.known_issue("A collection that replaces a view with a declared name lacks its validator")
 @with_trigger
 def test_validator_applies_after_the_drop_of_a_view(small_cluster: Cluster, is_triggered: bool) -> None:
     """The version has failed for a view of the declared name, or in the control for a duplicate key elsewhere."""

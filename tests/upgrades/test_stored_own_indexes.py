@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from pymongo.errors import OperationFailure
 
 from faults.deployment import Deployment
 from harness import BINARY_PATH, REGIONS, Client, assert_promise, require_condition
@@ -32,7 +33,6 @@ def build_ring(west: float, width: float) -> list[list[float]]:
     return [[west, west], [east, west], [east, east], [west, east], [west, west]]
 
 
-@pytest.mark.known_issue("An upgrade drops an own TTL index beside a declared index without a TTL")
 @with_trigger
 def test_own_ttl_survives_the_upgrade(is_triggered: bool) -> None:
     """The schema declares a plain index on the key of the database's own TTL index, or in the control on another."""
@@ -51,7 +51,6 @@ def test_own_ttl_survives_the_upgrade(is_triggered: bool) -> None:
         assert_promise(count_after_expiry(client) == 0, f"the own TTL still deletes, but the indexes are {names}")
 
 
-@pytest.mark.known_issue("After an upgrade, geospatial queries omit a stored polygon whose hole is its first ring")
 @with_trigger
 def test_stored_polygon_matches_after_the_upgrade(is_triggered: bool) -> None:
     """Release 0.4.0 indexed and matched a polygon with its rings in either order."""
@@ -70,3 +69,17 @@ def test_stored_polygon_matches_after_the_upgrade(is_triggered: bool) -> None:
 
         match_count = client.user.areas.count_documents(query)
         assert_promise(match_count == 1, f"the stored polygon still matches, but match_count={match_count}")
+
+
+def test_unchanged_definition_with_equivalent_indexes_is_accepted() -> None:
+    indexes = [{"key": {"created_at": 1}, "name": name} for name in ("by_time", "by_date")]
+    with define_deployment(binary=os.environ["HEARTHDB_0_4_0"]) as deployment:
+        bootstrap_deployment(deployment)
+        apply_indexes(deployment.create_client(), "journal", *indexes)
+
+        client = upgrade_nodes(deployment)
+
+        apply_indexes(client, "journal", *indexes)
+        for schema in ("journal", "missing"):
+            with pytest.raises(OperationFailure, match="an equivalent index exists"):
+                apply_indexes(client, schema, *reversed(indexes))

@@ -402,6 +402,9 @@ pub type Variable<'a> = (&'a [u8], crate::CowValue<'a>);
 pub struct Scope<'a> {
     pub environment: &'a Environment<'a>,
     pub collation: Option<&'a Collation>,
+    /// The documents are those of a collection with a `2dsphere` index, which has accepted their polygons. Releases up to
+    /// 0.4.0 did so with the rings in any order.
+    pub has_indexed_polygons: bool,
     variables: &'a [Variable<'a>],
     /// Set in the scope that encloses the iterations of a loop over an array.
     array_offsets: Option<&'a ArrayOffsets>,
@@ -415,7 +418,7 @@ impl<'a> Scope<'a> {
         collation: Option<&'a Collation>,
         variables: &'a [Variable<'a>],
     ) -> Self {
-        Self { environment, collation, variables, array_offsets: None, parent: None }
+        Self { environment, collation, has_indexed_polygons: false, variables, array_offsets: None, parent: None }
     }
 
     pub fn with_variables(&'a self, variables: &'a [Variable<'a>]) -> Self {

@@ -264,7 +264,7 @@ impl Predicate<'_> {
                 regex.is_match(text, scope.environment)?
             }
             (Self::Regex(regex), Value::Regex(source)) => regex.get_source() == source,
-            (Self::Geo(condition), _) => condition.matches_value(value, scope.environment)?,
+            (Self::Geo(condition), _) => condition.matches_value(value, scope)?,
             (Self::Exists, _) => !value.is_missing(),
             (Self::Type(types), _) => types.contains(value),
             (Self::Size(size), Value::Array(array)) => {

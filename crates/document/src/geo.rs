@@ -17,7 +17,7 @@ pub use near::NearQuery;
 
 use crate::filter::{try_all, try_any};
 use crate::path::visit_values;
-use crate::{Document, Environment, Result, Value};
+use crate::{Document, Environment, Result, Scope, Value};
 
 /// `[x, y]`, or the longitude and the latitude in degrees.
 pub type Position = [f64; 2];
@@ -105,9 +105,10 @@ impl GeoCondition {
         }
     }
 
-    pub(crate) fn matches_value(&self, value: Value<'_>, environment: &Environment<'_>) -> Result<bool> {
+    pub(crate) fn matches_value(&self, value: Value<'_>, scope: &Scope<'_>) -> Result<bool> {
+        let environment = scope.environment;
         environment.charge_work(50)?;
-        let parse_geometry = || Geometry::parse_stored(value, environment);
+        let parse_geometry = || Geometry::parse_stored(value, scope.has_indexed_polygons, environment);
         let position = || parse_position(value).or_else(|| geometry::parse_point(value));
         Ok(match &self.0 {
             Shape::Box([low, high]) => {

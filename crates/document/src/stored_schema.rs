@@ -3,17 +3,18 @@
 //! Format version 1 is the `collections` document of `applySchema`. Version 2 is written only for a schema in which a
 //! version after the first has added a *rule*: a TTL with its scope, or the key and filter of another index
 //! that names no collation. Version 3 adds `retiredTtls`. It is written under cluster version 5, once a version has
-//! removed or changed a TTL index.
+//! removed or changed a TTL index, or has added an index that has one field and no TTL.
 //!
 //! ```text
 //! {$format: 3, collections: {...}, ttlVersions: {<collection>: [<a schema version for each of its indexes>]},
-//!  retiredTtls: [{collection: <name>, index: <its last declaration>, version: <the first one without it>}]}
+//!  retiredTtls: [{collection: <name>, index: <its last declaration>, version: <the first one without it, or 2^63 - 1>}]}
 //! ```
 //!
 //! A database may skip versions, and the catalog keeps only the newest. `ttlVersions` tells the database whether a rule
 //! is newer than the version that it has adopted. Releases up to abacb91 wrote 0 for every index without a TTL. No
 //! collection's name contains `$`. `retiredTtls`, newest first, tells it which of its own TTL indexes a
-//! skipped version would have taken over.
+//! skipped version would have taken over. An index without a TTL is listed from its addition on, after all those with
+//! one. One that was added before cluster version 5 is never listed, and takes over nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,8 @@ const FORMAT_VERSION: i32 = 3;
 const FORMAT_WITHOUT_RETIRED_TTLS: i32 = 2;
 /// Beyond this size, which is that of about 2,000 indexes, `retiredTtls` loses its oldest entries.
 const MAX_RETIRED_TTL_BYTES: usize = 256 << 10;
+/// The `version` of a `RetiredTtl` that the newest version has.
+const DECLARED_VERSION: i64 = i64::MAX;
 
 #[derive(Clone, Copy)]
 pub struct StoredSchema<'a> {
@@ -41,12 +44,30 @@ pub struct StoredSchema<'a> {
     retired_ttls: Document<'a>,
 }
 
-/// The declaration of a TTL index that `version` has removed or changed.
+/// A declaration that takes over own TTL indexes, and that `version` has removed or changed.
 #[derive(Clone, Copy)]
 pub struct RetiredTtl<'a> {
     pub collection_name: &'a str,
     pub index: Document<'a>,
     pub version: i64,
+}
+
+impl RetiredTtl<'_> {
+    pub fn is_declared(&self) -> bool {
+        self.version == DECLARED_VERSION
+    }
+
+    fn has_ttl(&self) -> bool {
+        ExpiryRule::from_index(self.index).is_some()
+    }
+}
+
+/// Returns an entry with `version` for each index of `collections` that has only one field, as a TTL index does.
+fn iter_single_field_indexes(collections: &[u8], version: i64) -> impl Iterator<Item = RetiredTtl<'_>> {
+    let entries = parse_document(collections).iter_named().flat_map(move |(collection_name, declaration)| {
+        iter_declared_indexes(declaration).map(move |index| RetiredTtl { collection_name, index, version })
+    });
+    entries.filter(|entry| entry.index.get("key").as_document().is_some_and(|key| key.get_only_field().is_some()))
 }
 
 /// The catalog treats a definition that is not BSON as opaque.
@@ -93,31 +114,26 @@ impl<'a> StoredSchema<'a> {
     }
 
     /// Returns the entries of `retiredTtls` after `collections` has replaced this definition as `version`.
-    fn list_retired_ttls(self, collections: &[u8], version: u64) -> Vec<OwnedValue> {
-        let get_identity = |name, index: Document<'a>| (name, index.as_bytes());
-        let declarations = parse_document(collections).iter_named();
-        let declared: BTreeSet<_> = declarations
-            .flat_map(|(name, declaration)| {
-                iter_declared_indexes(declaration).map(move |index| (name, index.as_bytes()))
-            })
-            .collect();
-        let previous = parse_document(self.collections).iter_named().flat_map(|(collection_name, declaration)| {
-            iter_declared_indexes(declaration).map(move |index| RetiredTtl {
-                collection_name,
-                index,
-                version: version as i64,
-            })
-        });
-        let removed = previous.filter(|ttl| {
-            ExpiryRule::from_index(ttl.index).is_some()
-                && !declared.contains(&(ttl.collection_name, ttl.index.as_bytes()))
+    fn list_retired_ttls(self, collections: &'a [u8], version: u64) -> Vec<OwnedValue> {
+        let get_identity = |ttl: &RetiredTtl<'a>| (ttl.collection_name, ttl.index.as_bytes());
+        let previous: Vec<_> = iter_single_field_indexes(self.collections, version as i64).collect();
+        let declared: Vec<_> = iter_single_field_indexes(collections, DECLARED_VERSION).collect();
+        let listed: Vec<_> = self.iter_retired_ttls().filter(RetiredTtl::is_declared).collect();
+        let [previous_identities, declared_identities, listed_identities] =
+            [&previous, &declared, &listed].map(|entries| entries.iter().map(get_identity).collect::<BTreeSet<_>>());
+        let added =
+            declared.into_iter().filter(|ttl| !ttl.has_ttl() && !previous_identities.contains(&get_identity(ttl)));
+        let removed = previous.into_iter().filter(|ttl| {
+            !declared_identities.contains(&get_identity(ttl))
+                && (ttl.has_ttl() || listed_identities.contains(&get_identity(ttl)))
         });
         let (mut identities, mut size_bytes) = (BTreeSet::new(), 0);
-        let entries = removed.chain(self.iter_retired_ttls());
-        let entries =
-            entries.filter(|ttl| identities.insert(get_identity(ttl.collection_name, ttl.index))).map(|ttl| {
-                build_document! { "collection" => ttl.collection_name, "index" => ttl.index, "version" => ttl.version }
-            });
+        let entries = added.chain(removed).chain(self.iter_retired_ttls());
+        let mut entries: Vec<_> = entries.filter(|ttl| identities.insert(get_identity(ttl))).collect();
+        entries.sort_by_cached_key(|ttl| !ttl.has_ttl());
+        let entries = entries.into_iter().map(|ttl| {
+            build_document! { "collection" => ttl.collection_name, "index" => ttl.index, "version" => ttl.version }
+        });
         let has_capacity = |entry: &OwnedValue| {
             size_bytes += entry.as_document().as_bytes().len();
             size_bytes <= MAX_RETIRED_TTL_BYTES
@@ -134,7 +150,7 @@ impl<'a> StoredSchema<'a> {
     }
 
     /// Returns the stored form of `collections`, which replaces this definition as `version`.
-    pub fn encode_successor(self, collections: &[u8], version: u64) -> Vec<u8> {
+    pub fn encode_successor(self, collections: &'a [u8], version: u64) -> Vec<u8> {
         let previous_declarations: BTreeMap<_, _> = parse_document(self.collections).iter().collect();
         let previous_versions: BTreeMap<_, _> = self.rule_versions.iter().collect();
         let mut rule_versions = Writer::default();

@@ -114,8 +114,9 @@ impl Statement<'_> {
             return Ok(());
         }
         let indexes = record.indexes.iter().filter(|index| index.is_from_schema);
+        let options = if record.get_view_source().is_some() { Document::EMPTY.as_bytes() } else { &record.options };
         self.define_collection(CollectionRecord {
-            options: select_collation(&record.options)?,
+            options: select_collation(options)?,
             schema_options: record.schema_options.clone(),
             indexes: indexes.map(|index| IndexRecord::new(index.specification.clone(), true)).collect(),
             ..CollectionRecord::new(&record.name)

@@ -109,10 +109,6 @@ impl Statement<'_> {
     fn delete_obsolete_rows(&self) -> Result<ExpiryForecast> {
         let step_bytes = self.context.limits.max_step_bytes;
         self.drop_index_builds(|build| self.has_timed_out(build))?;
-        // The TTL of a superseded index must delete nothing.
-        for collection in self.get_metadata().get_collections().iter().filter(|other| other.has_superseded_index()) {
-            self.define_collection(collection.record.merge_equivalent_indexes())?;
-        }
         self.advance_text_rebuild()?;
         self.delete_expired_documents(&StepBudget::new(step_bytes))?;
         if let Some((id, position)) = self.get_metadata().get_progress().dropped_ids.last() {

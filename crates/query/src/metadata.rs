@@ -40,7 +40,8 @@ pub(crate) struct CollectionRecord {
     pub id: u16,
     /// The BSON options that `create` and `collMod` have set.
     pub options: Bytes,
-    /// The BSON validation options from the database's schema, if the schema declares the collection.
+    /// The BSON validation options from the database's schema, if the schema declares the collection. Those of a view
+    /// apply only to the collection that its `drop` leaves.
     pub schema_options: Option<Bytes>,
     /// The secondary indexes.
     pub indexes: Vec<IndexRecord>,
@@ -88,7 +89,6 @@ pub(crate) struct Definitions {
 
 pub(crate) struct ParsedDefinitions<'a> {
     collections: Vec<Collection<'a>>,
-    has_superseded_index: bool,
     min_tokenizer_version: Option<i32>,
 }
 
@@ -144,14 +144,13 @@ impl Metadata {
         self.borrow_dependent().min_tokenizer_version.is_some_and(|version| version < get_tokenizer_version())
     }
 
-    /// Returns whether a maintenance step can drop, check or rebuild an index of an earlier release.
+    /// Returns whether a maintenance step can check or rebuild an index of an earlier release.
     #[inline]
     pub fn needs_index_repair(&self) -> bool {
-        self.borrow_dependent().has_superseded_index
-            || match &self.borrow_owner().index_check {
-                None => self.has_outdated_terms(),
-                Some(check) => !matches!(check, IndexCheck::Failed { .. }),
-            }
+        match &self.borrow_owner().index_check {
+            None => self.has_outdated_terms(),
+            Some(check) => !matches!(check, IndexCheck::Failed { .. }),
+        }
     }
 
     #[inline]
@@ -215,8 +214,7 @@ impl MetadataCache {
                     let indexes = collections.iter().flat_map(|collection| &collection.indexes);
                     let min_tokenizer_version =
                         indexes.filter_map(|index| Some(index.text.as_ref()?.tokenizer_version)).min();
-                    let has_superseded_index = collections.iter().any(Collection::has_superseded_index);
-                    ParsedDefinitions { collections, has_superseded_index, min_tokenizer_version }
+                    ParsedDefinitions { collections, min_tokenizer_version }
                 })
             },
         )?);

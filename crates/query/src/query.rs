@@ -80,12 +80,9 @@ impl<'a> Query<'a> {
                 scope = Scope::new(scope.environment, scope.collation, &variables);
             }
             function(&Source {
-                statement,
-                collection,
-                scope,
                 hint,
-                max_near_count: usize::MAX,
                 ignores_order: self.ignores_order,
+                ..Source::without_hint(statement, collection, &scope)
             })
         })
     }
@@ -136,6 +133,7 @@ fn build_natural_order_error() -> CommandError {
 }
 
 impl<'s, 'a> Source<'s, 'a> {
+    #[inline]
     pub fn without_hint(
         statement: &'s Statement<'a>,
         collection: Option<&'s Collection<'s>>,
@@ -143,12 +141,20 @@ impl<'s, 'a> Source<'s, 'a> {
     ) -> Self {
         Self {
             statement,
-            collection,
+            collection: None,
             scope: *scope,
             hint: Hint::None,
             max_near_count: usize::MAX,
             ignores_order: false,
         }
+        .with_collection(collection)
+    }
+
+    #[inline]
+    pub fn with_collection(&self, collection: Option<&'s Collection<'s>>) -> Self {
+        let mut source = Self { collection, ..*self };
+        source.scope.has_indexed_polygons = collection.is_some_and(|collection| collection.has_spherical_index);
+        source
     }
 
     #[inline]

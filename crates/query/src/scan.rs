@@ -247,6 +247,11 @@ impl Scan {
         let mut previous_document = Bytes::new();
         let expected_count = if omits_repetitions { 1 + MAX_OMITTED_ROW_COUNT } else { expected_count };
         let index_id = self.plan.ranges.last().map(|range| decode_prefix(&range.start));
+        // The transaction's own writes can have moved index entries across the scan's position. A document's key is fixed.
+        let may_be_outdated = self.is_resumed
+            && source.statement.context.in_transaction
+            && index_id.zip(source.collection).is_some_and(|(id, collection)| id != collection.record.id);
+        self.plan.is_exact &= !may_be_outdated;
         if state.index_id != index_id {
             (state.index_id, state.coverage) = (index_id, self.find_coverage(source, selection)?);
         }
@@ -260,11 +265,13 @@ impl Scan {
         let primary = collection.get_primary_index();
         let is_primary = range.start.starts_with(&primary.prefix);
         let expected_count = self.remaining_skip.saturating_add(self.remaining_limit.min(expected_count));
-        // The transaction's own writes can have moved index entries across the scan's position. A document's key is fixed.
-        let may_be_outdated = self.is_resumed && statement.context.in_transaction && !is_primary;
         let version = if may_be_outdated { RowVersion::CursorSnapshot } else { RowVersion::Current };
-        self.plan.is_exact &= !may_be_outdated;
-        let coverage = state.coverage.filter(|_| !may_be_outdated);
+        let coverage = state.coverage;
+        // An entry that those writes have left unchanged still describes its document.
+        let is_current_entry = |key: &[u8], value: &Bytes| -> Result<bool> {
+            Ok(!(may_be_outdated && statement.context.has_earlier_writes)
+                || statement.keyspace.get(key)?.as_ref() == Some(value))
+        };
         let reads_fields = !self.plan.is_exact || self.plan.order != Order::Sorted || self.plan.text.is_some();
         let projection = state.projection.filter(|_| !reads_fields && self.distinct_field_count == 0);
         let mut accepts_more = true;
@@ -297,6 +304,7 @@ impl Scan {
                     Bytes::from_static(Document::EMPTY.as_bytes())
                 } else if let Some(rebuilt) =
                     coverage.and_then(|coverage| coverage.rebuild_document(primary, key, &value))
+                    && is_current_entry(key, &value)?
                 {
                     scope.environment.charge_work(50 + rebuilt.len() / 2)?;
                     rebuilt

@@ -6,7 +6,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearthdb_document::{
-    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, StoredSchema, Value, Writer, validate_bson,
+    CommandError, Document, Environment, MAX_COMMAND_DEPTH, Result, RetiredTtl, StoredSchema, Value, Writer,
+    validate_bson,
 };
 use indexes::IndexDeclaration;
 
@@ -18,6 +19,7 @@ use crate::metadata::{
     check_index_options, merge_options,
 };
 use crate::statement::Statement;
+use crate::view::build_view_error;
 
 /// Bounds the estimated time to parse a schema, which a store spends whenever its cache misses.
 const MAX_PARSE_WORK_US: u64 = 200_000;
@@ -44,6 +46,8 @@ enum Step {
 pub struct SchemaContext {
     /// The version that the database has adopted, or else the first that it has failed to adopt, or 0.
     pub adopted_version: u64,
+    /// The newest version of which a step has taken over and lengthened the TTLs, or 0. Its adoption may have failed.
+    pub ttl_version: u64,
     /// A time at which the schema had no version that keeps documents longer than the stored definitions do. Under a
     /// schema, TTL indexes delete only the documents that were due by then, and none without it.
     pub confirmed_time_ms: Option<i64>,
@@ -131,8 +135,12 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         // Before the first adoption, only a restore can have given the database an index of the schema.
         let is_new_version = |version| base_version > 0 && version > base_version as i64;
         let retired_ttls = retired_ttls.get(record.name.as_str()).into_iter().flatten();
-        let retired_ttls: Vec<_> =
-            retired_ttls.filter(|ttl| is_new_version(ttl.version)).map(|ttl| ttl.index).collect();
+        // An entry applies once, so that it leaves alone an index that the application creates after its removal.
+        let is_pending = |ttl: &&RetiredTtl<'_>| {
+            ttl.is_declared()
+                || (is_new_version(ttl.version) && ttl.version > statement.context.schema.ttl_version as i64)
+        };
+        let retired_ttls: Vec<_> = retired_ttls.filter(is_pending).map(|ttl| ttl.index).collect();
         let indexes = IndexDeclaration {
             fields: declaration.unwrap_or_default(),
             is_new_rule: &|position| get_rule_version(position).is_some_and(is_new_version),
@@ -140,9 +148,11 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         };
         match step {
             Step::LongerTtls => indexes.extend_ttls(record),
-            // A view stores no document, so it needs no validator. It fails only the whole adoption.
-            Step::Validators if record.get_view_source().is_some() => Ok(record),
             Step::Validators => apply_validator(indexes.extend_ttls(record)?, declaration),
+            // A view fails only the whole adoption. It stores the validator, so that its `drop` leaves a declared collection.
+            Step::Everything if declaration.is_some() && record.get_view_source().is_some() => {
+                Err(build_view_error(&record.name))
+            }
             Step::Everything => indexes.replace_indexes(apply_options(record, declaration)?),
         }
     };
@@ -159,7 +169,7 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     records.retain(|record| record.id != UNASSIGNED_ID || record.schema_options.is_some());
     // An index must not refuse documents during the builds of a version that cannot be adopted.
     for record in records.iter().filter(|record| record.schema_options.is_some()) {
-        check_index_count(record).and_then(|()| statement.check_view_definition(record))?;
+        check_index_count(record)?;
     }
     if probed_schema.is_some() {
         let get_key = |value| if let Value::Binary(_, key) = value { Some(key) } else { None };

@@ -71,7 +71,7 @@ impl Statement<'_> {
         }
         let has_other_option =
             options.iter_named().any(|(name, _)| name != "collation" && !VIEW_OPTIONS.contains(&name));
-        if has_other_option || !record.indexes.is_empty() || record.schema_options.is_some() {
+        if has_other_option || !record.indexes.is_empty() {
             return Err(build_view_error(&record.name));
         }
         let source_name = options.get("viewOn").require_str("viewOn")?;
@@ -79,8 +79,10 @@ impl Statement<'_> {
             fail!(BadValue, "'viewOn' must be a collection name, but is {source_name:?}");
         }
         options.get("pipeline").require_array("pipeline")?;
-        // A change of its source may have made a restored view unreadable, which must not fail the restore.
-        if self.environment.is_parsing_stored_definitions() {
+        // A change of its source may have made a view unreadable, which must fail neither a restore nor an adoption.
+        let is_unchanged =
+            metadata.find_collection(&record.name).is_some_and(|current| current.record.options == record.options);
+        if is_unchanged || self.environment.is_parsing_stored_definitions() {
             return Ok(());
         }
         let (_, stages) = resolve_view(&metadata, record)?;

@@ -27,7 +27,7 @@ fn insert_note(database: &mut Database, state: &str) {
 fn count_after_expiry(database: &mut Database) -> i32 {
     database.context.now_ms = 10_000;
     database.context.schema =
-        SchemaContext { adopted_version: 1, confirmed_time_ms: Some(10_000), max_expiry_time_ms: None };
+        SchemaContext { adopted_version: 1, confirmed_time_ms: Some(10_000), ..SchemaContext::default() };
     database.run_command("{compact: 'notes'}");
     database.run_command("{count: 'notes'}").get_i32("n").unwrap()
 }

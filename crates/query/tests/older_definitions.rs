@@ -23,7 +23,7 @@ fn count_after_expiry(database: &mut Database) -> i32 {
     database.context.schema = SchemaContext {
         adopted_version: 1,
         confirmed_time_ms: Some(database.context.now_ms),
-        max_expiry_time_ms: None,
+        ..SchemaContext::default()
     };
     database.run_command("{compact: 'notes'}");
     database.run_command("{count: 'notes'}").get_i32("n").unwrap()

@@ -94,7 +94,12 @@ fn restore_and_delete_a_location_that_an_earlier_release_has_indexed() {
     for commands in [[restore_index, insert], [insert, restore_index]] {
         let mut database = Database::default();
         commands.into_iter().for_each(|command| _ = database.run_command(command));
-        database.check_results("{find: 'places', filter: {at: {$nearSphere: [0, 0]}}}", "[{_id: 1, at: [1, 1]}]");
+        let find_ids = |condition| format!("{{find: 'places', filter: {{at: {condition}}}, projection: {{_id: 1}}}}");
+        database.check_results(&find_ids("{$nearSphere: [0, 1]}"), "[{_id: 3}, {_id: 1}]");
+        database.check_results(
+            &find_ids("{$geoIntersects: {$geometry: {type: 'Point', coordinates: [5.8, 5.1]}}}"),
+            "[{_id: 3}]",
+        );
         database.run_command("{delete: 'places', deletes: [{q: {}, limit: 0}]}");
         assert_eq!(database.keyspace.rows.len(), 1);
     }

@@ -130,12 +130,18 @@ impl Geometry {
         Ok(geometry)
     }
 
-    /// Returns `None` for a value that is no geometry, which no condition matches.
-    pub(super) fn parse_stored(value: Value<'_>, environment: &Environment<'_>) -> Result<Option<Self>> {
+    /// Returns `None` for a value that is no geometry, which no condition matches. With `is_indexed`, the rings of a
+    /// polygon may have any order.
+    pub(super) fn parse_stored(
+        value: Value<'_>,
+        is_indexed: bool,
+        environment: &Environment<'_>,
+    ) -> Result<Option<Self>> {
         if parse_position(value).is_none() && value.as_document().is_none() {
             return Ok(None);
         }
-        match Self::parse(value, environment) {
+        let parse = || Self::parse(value, environment);
+        match if is_indexed { environment.parse_stored_definitions(parse) } else { parse() } {
             Err(error) if error.code == ErrorCode::BadValue => environment.charge_work(2000).map(|()| None),
             result => result.map(Some),
         }

@@ -118,7 +118,7 @@ impl<'a> NearQuery<'a> {
                 environment.charge_work(30)?;
                 let distance = match center {
                     None => parse_position(location).map(|position| measure_planar_distance(position, self.center)),
-                    Some(center) => Geometry::parse_stored(location, environment)?
+                    Some(center) => Geometry::parse_stored(location, true, environment)?
                         .map(|geometry| geometry.measure_distance(center, environment))
                         .transpose()?
                         .map(|radians| radians * self.get_radian_length()),

@@ -121,25 +121,55 @@ impl<'a> Densify<'a> {
             _ => (None, None),
         };
         let mut sorted = input.sorter.into_sorted()?.peekable();
-        let mut series =
-            Series { densify: self, scope, template: Vec::new(), next_value: None, end, generated_count: 0 };
+        let has_equal_bounds =
+            matches!(self.bounds, Bounds::Explicit(lower, upper) if scope.compare_values(lower, upper)?.is_eq());
+        // Equal bounds stand for that one value.
+        let excludes_end = matches!(self.bounds, Bounds::Explicit(..)) && !has_equal_bounds;
+        let mut series = Series {
+            densify: self,
+            scope,
+            template: Vec::new(),
+            next_value: None,
+            end,
+            excludes_end,
+            generated_count: 0,
+        };
         // Explicit bounds are filled also without any input.
         let mut is_first = true;
         while std::mem::take(&mut is_first) || sorted.peek().is_some() {
             let (partition_key, first_document) = sorted.peek().cloned().unwrap_or_default();
             series.start_partition(Document::new(&first_document), start)?;
+            let mut last_document = first_document;
             while let Some((_, document)) = sorted.next_if(|entry| entry.0 == partition_key) {
                 scope.environment.charge_work(40 + document.len() / 32)?;
                 let value = follow_path(Document::new(&document), self.path).0;
                 if !(value.is_nullish() || series.generate_until(Some(value), sink)?) || !sink(document.clone())? {
                     return Ok(());
                 }
+                last_document = document;
             }
-            if end.is_some() && !series.generate_until(None, sink)? {
+            // As in MongoDB, a partition that ends within one step of equal bounds does not get their value.
+            let last_value = follow_path(Document::new(&last_document), self.path).0;
+            let is_complete = match end.filter(|_| has_equal_bounds && !self.partition_paths.is_empty()) {
+                Some(end) if !last_value.is_nullish() => scope.compare_values(self.add_step(last_value)?, end)?.is_ge(),
+                _ => false,
+            };
+            if end.is_some() && !is_complete && !series.generate_until(None, sink)? {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn add_step(&self, value: Value<'_>) -> Result<Value<'static>> {
+        Ok(match (self.unit, value) {
+            (Some(unit), Value::Date(time_ms)) => Value::Date(unit.shift_time(
+                time_ms,
+                self.step.to_exact_integer().unwrap_or(1),
+                &jiff::tz::TimeZone::UTC,
+            )?),
+            _ => Arithmetic::Add.apply(value, self.step),
+        })
     }
 }
 
@@ -152,6 +182,7 @@ struct Series<'s> {
     /// `None` until the first value of a partition that has its own bounds.
     next_value: Option<OwnedValue>,
     end: Option<Value<'s>>,
+    excludes_end: bool,
     generated_count: usize,
 }
 
@@ -171,10 +202,7 @@ impl Series<'_> {
 
     /// Emits the values below that of the next input document, or up to the end. Returns whether `sink` accepts more.
     fn generate_until(&mut self, input_value: Option<Value<'_>>, sink: &mut DocumentSink<'_>) -> Result<bool> {
-        let Self { densify, scope, .. } = *self;
-        // Equal bounds stand for that one value.
-        let excludes_end =
-            matches!(densify.bounds, Bounds::Explicit(lower, upper) if scope.compare_values(lower, upper)?.is_lt());
+        let Self { densify, scope, excludes_end, .. } = *self;
         let mut next_value =
             self.next_value.take().or(input_value.map(Value::to_owned_value)).unwrap_or(CowValue::NULL);
         loop {
@@ -197,14 +225,7 @@ impl Series<'_> {
             {
                 return Ok(false);
             }
-            let following = match (densify.unit, value) {
-                (Some(unit), Value::Date(time_ms)) => Value::Date(unit.shift_time(
-                    time_ms,
-                    densify.step.to_exact_integer().unwrap_or(1),
-                    &jiff::tz::TimeZone::UTC,
-                )?),
-                _ => Arithmetic::Add.apply(value, densify.step),
-            };
+            let following = densify.add_step(value)?;
             if scope.compare_values(following, value)?.is_le() {
                 fail!(5897900, "the step {} of $densify is too small to change the value {value}", densify.step);
             }

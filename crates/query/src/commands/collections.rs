@@ -84,7 +84,8 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
     check_validation_options(command, statement.environment)?;
-    let mut record = collection.record.clone();
+    let mut record = collection.record.remove_obsolete_ttls();
+    let view_declaration = record.schema_options.take_if(|_| collection.is_view);
     let current_options = collection.build_options()?;
     let options = merge_options(Document::new(&current_options), command)?;
     let declared_options = record.schema_options.as_deref().map(Document::new).unwrap_or_default();
@@ -109,6 +110,7 @@ pub(super) fn modify_collection(statement: &Statement<'_>, command: Document<'_>
     if !get_option(command, "index").is_missing() {
         change_expiry(collection, command.get("index").require_document("index")?, &mut record, &mut reply)?;
     }
+    record.schema_options = record.schema_options.or(view_declaration);
     if record == *collection.record {
         statement.capture_modification(collection, &Writer::default().into_value(), Value::Missing)?;
     }
@@ -132,6 +134,9 @@ fn change_expiry(
         collection,
         change.get("name").replace_missing(change.get("keyPattern")),
     )?;
+    if index.is_superseded {
+        fail!(IllegalOperation, "index {:?} cannot be modified while an equivalent index supersedes it", index.name);
+    }
     if change.get("expireAfterSeconds").to_f64().is_some_and(f64::is_nan) {
         fail!(InvalidOptions, "'index.expireAfterSeconds' of 'collMod' cannot be NaN");
     }

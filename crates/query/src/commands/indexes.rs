@@ -19,7 +19,7 @@ pub(super) fn create_indexes(statement: &Statement<'_>, command: Document<'_>) -
         fail!(BadValue, "'indexes' must specify at least one index");
     }
     let ignores_unknown_options = parse_flag(command, "ignoreUnknownIndexOptions")?;
-    let mut record = metadata.copy_record(name).merge_equivalent_indexes();
+    let mut record = metadata.copy_record(name).remove_obsolete_ttls();
     let previous_count = record.indexes.len();
     let mut requested = Vec::new();
     for specification in specifications.iter_values() {
@@ -76,7 +76,7 @@ pub(super) fn drop_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
     check_option_names(command, &["index"])?;
     let metadata = statement.get_metadata();
     let collection = metadata.require_collection(parse_collection_name(command)?)?;
-    let mut record = collection.record.merge_equivalent_indexes();
+    let mut record = collection.record.remove_obsolete_ttls();
     for reference in command.get("index").iter_flattened() {
         statement.environment.charge_work(500)?;
         if reference == "*".into() {
@@ -100,9 +100,14 @@ pub(super) fn list_indexes(statement: &Statement<'_>, command: Document<'_>) -> 
     if collection.is_view {
         return Err(build_view_error(name));
     }
-    let record = collection.record.merge_equivalent_indexes();
-    let is_only_from_schema = |id| record.indexes.iter().any(|index| index.id == id && !index.is_from_command);
-    let indexes = collection.iter_listed_indexes().filter(|index| !(excludes_schema && is_only_from_schema(index.id)));
+    let record = collection.record.remove_obsolete_ttls();
+    // Only a backup sends the option. Its restore needs the superseded indexes too.
+    let is_backup = !command.get("excludeSchema").is_missing();
+    let is_listed = |index: &&Index<'_>| match record.indexes.iter().find(|stored| stored.id == index.id) {
+        Some(stored) => (is_backup || !index.is_superseded) && (stored.is_from_command || !excludes_schema),
+        None => index.is_primary,
+    };
+    let indexes = collection.indexes.iter().filter(is_listed);
     let marks_schema = parse_flag(command, "markSchema")?;
     let build_listing = |index: &Index<'_>| {
         let mut listing = Writer::default();

@@ -178,7 +178,7 @@ impl<'a> ReadRequest<'a> {
                 .into_iter()
                 .for_each(|projection| pipeline.append_projection(projection));
         }
-        function(pipeline, &Source { collection: metadata.find_collection(name), ..*source })
+        function(pipeline, &source.with_collection(metadata.find_collection(name)))
     }
 
     #[inline]

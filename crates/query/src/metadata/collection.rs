@@ -16,6 +16,7 @@ pub(crate) struct Collection<'a> {
     pub record: &'a CollectionRecord,
     pub collation: Option<Arc<Collation>>,
     pub is_view: bool,
+    pub has_spherical_index: bool,
     /// The primary index, whose rows are the documents, and then those of `record.indexes`.
     pub indexes: Vec<Index<'a>>,
     /// The indexes that are being built.
@@ -97,6 +98,7 @@ impl<'a> Collection<'a> {
         for (position, index) in record.indexes.iter().enumerate() {
             let mut index = Index::parse(index, collation.as_deref(), environment)?;
             index.is_superseded = is_superseded(&record.indexes, position);
+            index.expire_after_ms.take_if(|_| index.is_superseded);
             indexes.push(index);
         }
         let mut unfinished_indexes = Vec::new();
@@ -109,6 +111,7 @@ impl<'a> Collection<'a> {
             record,
             collation,
             is_view: record.get_view_source().is_some(),
+            has_spherical_index: indexes.iter().any(|index| index.geo.as_ref().is_some_and(|geo| geo.is_spherical)),
             indexes,
             unfinished_indexes,
             validator: if level == "off" || action == "warn" { Filter::default() } else { validator },
@@ -132,15 +135,6 @@ impl<'a> Collection<'a> {
         self.indexes.iter().chain(&self.unfinished_indexes)
     }
 
-    /// Returns the indexes that clients see.
-    pub fn iter_listed_indexes(&self) -> impl Iterator<Item = &Index<'a>> {
-        self.indexes.iter().filter(|index| !index.is_superseded)
-    }
-
-    pub fn has_superseded_index(&self) -> bool {
-        self.indexes.iter().any(|index| index.is_superseded)
-    }
-
     pub fn find_index_of_key(&self, key: &[u8]) -> Option<&Index<'a>> {
         self.iter_written_indexes().find(|index| key.starts_with(&index.prefix))
     }
@@ -148,11 +142,15 @@ impl<'a> Collection<'a> {
     /// Returns the indexes that a name or a key pattern refers to.
     pub fn find_indexes(&self, reference: Value<'_>) -> Vec<&Index<'a>> {
         let has_key = |index: &Index<'_>| hearthdb_document::compare_values(index.key.into(), reference, None).is_eq();
-        self.iter_listed_indexes().filter(|index| reference.as_str() == Some(index.name) || has_key(index)).collect()
+        let is_named = |index: &Index<'_>| reference.as_str() == Some(index.name);
+        self.indexes.iter().filter(|index| is_named(index) || (!index.is_superseded && has_key(index))).collect()
     }
 
     /// Returns the options in effect, including those from the schema.
     pub fn build_options(&self) -> Result<Bytes> {
+        if self.is_view {
+            return Ok(self.record.options.clone());
+        }
         let [own_options, schema_options] = get_validation_options(self.record);
         let mut other_options = Writer::default();
         other_options.append("collation", Document::new(&self.record.options).get("collation"));

@@ -40,7 +40,7 @@ pub(crate) struct Index<'a> {
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_from_schema: bool,
-    /// An equivalent index replaces it, and the next maintenance step drops it.
+    /// An equivalent index takes precedence. It has no `expire_after_ms`, and only a hint makes a plan choose it.
     pub is_superseded: bool,
     /// Its rows may not be those of the documents, until an `IndexCheck` has ended. No plan chooses it.
     pub is_unverified: bool,

@@ -70,7 +70,7 @@ impl Planner<'_, '_> {
     #[inline]
     pub(super) fn is_usable(&self, candidate: &Candidate<'_>, conditions: Conditions<'_>) -> Result<bool> {
         let index = candidate.index;
-        if index.is_unverified && matches!(self.hint, Hint::None) {
+        if (index.is_unverified || index.is_superseded) && matches!(self.hint, Hint::None) {
             return Ok(false);
         }
         let uses_branch =

@@ -1,8 +1,10 @@
 //! Combines the indexes that a version declares with those that a collection has.
 //!
 //! # Invariants
-//! - A declared index takes over every index with its signature, so an adoption leaves no two equivalent indexes.
-//! - A TTL index has one owner. Once a version has declared it, the schema alone decides whether it deletes.
+//! - A TTL index has one owner. Once a version has declared it with at least its TTL, or with none, the schema alone
+//!   decides whether it deletes.
+//! - Any other own index stays beside an equivalent declared one, so skipping that declaration has the same result. Only an
+//!   index of both owners, which has one name or is the collection's text index, changes with its declaration.
 
 use hearthdb_document::{Document, Result, UNLIMITED_TTL_SECONDS, Value, is_text_index, resolve_declared_collation};
 
@@ -17,7 +19,7 @@ pub(super) struct IndexDeclaration<'a> {
     /// Tells whether a version since the adopted one is known to have added the index at a position of `indexes`, or
     /// set its TTL.
     pub is_new_rule: &'a dyn Fn(usize) -> bool,
-    /// The TTL indexes that a version since the adopted one has removed or changed.
+    /// The declarations that take over own TTL indexes, besides the TTL indexes in `fields`.
     pub retired_ttls: &'a [Document<'a>],
 }
 
@@ -95,7 +97,10 @@ impl<'a> IndexDeclaration<'a> {
         let parse = |specification: &Document<'_>| self.parse_index(record, *specification, std::iter::empty()).ok()?;
         let retired: Vec<_> = self.retired_ttls.iter().filter_map(parse).collect();
         for index in record.indexes.iter_mut().filter(|index| is_own_ttl(index)) {
-            let mut others = declared.iter().map(|(_, other)| other).chain(&retired);
+            // Without a TTL, only `retired` counts, because releases up to 0.4.0 let such a declaration add to an own TTL.
+            let declared_ttls =
+                declared.iter().map(|(_, other)| other).filter(|other| other.get_ttl_seconds().is_some());
+            let mut others = declared_ttls.chain(&retired);
             if others.any(|other| other.has_same_signature(index) && other.get_lifetime() >= index.get_lifetime()) {
                 (index.is_from_schema, index.is_from_command) = (true, false);
             }
@@ -109,6 +114,7 @@ impl<'a> IndexDeclaration<'a> {
         if !record.indexes.iter().any(has_ttl) {
             return Ok(record);
         }
+        record = record.remove_obsolete_ttls();
         let declared: Vec<_> = self.parse_indexes(&record)?.into_iter().flatten().collect();
         self.take_over_ttl_indexes(&mut record, &declared);
         for index in record.indexes.iter_mut().filter(|index| index.is_from_schema && has_ttl(index)) {
@@ -121,7 +127,8 @@ impl<'a> IndexDeclaration<'a> {
     }
 
     /// Replaces the indexes of earlier versions with those of this one.
-    pub fn replace_indexes(&self, mut record: CollectionRecord) -> Result<CollectionRecord> {
+    pub fn replace_indexes(&self, record: CollectionRecord) -> Result<CollectionRecord> {
+        let mut record = record.remove_obsolete_ttls();
         let mut declared: Vec<_> = self.parse_indexes(&record)?.into_iter().collect::<Result<_>>()?;
         self.keep_longer_ttls(&record, &mut declared)?;
         self.take_over_ttl_indexes(&mut record, &declared);
@@ -172,9 +179,14 @@ fn is_changed_by(index: &IndexRecord, declared: &IndexRecord) -> bool {
         || (are_text_indexes && !declared.has_same_signature(index))
 }
 
-/// Makes `declared` the only index of `record` with its signature. An existing one keeps its entries.
+/// Replaces the equivalent indexes of earlier versions with `declared`, which keeps the entries of one. An own index stays
+/// beside it, unless it has the same name or is a text index.
 fn add_declared_index(record: &mut CollectionRecord, mut declared: IndexRecord) -> Result<()> {
-    let is_equivalent = |other: &IndexRecord| other.has_same_signature(&declared);
+    let is_text = is_text_index(Document::new(&declared.specification));
+    let is_equivalent = |other: &IndexRecord| {
+        other.has_same_signature(&declared)
+            && (!other.is_from_command || is_text || other.get_name() == declared.get_name())
+    };
     let Some(position) = record.indexes.iter().position(is_equivalent) else {
         record.indexes.push(declared);
         return Ok(());
@@ -189,7 +201,7 @@ fn add_declared_index(record: &mut CollectionRecord, mut declared: IndexRecord) 
         return fail_name_conflict(record, existing);
     }
     declared.inherit_rows(existing);
-    equivalent.iter().for_each(|other| declared.merge_owners(other));
+    declared.is_from_command = equivalent.iter().any(|other| other.is_from_command);
     record.indexes.insert(position, declared);
     Ok(())
 }

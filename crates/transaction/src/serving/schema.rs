@@ -330,7 +330,10 @@ impl ServingCopy {
         self.wait_until_writable(shard, progress)?;
         let view = self.get_newest_view(shard);
         let adopted_version = previous.get_ttl_base_version();
-        let schema = SchemaContext { adopted_version, ..SchemaContext::default() };
+        // The step that stores the validators of a failed version also applies its TTLs.
+        let failed_version = if previous.build_validator_error().is_none() { previous.get_failed_version() } else { 0 };
+        let ttl_version = self.schema.ttl_version.max(failed_version);
+        let schema = SchemaContext { adopted_version, ttl_version, ..SchemaContext::default() };
         let is_retry = version == previous.get_failed_version() && self.schema.failure.is_none();
         let failed_reply = self.schema.failed_reply.as_ref().filter(|_| is_retry);
         let probe = failed_reply.map(|reply| Bytes::from(hearthdb_query::build_schema_probe(collections, reply)));

@@ -129,6 +129,7 @@ impl ServingCopy {
             confirmed_time_ms: self.get_confirmed_time_ms(),
             max_expiry_time_ms: Some(shard.context.get_expiry_time_ms()),
             adopted_version: self.schema.get_ttl_base_version(),
+            ..SchemaContext::default()
         }
     }
 

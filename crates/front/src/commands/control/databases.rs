@@ -6,9 +6,10 @@ use crate::authorization::{CATALOG_READER_ROLES, is_reserved_database, require_r
 use crate::commands::arguments::Arguments;
 use bson::raw::{RawBsonRef, RawDocumentBuf, cstr};
 use bson::rawdoc;
-use hearthdb_document::{CommandError, ErrorCode};
+use bytes::Bytes;
+use hearthdb_document::{CommandError, ErrorCode, StoredSchema};
 use hearthdb_protocol::catalog::{
-    Command, DatabaseDescription, Query, Reply, Role, STAGED_NAME_PREFIX, User, get_original_name,
+    Command, DatabaseDescription, Query, Reply, Role, STAGED_NAME_PREFIX, Schema, User, get_original_name,
 };
 use hearthdb_protocol::worker::Context;
 
@@ -119,15 +120,23 @@ pub fn apply_schema(worker: &mut FrontWorker, context: &mut dyn Context, request
     let validate_schema =
         if is_restored { hearthdb_query::validate_restored_schema } else { hearthdb_query::validate_schema };
     // Validation compiles regular expressions.
-    let validate = move || validate_schema(&collections).map(|()| collections.into());
-    worker.continuations.await_job(context, validate, move |worker, context, result| match result {
-        Ok(collections) => worker.run_catalog_command(
-            context,
-            client,
-            Command::ApplySchema { name, collections, expected_version },
-            respond,
-        ),
-        Err(error) => respond(worker, context, Err(error)),
+    let validate = move || (validate_schema(&collections), Bytes::from(collections));
+    worker.continuations.await_job(context, validate, move |worker, context, (result, collections)| {
+        let command = Command::ApplySchema { name: name.clone(), collections: collections.clone(), expected_version };
+        let Err(error) = result else { return worker.run_catalog_command(context, client, command, respond) };
+        if !matches!(error.code, ErrorCode::IndexOptionsConflict | ErrorCode::IndexKeySpecsConflict) {
+            return respond(worker, context, Err(error));
+        }
+        // Releases up to 0.4.0 accepted equivalent indexes, and a deployment may repeat such a definition.
+        let correlation_id = worker.directory.resolve_schema(&name);
+        worker.continuations.await_directory_event::<Option<Schema>>(correlation_id, move |worker, context, result| {
+            match result {
+                Ok(Some(schema)) if StoredSchema::decode_bytes(&schema.collections).collections == collections => {
+                    worker.run_catalog_command(context, client, command, respond)
+                }
+                _ => respond(worker, context, Err(error)),
+            }
+        });
     });
     Ok(())
 }
