@@ -5,12 +5,12 @@
   its callback.
 - **Cause.** The front took an abort for the application's own by its connection and timing, and then removed the session's mark. The
   driver's `killCursors` made the connection look healthy.
-- **Fix.** Only a successful commit removes a mark, and the guesses are deleted. A write that cannot be a mapper's save, because it is
-  no insert and its filter has no `_id`, sets only a rerun mark, so its session stays usable after an abort.
-- **Failed attempts.** Two wider exceptions were rejected on paper. A write to a document that the transaction has read can save a
+- **Fix.** Only a successful commit removes a mark, and the guesses are deleted.
+- **Failed attempts.** An exception for writes without `_id` [lost saves](new-check-sessions-1-save-after-update-many.md).
+  Two wider exceptions were rejected on paper. A write to a document that the transaction has read can save a
   second copy from outside, as `popInSecondSave` does. An insert can save a document that was created outside, as `newDocument` does.
 - **Test.** `test_reset_beside_open_cursor`; `tests/mappers/test_faults_at_each_message.py` applies four faults at each message of
   Mongoose and Beanie. Cases of `test_rerun_guard.py` that required a session's reuse after the abort of an insert now require its
   refusal.
-- **Cost.** A mapper's session object gets 112 for every transaction after the application has aborted a save, unless the client opts
-  out. A network error after a write that is no save now permits a rerun, as one after a read does.
+- **Cost.** A mapper's session object gets 112 for every transaction after the application has aborted a write, unless the client opts
+  out.

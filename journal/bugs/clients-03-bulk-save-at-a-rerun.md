@@ -8,7 +8,8 @@
 - **Fix.** For Mongoose, a failed write lists its entries in `writeErrors`, beside `ok: 0` and the label. The Node.js driver copies
   that field to its error, so the changes stay pending and no rerun is refused. An unordered insert loses its label, because updates of
   the same `bulkSave` may follow that no error can name. For Beanie, the rerun mark has 12 bits of the documents and paths that the
-  failed bulk write sets, and the rerun's commit is refused unless it has repeated them.
+  failed bulk write sets, and the rerun's commit is refused unless it has repeated them. That covers
+  [documents that the callback has read](new-check-sessions-6-bulk-writer-after-a-read.md).
 - **Failed attempts.** The comparison first applied to every update of every mapper but Mongoose. Of 200 correct transactions by 8
   contending Beanie clients, it refused 139 where the rerun updates another `_id`, 7 where it finds the stock sold out, and 0 in four
   other programs. A missing `upsert` was a wrong guess at a bulk write: PyMongo sends that field in both. The comparison now needs the

@@ -5,6 +5,7 @@
   7.10 can wait for ever on a socket that closes as it writes.
 - **Fix.** [Streaming `hello`](clients-01-drivers-select-a-stopped-front.md) removes the ordinary trigger of the first, a stopped
   front. By reading it also ends the periodic writes of the monitor's connection, which exposed Node.js. No test produces that hang.
+  A refused login is [no longer retried](new-check-sessions-8-bulk-write-after-a-refused-login.md).
 - **Why no fix is possible.** What remains happens before any byte reaches a front: a refused connection at the instant of an exit,
   after a network fault, or with a polling monitor. The front then receives a complete bulk write of one request type, as from a
   correct program.

@@ -11,9 +11,6 @@ from scenarios.driver_programs import start_second_front
 from .test_front_selection import MAX_CONNECTIONS, fill_connection_share
 
 
-@pytest.mark.known_issue(
-    "After a login at the connection limit, PyMongo's mixed bulk write succeeds without its update"
-)
 @pytest.mark.cluster_settings(arguments=["--set", f"front.max_connections={MAX_CONNECTIONS}"])
 @with_trigger
 def test_mixed_bulk_write_after_refused_login(small_cluster: Cluster, is_triggered: bool) -> None:

@@ -4,13 +4,10 @@ import json
 import subprocess
 import sys
 
-import pytest
-
 from harness import PROGRAM_DIRECTORY, Cluster, assert_promise, require_condition
 from markers import with_trigger
 
 
-@pytest.mark.known_issue("The rerun after a conflict loses the BulkWriter's save of a document that it has also read")
 @with_trigger
 def test_bulk_writer_after_read_of_same_document(small_cluster: Cluster, is_triggered: bool) -> None:
     """Another client changes a price that the callback has read. The control does not read the order."""

@@ -99,7 +99,7 @@ def test_django_writes_nothing_in_the_session_of_a_failed_commit(cluster: Cluste
 @pytest.mark.parametrize("ending", ["commit", "abort", "exception", "duplicate_key"])
 @pytest.mark.parametrize("statement", ["find", "update_many", "update_by_id", "insert"])
 @pytest.mark.parametrize("clock_lead_s", [0, 100])
-def test_session_is_reused_after_a_commit_or_an_attempt_without_a_save(
+def test_session_is_reused_after_a_commit_or_an_attempt_without_a_write(
     cluster: Cluster, database: Database, ending: str, statement: str, clock_lead_s: int
 ) -> None:
     """A driver's rerun after an error in the client looks like the next transaction after the application's abort."""
@@ -122,7 +122,7 @@ def test_session_is_reused_after_a_commit_or_an_attempt_without_a_save(
         elif ending == "duplicate_key":
             target.entries.insert_one({"_id": 0}, session=session)
 
-    is_reusable = ending == "commit" or (ending != "duplicate_key" and statement in ("find", "update_many"))
+    is_reusable = ending == "commit" or (ending != "duplicate_key" and statement == "find")
     with target.client.start_session() as session:
         session.advance_operation_time(Timestamp(int(time.time()) + clock_lead_s, 1))
         for index in range(20):

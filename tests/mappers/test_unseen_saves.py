@@ -41,14 +41,12 @@ def test_reset_at_first_bulk_save(small_cluster: Cluster, is_triggered: bool) ->
     check_atomicity(run_with_reset(small_cluster, "firstBulkSave", is_triggered))
 
 
-@pytest.mark.known_issue("A network error after an acknowledged write without `_id` lets a mapper rerun")
 @with_trigger
 def test_reset_at_bulk_save_after_update_many(small_cluster: Cluster, is_triggered: bool) -> None:
     """The earlier write of the control selects its document by `_id`."""
     check_atomicity(run_with_reset(small_cluster, "laterBulkSave", is_triggered))
 
 
-@pytest.mark.known_issue("A network error after an acknowledged write without `_id` lets a mapper rerun")
 @with_trigger
 def test_reset_at_increment_after_update_many(small_cluster: Cluster, is_triggered: bool) -> None:
     """The earlier write of the control selects its document by `_id`."""

@@ -23,6 +23,9 @@ const MIN_RESENDING_VERSIONS: [(&str, [u32; 3]); 3] =
 /// From this version, Node.js sends a first statement again as the first one if its error has `RetryableError`.
 const MIN_RESTARTING_VERSIONS: [(&str, [u32; 3]); 1] = [("nodejs", [7, 2, 0])];
 
+/// The drivers with an unsafe `LoginRetry`, and the first versions that are known to add no label to a login's error.
+const MIN_LOGIN_LABEL_VERSIONS: [(&str, [u32; 3]); 1] = [("PyMongo", [4, 21, 0])];
+
 /// A driver's name is followed by those of the libraries around it. These are known to keep no state of documents.
 const STATELESS_LIBRARY_NAMES: [&str; 13] = [
     "c",
@@ -86,6 +89,18 @@ impl ObjectMapper {
     }
 }
 
+/// How a driver retries a write whose connection has failed to log in. PyMongo then sends only the first request type of
+/// a mixed bulk write, and reports success.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LoginRetry {
+    #[default]
+    Safe,
+    /// It retries if the error has `RetryableWriteError`.
+    UnsafeByLabel,
+    /// It adds that label itself to every retryable code.
+    UnsafeByCode,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DriverProperties {
     /// A session never has two requests in flight, and sends no commit after a failed statement, so it needs no claim.
@@ -109,6 +124,7 @@ pub struct DriverProperties {
     /// The driver does not get `NoWritesPerformed`. So the application gets the rejection of a retry, although the
     /// first attempt may have been applied.
     pub reports_retry_rejection: bool,
+    pub login_retry: LoginRetry,
 }
 
 impl DriverProperties {
@@ -133,6 +149,11 @@ impl DriverProperties {
             can_resend_first_statement: has_min_version(name, version, &MIN_RESTARTING_VERSIONS) == Some(true),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
+            login_retry: match has_min_version(name, version, &MIN_LOGIN_LABEL_VERSIONS) {
+                None => LoginRetry::Safe,
+                Some(true) => LoginRetry::UnsafeByLabel,
+                Some(false) => LoginRetry::UnsafeByCode,
+            },
         })
     }
 
@@ -179,6 +200,18 @@ mod tests {
             let driver = DriverProperties::from_handshake(&hello).unwrap();
             let actual = (driver.mapper.is_some(), driver.needs_early_conflicts);
             assert_eq!(actual, (is_mapper, needs_early_conflicts), "name={name}");
+        }
+    }
+
+    #[test]
+    fn classify_the_retry_after_a_failed_login() {
+        for (name, version, expected) in [
+            ("PyMongo|c", "4.21.0", LoginRetry::UnsafeByLabel),
+            ("PyMongo|c|Motor", "4.11.3|3.7.1", LoginRetry::UnsafeByCode),
+            ("nodejs", "7.10.0", LoginRetry::Safe),
+        ] {
+            let hello = bson::rawdoc! { "client": { "driver": { "name": name, "version": version } } };
+            assert_eq!(DriverProperties::from_handshake(&hello).unwrap().login_retry, expected, "name={name}");
         }
     }
 

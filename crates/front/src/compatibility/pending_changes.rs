@@ -22,7 +22,8 @@ pub struct PendingChanges {
     pub may_be_doubled: bool,
     /// Of the first update with `$push`, or with `$inc` of a document that is not loaded. `updateOne` sends those too.
     pub amounts: Option<Amounts>,
-    /// Covers the documents that are not loaded and get a `$set` or `$unset` from a `BulkWriter`, and those paths.
+    /// Covers the documents that get a `$set` or `$unset` from a `BulkWriter`, and those paths. A loaded document counts,
+    /// because the saved object may be another copy of it.
     pub assignment_hash: Option<u64>,
 }
 
@@ -97,13 +98,12 @@ impl LoadedDocuments {
             let document_hash =
                 entry.get("q").as_document().and_then(|filter| hash_document_id(collection_hash, filter));
             let Some((document_hash, update)) = document_hash.zip(entry.get("u").as_document()) else { continue };
-            let is_outside = !self.hashes.contains(&document_hash);
             let assignments = ["$set", "$unset"].into_iter().filter_map(|operator| update.get(operator).as_document());
-            for path in assignments.flat_map(Document::iter_elements).filter(|_| is_outside && is_bulk_write) {
+            for path in assignments.flat_map(Document::iter_elements).filter(|_| is_bulk_write) {
                 let hash = changes.assignment_hash.get_or_insert(0);
                 *hash = hash.wrapping_add(xxh3_64_with_seed(path.name, document_hash));
             }
-            let increments = update.get("$inc").as_document().filter(|_| is_outside);
+            let increments = update.get("$inc").as_document().filter(|_| !self.hashes.contains(&document_hash));
             if increments.is_some_and(|paths| paths.get("__v").is_number()) {
                 let mut operands = ARRAY_OPERATORS.into_iter().flat_map(|operator| iterate_operands(update, operator));
                 changes.saves_outside_array = true;

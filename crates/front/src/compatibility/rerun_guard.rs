@@ -49,8 +49,6 @@ pub struct SessionRequest {
     /// One of those two may be true only because of another session object. If the driver resends the request, it has the
     /// time of its own object.
     pub may_have_foreign_mark: bool,
-    /// `SavedDocuments::is_empty`.
-    saves_no_document: bool,
     /// Mongoose may mark documents as saved although the request fails.
     may_hide_failure: bool,
     pending_changes: PendingChanges,
@@ -76,7 +74,7 @@ pub struct RerunGuard {
     /// The highest one that a reply has had.
     rerun_mark: Option<Timestamp>,
     has_acknowledged_write: bool,
-    /// The application's objects may differ from those before the callback, above all after an acknowledged save.
+    /// The application's objects may differ from those before the callback, above all after an acknowledged write.
     has_changed_objects: bool,
     /// The transaction has failed in a way after which an application or its driver is likely to repeat it.
     is_interrupted: bool,
@@ -129,10 +127,10 @@ impl SessionRequest {
         if let TransactionRole::First(_) = command.role {
             self.pending_changes = LoadedDocuments::default().inspect_command(self.collection_hash, body);
         }
-        let saved = SavedDocuments::from_command(command.name, &command.body);
-        let is_mongoose = mapper == ObjectMapper::Mongoose;
-        (self.saves_no_document, self.may_hide_failure) = (saved.is_empty, is_mongoose && saved.may_have_other_batch);
-        is_mongoose.then_some(saved)
+        let saved =
+            (mapper == ObjectMapper::Mongoose).then(|| SavedDocuments::from_command(command.name, &command.body));
+        self.may_hide_failure = saved.as_ref().is_some_and(|saved| saved.may_have_other_batch);
+        saved
     }
 
     pub fn is_commit(&self) -> bool {
@@ -314,7 +312,7 @@ impl RerunGuard {
             // A mark has room for one update that the next attempt must repeat.
             _ => self.rejected_digest.zip(self.previous_digest).is_some_and(|(digest, previous)| digest != previous),
         };
-        if self.has_changed_objects || self.has_acknowledged_write { forbid_rerun(failure) } else { failure }
+        if self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 
     /// Returns the `operationTime`. `reply` is `None` for an error.
@@ -326,7 +324,8 @@ impl RerunGuard {
     ) -> Timestamp {
         let is_acknowledged_write = reply.is_some() && request.action == Action::Write;
         self.has_acknowledged_write |= is_acknowledged_write;
-        self.has_changed_objects |= is_acknowledged_write && !request.saves_no_document;
+        // Also a write that saves no document counts, because a save after it may never reach a front.
+        self.has_changed_objects |= is_acknowledged_write;
         let is_open = reply.is_some() && matches!(request.action, Action::Read | Action::Write);
         let needs_documents = is_open && (!self.has_acknowledged_write || self.is_rerun);
         match (&mut self.loaded_documents, reply.filter(|_| needs_documents)) {
@@ -345,7 +344,7 @@ impl RerunGuard {
             request.store_time.filter(|time| *time > write_mark).unwrap_or(build_inexact_time(min_time))
         } else if self.has_changed_objects {
             write_mark
-        } else if self.is_interrupted || self.has_acknowledged_write {
+        } else if self.is_interrupted {
             // The rejected write of an earlier attempt is compared until another write is rejected.
             let digest = self.rejected_digest.or(self.previous_digest);
             let mark = session_mark::build_rerun_mark(self.start_time, self.transaction, digest);

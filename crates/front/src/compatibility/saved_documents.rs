@@ -12,8 +12,6 @@ use bson::rawdoc;
 pub struct SavedDocuments {
     /// The `_id` of each entry that has one, with the entry's index.
     ids: Vec<(i32, RawBson)>,
-    /// A mapper inserts a document, or selects it by `_id`. The command does neither.
-    pub is_empty: bool,
     /// The command may be one of several batches of an unordered `bulkSave`, whose other documents no error can name.
     pub may_have_other_batch: bool,
 }
@@ -24,18 +22,16 @@ impl SavedDocuments {
             "insert" => ("documents", None),
             "update" => ("updates", Some("q")),
             "delete" => ("deletes", Some("q")),
-            _ => return Self { is_empty: !command.get_document("query").is_ok_and(may_select_id), ..Self::default() },
+            _ => return Self::default(),
         };
-        let mut saved = Self { is_empty: filter_name.is_some(), ..Self::default() };
+        let mut saved = Self::default();
         let mut entries = command.get_array(array_name).into_iter().flatten().flatten();
         for (index, entry) in (0..).zip(entries.by_ref().take(MAX_INSPECTED_UPDATES)) {
             let entry = entry.as_document();
             let Some(document) = filter_name.map_or(entry, |name| entry?.get_document(name).ok()) else { continue };
-            saved.is_empty &= !may_select_id(document);
             saved.ids.extend(document.get("_id").ok().flatten().map(|id| (index, id.into())));
         }
         let is_truncated = entries.next().is_some();
-        saved.is_empty &= !is_truncated;
         // The driver sends the inserts of an unordered bulk write first.
         saved.may_have_other_batch =
             command.get_bool("ordered").ok() == Some(false) && (name == "insert" || is_truncated);
@@ -55,8 +51,4 @@ impl SavedDocuments {
         failure.error.extra_fields.get_or_insert_default().append(cstr!("writeErrors"), RawArrayBuf::from_iter(errors));
         failure
     }
-}
-
-fn may_select_id(filter: &RawDocument) -> bool {
-    filter.iter().flatten().any(|(name, _)| name.as_str() == "_id" || name.as_str().starts_with('$'))
 }

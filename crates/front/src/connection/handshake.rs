@@ -8,7 +8,7 @@ use super::scram::{Challenge, ClientFirstMessage, MECHANISM};
 use super::wire::MAX_MESSAGE_BYTES;
 use crate::commands::arguments::Arguments;
 use crate::commands::parser::{Command, MAX_WRITE_BATCH_SIZE};
-use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::driver::{DriverProperties, LoginRetry};
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
 use crate::worker::{FrontWorker, generate_random_bytes};
@@ -61,8 +61,15 @@ fn build_authentication_error() -> CommandError {
 }
 
 /// The driver reports this error as that of its request, which may be the retry of an applied write or commit.
-fn build_temporary_login_failure(cause: &str) -> Failure {
-    Failure::for_lost_reply(RequestKind::RetryableWrite, cause)
+fn build_temporary_login_failure(driver: DriverProperties, cause: &str) -> Failure {
+    match driver.login_retry {
+        LoginRetry::Safe => Failure::for_lost_reply(RequestKind::RetryableWrite, cause),
+        LoginRetry::UnsafeByLabel => Failure::for_lost_reply(RequestKind::Write, cause),
+        // A commit with this code has an unknown result too, and no write is retried.
+        LoginRetry::UnsafeByCode => {
+            Failure::new(ErrorCode::MaxTimeMSExpired, Failure::for_lost_reply(RequestKind::Write, cause).error.message)
+        }
+    }
 }
 
 fn build_sasl_reply(payload: &str, is_done: bool) -> RawDocumentBuf {
@@ -161,7 +168,7 @@ impl FrontWorker {
                 worker.send_failure(context, &request, failure)
             }
             Err(CommandError { message, .. }) => {
-                worker.send_failure(context, &request, build_temporary_login_failure(&message))
+                worker.send_failure(context, &request, build_temporary_login_failure(request.driver, &message))
             }
         };
         match self.directory.get_cached_user(&user_name) {
@@ -206,7 +213,7 @@ impl FrontWorker {
                 challenge.verify_response(&conversation.user.verifier, response).ok_or_else(|| match has_proof {
                     true => build_authentication_error().into(),
                     // The password may have changed.
-                    false => build_temporary_login_failure(crate::worker::MISSING_PROOF_CAUSE),
+                    false => build_temporary_login_failure(request.driver, crate::worker::MISSING_PROOF_CAUSE),
                 })?;
             if !conversation.skips_empty_exchange {
                 connection.conversation = Some(conversation);
@@ -216,7 +223,7 @@ impl FrontWorker {
         (connection.login, connection.login_charge) = (Login::None, None);
         let charge = login_pool.try_reserve(now, Account::User(conversation.user.id), 1).ok_or_else(|| {
             let message = format!("the user has reached its share of max_connections of {}", login_pool.get_limit());
-            let failure = build_temporary_login_failure(&message);
+            let failure = build_temporary_login_failure(request.driver, &message);
             match request.driver.is_sequential {
                 // `hearthdb-client` waits for a connection at this code, and takes the unknown outcome from the label.
                 true => Failure { error: CommandError::new(ErrorCode::ExceededMemoryLimit, message), ..failure },
