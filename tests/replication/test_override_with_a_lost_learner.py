@@ -31,7 +31,6 @@ def list_transaction_errors(cluster: Cluster, database: Database) -> list[str]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A lost learner keeps the lost voters in the map after an override", is_deterministic=False)
 @with_trigger
 def test_transactions_start_after_an_override(is_triggered: bool) -> None:
     """After an override that names every lost store, each session runs transactions."""

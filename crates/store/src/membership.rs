@@ -30,9 +30,16 @@ pub(crate) fn advance_membership(host: &mut ReplicaHost, shard: ShardId, target:
     let record = host.get_map().get_shard(shard);
     let lists_former_voter =
         record.is_some_and(|record| record.voters.iter().any(|node| !status.membership.contains_node(*node)));
-    let mut changes = (list_next_changes(&status.membership, target).into_iter())
-        .filter(|change| !(lists_former_voter && matches!(change, MembershipChange::AddLearner(_))));
-    let change = changes.find(|change| host.replication.change_membership(shard, *change).is_ok());
+    let mut changes = list_next_changes(&status.membership, target);
+    if lists_former_voter {
+        changes.retain(|change| !matches!(change, MembershipChange::AddLearner(_)));
+        let silent_nodes =
+            status.followers.iter().filter(|follower| follower.state.is_none()).map(|follower| follower.node);
+        changes.extend(
+            silent_nodes.filter(|node| status.membership.learners.contains(node)).map(MembershipChange::RemoveNode),
+        );
+    }
+    let change = changes.into_iter().find(|change| host.replication.change_membership(shard, *change).is_ok());
     change.inspect(|change| tracing::info!(%shard, ?change, "changing membership")).is_some()
 }
 
