@@ -48,7 +48,6 @@ def insert_entries(database: Database, size_mb: int) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A waiting move fails with error 96 if the store revokes its snapshot")
 @pytest.mark.cluster_settings(
     region_count=2, arguments=("--set", f"storage.memory_budget_bytes={MEMORY_BUDGET_MIB << 20}")
 )

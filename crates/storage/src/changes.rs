@@ -87,6 +87,14 @@ impl ChangesView {
             Self::Parts(_) => false,
         }
     }
+
+    pub fn raise_priority(&self) {
+        match self {
+            Self::Newest(view) => view.raise_priority(),
+            Self::Older(view) => view.raise_priority(),
+            Self::Parts(_) => {}
+        }
+    }
 }
 
 #[derive(Default)]

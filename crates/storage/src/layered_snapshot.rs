@@ -164,6 +164,10 @@ impl Snapshot for LayeredSnapshot {
             || self.stored.as_ref().is_some_and(|stored| stored.has_revoked_segment())
     }
 
+    fn raise_priority(&self) {
+        self.views.iter().for_each(ChangesView::raise_priority);
+    }
+
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
         self.report_failure(self.encode_chunk(&position.unwrap_or_default(), target_bytes))
     }

@@ -129,6 +129,9 @@ pub trait Snapshot: Send + Sync {
         false
     }
 
+    /// Makes the memory limit revoke this snapshot only after all without priority. For owners that would repeat their work.
+    fn raise_priority(&self) {}
+
     /// Blocks. Ingesting all chunks in order into an empty keyspace reproduces this snapshot.
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError>;
 }

@@ -281,6 +281,9 @@ impl TaskScheduler {
                 return self.queue_prefetch(task, job, now);
             }
             Blocked::Execute(execution, reservation) => {
+                if task.progress.revocation_count > 0 {
+                    execution.view.snapshot.raise_priority();
+                }
                 return self.queue_statement(shard, task, execution, reservation);
             }
         };

@@ -110,6 +110,11 @@ pub(crate) fn build_no_such_transaction(cause: &str) -> DataResponse {
     DataResponse::Aborted { code: ErrorCode::NoSuchTransaction.get_number(), message }
 }
 
+/// A statement or a waiting move fails once it has lost this many snapshots. All but the first have priority.
+pub(crate) const MAX_REVOCATION_COUNT: u8 = 3;
+pub(crate) const REVOCATION_REASON: &str =
+    "its snapshot was revoked, because snapshots retained over a quarter of storage.memory_budget_bytes";
+
 fn build_rejection(error: CommandError) -> DataResponse {
     DataResponse::Rejected { code: error.code.get_number(), message: error.message }
 }

@@ -110,6 +110,8 @@ pub(crate) struct Progress {
     pub is_superseded: bool,
     /// How often a statement's result was lost to a concurrent commit.
     pub retry_count: u8,
+    /// How often a statement has failed because its snapshot was revoked.
+    pub revocation_count: u8,
     /// The task has run a statement of an open transaction, and has reverted it to run it again.
     pub has_rolled_back: bool,
     /// That statement has read a key that a commit up to this one overwrites.

@@ -98,7 +98,11 @@ pub(super) struct BaseUploader {
 
 impl BaseUploader {
     pub fn add_pinned_base(&mut self, base: Option<PendingBase>) {
-        self.pinned_bases.extend(base.filter(|_| self.pinned_bases.len() < MAX_PINNED_COUNT));
+        if let Some(base) = base.filter(|_| self.pinned_bases.len() < MAX_PINNED_COUNT) {
+            // No later snapshot can replace it, so its revocation would leave a gap.
+            base.snapshot.raise_priority();
+            self.pinned_bases.push_back(base);
+        }
     }
 
     pub fn request_queue_check(&mut self, has_new_streams: bool) {
@@ -213,6 +217,7 @@ impl BaseUploader {
         let bases = page.into_iter().map(|(key, value)| {
             let (stream, changed_bytes) = (get_key_stream(&key), decode_value(&value)?);
             let snapshot = context.get_snapshot(KeyspaceId(stream.keyspace));
+            snapshot.raise_priority();
             Ok(PendingBase {
                 log: log.id,
                 stream,

@@ -42,6 +42,7 @@ struct SharedState {
     /// `None` once it is revoked.
     contents: Option<Arc<Contents>>,
     views: ViewCounts,
+    has_priority: bool,
 }
 
 struct SharedLayers {
@@ -100,6 +101,10 @@ impl RetainedChanges for SharedLayers {
     fn revoke_changes(&self) {
         let _contents = lock_mutex(&self.state).contents.take();
     }
+
+    fn has_priority(&self) -> bool {
+        lock_mutex(&self.state).has_priority
+    }
 }
 
 impl Drop for SharedLayers {
@@ -114,7 +119,7 @@ pub(super) struct LayersOwner(Arc<SharedLayers>);
 
 impl LayersOwner {
     pub fn new(keyspace: KeyspaceId, accounts: &Arc<ViewAccounts>) -> Self {
-        let state = Mutex::new(SharedState { contents: Some(Arc::default()), views: ViewCounts::default() });
+        let state = Mutex::new(SharedState { contents: Some(Arc::default()), ..SharedState::default() });
         Self(Arc::new(SharedLayers { state, keyspace, accounts: accounts.clone() }))
     }
 
@@ -190,6 +195,10 @@ impl LayersView {
 
     pub fn is_revoked(&self) -> bool {
         lock_mutex(&self.shared.state).contents.is_none()
+    }
+
+    pub fn raise_priority(&self) {
+        lock_mutex(&self.shared.state).has_priority = true;
     }
 }
 

@@ -2,13 +2,14 @@
 //!
 //! After each checkpoint and each tick, a job discards the rows that no snapshot can see. Above the limit it *revokes* the
 //! oldest changes of the keyspace that retains the most. That frees them at once, whoever holds their snapshots: reads
-//! that need them fail, and `Snapshot::is_revoked` tells the owners.
+//! that need them fail, and `Snapshot::is_revoked` tells the owners. Changes of a snapshot with `raise_priority` come last.
 
 use crate::KeyspaceId;
 use crate::error::StorageError;
 use crate::row_map::Version;
 use crate::table::cache::BlockCache;
 use smallvec::SmallVec;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -73,6 +74,9 @@ pub(super) trait RetainedChanges: Send + Sync {
     fn compact_changes(&self, cache: &BlockCache) -> usize;
 
     fn revoke_changes(&self);
+
+    /// Returns whether `Snapshot::raise_priority` was called for any view so far.
+    fn has_priority(&self) -> bool;
 }
 
 /// A shared handle to the memory that the snapshots of all engines of a node retain.
@@ -117,30 +121,31 @@ impl RetainedMemory {
         let mut entries = std::mem::take(&mut *lock_mutex(&self.changes));
         let mut keyspaces = BTreeMap::<_, (usize, VecDeque<_>)>::new();
         entries.retain(|(keyspace, entry)| {
-            let Some(memory_bytes) = entry.upgrade().map(|changes| changes.compact_changes(cache)) else {
-                return false;
-            };
-            let (keyspace_bytes, parts) = keyspaces.entry(*keyspace).or_default();
+            let Some(changes) = entry.upgrade() else { return false };
+            let memory_bytes = changes.compact_changes(cache);
+            let (keyspace_bytes, parts) = keyspaces.entry((Reverse(changes.has_priority()), *keyspace)).or_default();
             *keyspace_bytes += memory_bytes;
             parts.push_back((memory_bytes, entry.clone()));
             true
         });
         lock_mutex(&self.changes).splice(..0, entries);
 
-        let mut largest = BinaryHeap::from_iter(keyspaces.iter().map(|(keyspace, (bytes, _))| (*bytes, *keyspace)));
-        let mut memory_bytes = largest.iter().map(|(bytes, _)| bytes).sum();
+        let mut largest = BinaryHeap::from_iter(
+            keyspaces.iter().map(|((priority, keyspace), (bytes, _))| (*priority, *bytes, *keyspace)),
+        );
+        let mut memory_bytes = largest.iter().map(|(_, bytes, _)| bytes).sum();
         let total_limit_bytes = MIN_LIMIT_BYTES.max(budget_bytes / BUDGET_DIVISOR);
         let unused_bytes = total_limit_bytes.saturating_sub(self.set_memory_bytes(memory_bytes));
         while memory_bytes > unused_bytes.max(total_limit_bytes / engine_count) {
-            let (keyspace_bytes, keyspace) = largest.pop().expect("each keyspace stays in the heap");
-            let oldest_part = keyspaces.get_mut(&keyspace).and_then(|(_, parts)| parts.pop_front());
-            let (part_bytes, entry) = oldest_part.expect("a keyspace that retains memory has a part");
+            let (priority, keyspace_bytes, keyspace) = largest.pop().expect("a keyspace with parts stays in the heap");
+            let oldest_part = keyspaces.get_mut(&(priority, keyspace)).and_then(|(_, parts)| parts.pop_front());
+            let Some((part_bytes, entry)) = oldest_part else { continue };
             if let Some(changes) = entry.upgrade().filter(|_| part_bytes > 0) {
                 changes.revoke_changes();
                 metrics::counter!("hearthdb_storage_revoked_snapshot_bytes_total").increment(part_bytes as u64);
             }
             memory_bytes -= part_bytes;
-            largest.push((keyspace_bytes - part_bytes, keyspace));
+            largest.push((priority, keyspace_bytes - part_bytes, keyspace));
         }
         self.set_memory_bytes(memory_bytes);
     }

@@ -100,6 +100,7 @@ struct SharedState {
     index: Index,
     views: ViewCounts,
     is_revoked: bool,
+    has_priority: bool,
 }
 
 pub(super) struct SharedRows {
@@ -203,6 +204,10 @@ impl RetainedChanges for SharedRows {
         (state.is_revoked, state.index.memory_bytes) = (true, 0);
         drop((state, rows));
     }
+
+    fn has_priority(&self) -> bool {
+        lock_mutex(&self.state).has_priority
+    }
 }
 
 impl Drop for SharedRows {
@@ -233,6 +238,10 @@ impl RowsView {
 
     pub fn is_revoked(&self) -> bool {
         lock_mutex(&self.shared.state).is_revoked
+    }
+
+    pub fn raise_priority(&self) {
+        lock_mutex(&self.shared.state).has_priority = true;
     }
 
     /// The result is for one read: while it exists, the index copies the nodes that it changes.

@@ -153,6 +153,10 @@ impl Snapshot for ResidentSnapshot {
         self.layered.is_revoked()
     }
 
+    fn raise_priority(&self) {
+        self.layered.raise_priority();
+    }
+
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
         self.layered.export_chunk(position, target_bytes)
     }

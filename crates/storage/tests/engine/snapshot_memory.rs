@@ -128,6 +128,32 @@ fn revoke_the_oldest_snapshots_of_the_keyspace_that_retains_the_most() {
     }
 }
 
+/// The limit is 64 MiB, and the snapshot with priority is the oldest and the largest.
+#[test]
+fn revoke_snapshots_with_priority_last() {
+    for kind in [CommitKind::Appended, CommitKind::Multipart, CommitKind::Ingested] {
+        let (mut driver, mut random) = open_driver(256 << 20);
+        let mut snapshots = Vec::new();
+        for (keyspace, row_count, has_priority, expected_revocations) in [
+            (1, 300, true, &[false][..]),
+            (2, 250, false, &[false, false]),
+            (3, 200, false, &[false, true, false]),
+            (4, 200, true, &[false, true, true, false]),
+            (5, 200, true, &[true, true, true, false, false]),
+        ] {
+            commit_rows(&mut driver, KeyspaceId(keyspace), kind, &generate_rows(&mut random, 0..row_count, 100_000));
+            let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(keyspace));
+            if has_priority {
+                snapshot.raise_priority();
+            }
+            snapshots.push(snapshot);
+            driver.write_checkpoint();
+            let revocations = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.is_revoked()));
+            assert_eq!(revocations, expected_revocations, "kind={kind:?}");
+        }
+    }
+}
+
 #[test]
 fn bound_the_memory_of_each_batch_of_a_scan() {
     let (mut driver, mut random) = open_driver(8 << 20);

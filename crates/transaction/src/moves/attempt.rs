@@ -4,7 +4,7 @@ use super::extend_checksum;
 use super::link_check::{LinkCheck, start_probe};
 use super::queue::QueuePosition;
 use crate::resources::{Charge, MoveAccounts};
-use crate::serving::ServingCopy;
+use crate::serving::{REVOCATION_REASON, ServingCopy};
 use crate::shard::{JobContinuation, Shard};
 use bytes::Bytes;
 use hearthdb_base::adaptive_window::AdaptiveWindow;
@@ -64,6 +64,7 @@ pub(super) type ExportResult = Result<ExportChunk, ReadError>;
 
 pub(super) enum AttemptFailure {
     Export(ReadError),
+    SnapshotRevoked,
     TargetBusy,
     Rejected,
     TargetUnreachable,
@@ -81,6 +82,7 @@ impl fmt::Display for AttemptFailure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Export(error) => error.fmt(formatter),
+            Self::SnapshotRevoked => formatter.write_str(REVOCATION_REASON),
             Self::TargetBusy => formatter.write_str("the target is overloaded or its disk is full"),
             Self::Rejected => formatter.write_str("the target rejected the copy, for example after a leader change"),
             Self::TargetUnreachable => formatter.write_str("the target is unreachable"),
@@ -168,10 +170,15 @@ impl Attempt {
         id: AttemptId,
         target: ShardId,
         queue_position: QueuePosition,
+        has_snapshot_priority: bool,
     ) -> Self {
         // The response is ignored. The call opens the connection that the seal will use, before writes are frozen.
         start_probe(shard, target);
         let accounts = shard.resources.get_move_accounts(target.region);
+        let snapshot = copy.start_change_capture(shard);
+        if has_snapshot_priority {
+            snapshot.raise_priority();
+        }
         Self {
             id,
             home: Home {
@@ -180,7 +187,7 @@ impl Attempt {
             },
             name: Some(copy.get_name().to_owned()),
             phase: Phase::Snapshot {
-                snapshot: copy.start_change_capture(shard),
+                snapshot,
                 position: None,
                 reservation: None,
                 window_position: None,
@@ -204,6 +211,9 @@ impl Attempt {
     pub fn handle_export(&mut self, shard: &mut Shard<'_>, result: ExportResult) {
         let chunk = match result {
             Ok(chunk) => chunk,
+            Err(_) if matches!(&self.phase, Phase::Snapshot { snapshot, .. } if snapshot.is_revoked()) => {
+                return self.failure = Some(AttemptFailure::SnapshotRevoked);
+            }
             Err(error) => return self.failure = Some(AttemptFailure::Export(error)),
         };
         let is_last_chunk = chunk.next_position.is_none();

@@ -3,6 +3,7 @@
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
+use crate::serving::MAX_REVOCATION_COUNT;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
@@ -53,6 +54,8 @@ pub(crate) struct OutgoingMove {
     backoff: Duration,
     started_at: Instant,
     lagging_attempt_count: u32,
+    /// The attempts that have lost their snapshot.
+    revocation_count: u8,
     last_failure: Option<String>,
     /// The error for a client that waits for the move, until it has been reported.
     blocking_error: Option<Rejection>,
@@ -81,6 +84,10 @@ impl OutgoingMove {
         let code = match failure {
             AttemptFailure::InUse | AttemptFailure::LaggingReplica => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::ClockLead { .. } => Some(ErrorCode::OperationFailed),
+            AttemptFailure::SnapshotRevoked => {
+                self.revocation_count = self.revocation_count.saturating_add(1);
+                (self.revocation_count >= MAX_REVOCATION_COUNT).then_some(ErrorCode::ConflictingOperationInProgress)
+            }
             // No client needs the move, and each further attempt may pause writes.
             _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
@@ -148,6 +155,7 @@ impl Database {
                 backoff: MIN_BACKOFF,
                 started_at: shard.now,
                 lagging_attempt_count: 0,
+                revocation_count: 0,
                 last_failure: None,
                 blocking_error: None,
             })
@@ -252,7 +260,14 @@ impl Database {
                 }
                 let id = allocate_attempt_id(shard, outgoing.move_id);
                 copy.is_rebalancing = outgoing.is_rebalancing;
-                attempt.insert(Attempt::start(shard, copy, id, outgoing.target, position))
+                attempt.insert(Attempt::start(
+                    shard,
+                    copy,
+                    id,
+                    outgoing.target,
+                    position,
+                    outgoing.revocation_count > 0,
+                ))
             }
         };
         let is_in_use = copy.prevents_rebalancing(shard.now);

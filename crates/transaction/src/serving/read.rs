@@ -132,6 +132,7 @@ impl ServingCopy {
         open.last_used_at = shard.now;
         let output = match take_finished_statement(progress)? {
             Some(finished) => finished.output,
+            None if progress.revocation_count > 0 => return reject_cursor(),
             None => {
                 let kind = ProgramKind::GetMore(Box::new(next_batch.cursor.clone()));
                 let program = build_program(shard, &self.executor, kind, &statement.command, statement.cursor_id);

@@ -1,5 +1,6 @@
 //! Runs a statement on the worker's thread if it is cheap and its data is cached, and otherwise hands it to a job.
 
+use super::{MAX_REVOCATION_COUNT, REVOCATION_REASON};
 use crate::execution::{
     Access, DatabaseSettings, Execution, Interruption, Program, ProgramKind, ReadWriteSet, build_error_output,
 };
@@ -10,7 +11,7 @@ use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, Reservation};
 use crate::work_meter::WorkMeter;
 use bytes::Bytes;
-use hearthdb_document::{CommandError, copy_or_share};
+use hearthdb_document::{CommandError, ErrorCode, copy_or_share};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::ProposalId;
 use hearthdb_query::{
@@ -65,11 +66,23 @@ pub(super) fn build_program(
     }
 }
 
-/// After a failed read the statement's read/write set is lost, and its task starts again.
+/// After a failed read the statement's read/write set is lost, and its task starts again, unless it has lost
+/// `MAX_REVOCATION_COUNT` snapshots.
 pub(super) fn take_finished_statement(progress: &mut Progress) -> Result<Option<FinishedStatement>, Blocked> {
     let Some((execution, reservation)) = progress.finished.take() else { return Ok(None) };
     let Execution { view, program, read_write_set, result, .. } = *execution;
-    let output = result.map_err(|_| Blocked::Poll)?;
+    let (read_write_set, output) = match result {
+        Ok(output) => (read_write_set, output),
+        Err(Interruption::ReadFailed) if view.snapshot.is_revoked() => {
+            progress.revocation_count = progress.revocation_count.saturating_add(1);
+            if progress.revocation_count < MAX_REVOCATION_COUNT {
+                return Err(Blocked::Poll);
+            }
+            let message = format!("the statement has failed {MAX_REVOCATION_COUNT} times: {REVOCATION_REASON}");
+            (ReadWriteSet::default(), build_error_output(&CommandError::new(ErrorCode::ExceededMemoryLimit, message)))
+        }
+        Err(_) => return Err(Blocked::Poll),
+    };
     Ok(Some(FinishedStatement { view, program, read_write_set, output, reservation }))
 }
 

@@ -6,7 +6,7 @@
 use super::early_conflicts::{Replay, StatementDecision};
 use super::read::build_cursor_not_found_error;
 use super::statement::{build_program, take_finished_statement};
-use super::{HandlerResult, ServingCopy, build_no_such_transaction, reject_old_number};
+use super::{HandlerResult, REVOCATION_REASON, ServingCopy, build_no_such_transaction, reject_old_number};
 use crate::execution::{ExecutedStatement, Program, ProgramKind, ReadWriteSet, build_error_output};
 use crate::priority::AccessSet;
 use crate::resources::Charge;
@@ -362,7 +362,9 @@ impl ServingCopy {
             }
             None if open.running_task == Some(progress.id) => {
                 self.close_transaction(id, handle);
-                let response = build_no_such_transaction("its store could not read from the disk");
+                let is_revoked = progress.revocation_count > 0;
+                let reason = if is_revoked { REVOCATION_REASON } else { "its store could not read from the disk" };
+                let response = build_no_such_transaction(reason);
                 return Ok(HandlerResult::Respond(response, Validity::Permanent));
             }
             None if statement_index == open.statement_count && open.running_task.is_some() && !open.is_committing => {

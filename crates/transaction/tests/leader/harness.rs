@@ -24,6 +24,7 @@ use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 thread_local! {
@@ -31,6 +32,10 @@ thread_local! {
     pub static SCANNED_ROW_COUNTS: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
     /// This many further non-blocking scans fail with `ReadError::Pending`.
     pub static PENDING_SCAN_COUNT: Cell<usize> = const { Cell::new(0) };
+    /// This many further snapshots are revoked at their first blocking scan or export.
+    pub static REVOCATION_COUNT: Cell<usize> = const { Cell::new(0) };
+    /// The calls of `Snapshot::raise_priority`.
+    pub static PRIORITY_COUNT: Cell<usize> = const { Cell::new(0) };
     /// The keys of all point reads.
     pub static READ_KEYS: RefCell<BTreeSet<Vec<u8>>> = const { RefCell::new(BTreeSet::new()) };
 }
@@ -40,6 +45,17 @@ struct ObservedSnapshot {
     snapshot: Arc<dyn Snapshot>,
     max_value_bytes: usize,
     max_batch_row_count: usize,
+    is_revoked: AtomicBool,
+}
+
+impl ObservedSnapshot {
+    fn inject_revocation(&self) -> Result<(), ReadError> {
+        if self.is_revoked() || REVOCATION_COUNT.replace(REVOCATION_COUNT.get().saturating_sub(1)) > 0 {
+            self.is_revoked.store(true, Ordering::Relaxed);
+            return Err(ReadError::Unavailable("the test has revoked the snapshot".into()));
+        }
+        Ok(())
+    }
 }
 
 impl Snapshot for ObservedSnapshot {
@@ -63,6 +79,9 @@ impl Snapshot for ObservedSnapshot {
         if mode == ReadMode::NonBlocking && PENDING_SCAN_COUNT.replace(PENDING_SCAN_COUNT.get().saturating_sub(1)) > 0 {
             return Err(ReadError::Pending);
         }
+        if mode == ReadMode::Blocking {
+            self.inject_revocation()?;
+        }
         let previous_length = rows.len();
         let limit = if max_bytes == usize::MAX { range.limit } else { range.limit.min(self.max_batch_row_count) };
         let is_complete = self.snapshot.scan_batch(ScanRange { limit, ..range }, max_bytes, mode, rows)?;
@@ -78,7 +97,16 @@ impl Snapshot for ObservedSnapshot {
         self.snapshot.estimate_size_bytes(mode)
     }
 
+    fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Relaxed)
+    }
+
+    fn raise_priority(&self) {
+        PRIORITY_COUNT.set(PRIORITY_COUNT.get() + 1);
+    }
+
     fn export_chunk(&self, position: Option<Bytes>, target_bytes: usize) -> Result<ExportChunk, ReadError> {
+        self.inject_revocation()?;
         self.snapshot.export_chunk(position, target_bytes)
     }
 }
@@ -209,7 +237,12 @@ impl LeaderContext for TestContext {
     fn get_snapshot(&mut self, keyspace: KeyspaceId) -> Arc<dyn Snapshot> {
         let snapshot = self.engine.get_snapshot(self.shard, keyspace);
         let max_value_bytes = self.max_cached_value_bytes.unwrap_or(usize::MAX);
-        Arc::new(ObservedSnapshot { snapshot, max_value_bytes, max_batch_row_count: self.max_batch_row_count })
+        Arc::new(ObservedSnapshot {
+            snapshot,
+            max_value_bytes,
+            max_batch_row_count: self.max_batch_row_count,
+            is_revoked: false.into(),
+        })
     }
 
     fn extend_proposal(&mut self) -> (ProposalId, &mut WriteBatch) {

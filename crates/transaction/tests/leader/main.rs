@@ -21,6 +21,7 @@ mod moves;
 mod old_versions;
 mod outcomes;
 mod own_deletions;
+mod revoked_snapshots;
 mod scheduling;
 mod schemas;
 mod session;

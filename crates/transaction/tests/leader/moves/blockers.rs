@@ -1,7 +1,7 @@
 //! Moves that cannot finish: they report that, and delay no move to another region.
 
 use super::{deliver_response, start_move};
-use crate::harness::TestShard;
+use crate::harness::{PRIORITY_COUNT, REVOCATION_COUNT, TestShard};
 use crate::session::*;
 use bson::doc;
 use hearthdb_base::DatabaseId;
@@ -41,6 +41,14 @@ fn report_a_target_that_accepts_nothing() {
         });
         assert!(code == 133 && message.contains(expected_text), "{code} {message}");
     }
+}
+
+#[test]
+fn report_only_the_third_revocation_of_a_snapshot() {
+    REVOCATION_COUNT.set(10);
+    let (code, message) = poll_until_blocked(&mut create_habits(Limits::default(), 1), |_| {});
+    assert!(code == 117 && message.contains("revoked"), "{code} {message}");
+    assert_eq!((REVOCATION_COUNT.take(), PRIORITY_COUNT.take()), (7, 2));
 }
 
 #[test]
