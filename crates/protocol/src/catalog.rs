@@ -282,6 +282,8 @@ pub enum Query {
     /// Since cluster version 5. Replies `Done` if `user` has had `DbOwner` on `name` since before any drop of `database`,
     /// and else fails with `Unauthorized`.
     CheckOwnership { user: Actor, name: String, database: DatabaseId },
+    /// Since cluster version 5. Replies `Archives`, with those that have been stopped or replaced by another URL.
+    ListFormerArchives,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -446,6 +448,11 @@ pub enum CatalogRequest {
     ReportSchema(Box<SchemaReport>),
     /// From a region's placement. Succeeds once the database has moved, and fails if it stays.
     Rebalance(Box<RebalancingMove>),
+    /// A client's `Query`, from cluster version 5. `history` is as in `Command`.
+    QueryInHistory {
+        history: HistoryStart,
+        query: Query,
+    },
 }
 
 /// A move between two shards of one region. It has no effect unless the database with this name and id is at `source`.

@@ -148,6 +148,7 @@ impl Catalog {
             Query::CheckOwnership { user, name, database } => {
                 self.serve_ownership_check(context, caller, (user, name, database))
             }
+            Query::ListFormerArchives => self.serve_former_archives(context, caller),
             Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),
