@@ -9,4 +9,5 @@
   stop rebalancing, which is what relieves a full store.
 - **Test:** `tests/cli/test_stalled_disk_restarts.py`.
 - **Cost:** A new variant in the reports, under cluster version 5. Before the finalization such a replica is `recovering`, which pauses
-  rebalancing. `status --check` now also fails while a follower reads its catch-up from the disk.
+  rebalancing. `status --check` now also fails while a follower reads its catch-up from the disk. If a store stalls for over 6 s, a
+  second dies and the first disk then recovers, the shard waits for the second, because the first is suspended. 0.4.0 resumed.

@@ -18,7 +18,6 @@ LEADER_BALANCING_S = 6
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("`check-stop` overlooks that the remaining voters cannot reach each other")
 @with_trigger
 def test_check_stop_of_catalog_leader_beside_cut_link(small_cluster: Cluster, is_triggered: bool) -> None:
     """If `check-stop` allows the stop of the catalog's leader, control commands succeed without it.

@@ -19,7 +19,6 @@ LEADER_BALANCING_S = 5
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("`check-stop` passes between two stalled syncs of one disk", is_deterministic=False)
 @with_trigger
 def test_poll_check_stop_beside_slow_disk(small_cluster: Cluster, is_triggered: bool) -> None:
     """If polling `check-stop` ends with an approval, an insert takes under 3 s without the stopped store.

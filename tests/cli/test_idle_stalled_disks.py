@@ -19,7 +19,6 @@ LEADER_BALANCING_S = 6
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("`check-stop` overlooks a stalled disk while its node has nothing to write")
 @pytest.mark.parametrize("role", ["store", "catalog"])
 @with_trigger
 def test_check_stop_beside_idle_stalled_disk(small_cluster: Cluster, role: str, is_triggered: bool) -> None:

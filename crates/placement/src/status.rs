@@ -113,7 +113,7 @@ fn explain_wait(record: &ShardRecord, known: &LeaderReport, state: &RegionState)
         let action = match replicas.iter().find(|replica| replica.node == *node).map(|replica| replica.state) {
             Some(ReplicaState::Healthy) => return None,
             Some(ReplicaState::Recovering) => "catch up",
-            Some(ReplicaState::Blocked) => "accept new entries; see its /ready",
+            Some(ReplicaState::Blocked) => "accept new entries (see its /ready) and hear from the other replicas",
             Some(ReplicaState::Down) => "return or be replaced",
             Some(ReplicaState::Learner) | None => "receive a copy",
         };

@@ -87,6 +87,10 @@ pub enum StoreMessage {
     FrontHeartbeat,
     /// Since cluster version 5. The sender has just received a `FrontHeartbeat`.
     FrontHeartbeatNotice,
+    /// Since cluster version 5. Goes to the other members of the sender's groups, and names those that send it no such report.
+    LinkReport {
+        silent_members: Vec<NodeId>,
+    },
 }
 
 /// Replicates a file of an incoming move, which the log only names.

@@ -37,6 +37,9 @@ pub struct ReplicationConfig {
     pub names_replica_file: fn(&[u8]) -> bool,
     /// The longest interval by which a busy worker spaces its log writes so that more entries share one sync.
     pub max_sync_interval: Duration,
+    /// A log probes its disk after this long without a write. Otherwise the write that follows the stop of another voter
+    /// could be the first to meet a stall.
+    pub disk_probe_interval: Duration,
     /// Whether data shards measure their links, and slow down while a voter behind a slow one is absent.
     pub paces_outages: bool,
     /// The workers of the node, which share its links.
@@ -64,6 +67,7 @@ impl ReplicationConfig {
             max_log_age: Duration::from_secs(210),
             names_replica_file: |_| false,
             max_sync_interval: Duration::from_millis(2),
+            disk_probe_interval: Duration::from_secs(1),
             paces_outages: false,
             worker_count: 1,
             link_meter: LinkMeter::default(),

@@ -2,6 +2,7 @@
 //!
 //! # Invariants
 //! - One write is in flight at a time. The records appended meanwhile form the next frame.
+//! - An idle log *probes* its disk: it overwrites the block after its last frame with zeros, in place of a write.
 //! - A sync is never repeated alone, because the kernel may have dropped the data: the whole frame is written again.
 //! - A frame in a removed file is not durable. The repeated write first restores every removed segment.
 //! - A segment is released only when the records that replace its contents are durable.
@@ -96,6 +97,10 @@ impl Segment {
 enum WriteState {
     Idle,
     Running(JobId),
+    Probing {
+        job: JobId,
+        start_time: Instant,
+    },
     /// The write failed, and is repeated with the same records at the same offset.
     Failed(Vec<Record>),
 }
@@ -132,6 +137,10 @@ pub struct SharedLog {
     write_state: WriteState,
     write_start_time: Instant,
     last_write_duration: Duration,
+    /// When the last probe or successful write ended, and how long it took.
+    last_sync: (Instant, Duration),
+    /// The next frame is written even if it is empty, so that the error is handled like that of any write.
+    has_probe_failed: bool,
     next_write_time: Instant,
     bytes_per_second: f64,
     failure_count: u32,
@@ -187,6 +196,8 @@ impl SharedLog {
             write_state: WriteState::Idle,
             write_start_time: Instant::default(),
             last_write_duration: Duration::ZERO,
+            last_sync: (now, Duration::ZERO),
+            has_probe_failed: false,
             next_write_time: Instant::default(),
             bytes_per_second: 0.0,
             failure_count: 0,
@@ -254,7 +265,7 @@ impl SharedLog {
     }
 
     pub fn is_write_running(&self) -> bool {
-        matches!(self.write_state, WriteState::Running(_))
+        matches!(self.write_state, WriteState::Running(_) | WriteState::Probing { .. })
     }
 
     pub fn is_write_due(&self, now: Instant) -> bool {
@@ -269,9 +280,18 @@ impl SharedLog {
         is_healthy.then(|| ((self.next_write_time - self.write_start_time) / 4).max(MIN_PROPOSAL_INTERVAL))
     }
 
-    /// Returns how long the oldest frame that is not durable has been in progress.
+    /// Returns how long the oldest frame that is not durable, or the probe, has been in progress.
     pub fn get_write_age(&self, now: Instant) -> Duration {
-        if matches!(self.write_state, WriteState::Idle) { Duration::ZERO } else { now - self.write_start_time }
+        match self.write_state {
+            WriteState::Idle => Duration::ZERO,
+            WriteState::Probing { start_time, .. } => now - start_time,
+            WriteState::Running(_) | WriteState::Failed(_) => now - self.write_start_time,
+        }
+    }
+
+    /// Returns the duration of the last completed write or probe.
+    pub fn get_last_sync_duration(&self) -> Duration {
+        self.last_sync.1
     }
 
     pub fn get_last_write_duration(&self) -> Duration {
@@ -279,7 +299,8 @@ impl SharedLog {
     }
 
     pub fn owns_job(&self, job: JobId) -> bool {
-        matches!(self.write_state, WriteState::Running(write_job) if write_job == job) || self.pool.owns_job(job)
+        matches!(self.write_state, WriteState::Running(write_job) | WriteState::Probing { job: write_job, .. } if write_job == job)
+            || self.pool.owns_job(job)
     }
 
     pub fn start_jobs(
@@ -297,8 +318,9 @@ impl SharedLog {
                         .map(|segment| (segment.file.clone(), segment.get_used_bytes()));
                     self.start_write(context, config, records, files.collect());
                 }
-                // An idle log starts its next segment with an empty frame.
-                _ if self.pending_records.is_empty() && !(self.is_rotation_due(now) && self.pool.has_spare()) => {}
+                _ if self.pending_records.is_empty() && !self.needs_empty_frame(now) => {
+                    self.start_probe_if_due(context, config, now)
+                }
                 _ => {
                     let records = self.close_frame(context, config, now);
                     self.start_write(context, config, records, Vec::new());
@@ -311,6 +333,21 @@ impl SharedLog {
         let base_bytes = if is_half_full { active.file.capacity_bytes } else { active.get_used_bytes() };
         let next_bytes = (base_bytes * 4).clamp(config.min_segment_bytes, config.max_segment_bytes);
         self.pool.start_job(context, config, now, is_spare_required.then_some(next_bytes), is_space_low);
+    }
+
+    /// An idle log starts its next segment with an empty frame.
+    fn needs_empty_frame(&self, now: Instant) -> bool {
+        self.has_probe_failed || (self.is_rotation_due(now) && self.pool.has_spare())
+    }
+
+    /// A frame would use up the segment, whose rest a full disk needs for drops.
+    fn start_probe_if_due(&mut self, context: &mut dyn Context, config: &ReplicationConfig, now: Instant) {
+        if now - self.last_sync.0 >= config.disk_probe_interval {
+            let active = self.get_active_segment();
+            let (file, offset) = (active.file.clone(), active.get_used_bytes());
+            let job = context.spawn_job(Job::new(JobClass::Log, move || file.write_probe(offset)));
+            self.write_state = WriteState::Probing { job, start_time: now };
+        }
     }
 
     fn is_rotation_due(&self, now: Instant) -> bool {
@@ -405,6 +442,12 @@ impl SharedLog {
             self.lacks_headroom &= !self.pool.has_spare();
             return;
         }
+        if let WriteState::Probing { start_time, .. } = self.write_state {
+            let result: io::Result<()> = *output.downcast().expect("the output of a probe");
+            self.has_probe_failed = result.is_err_and(|error| !is_disk_full_error(&error));
+            (self.write_state, self.last_sync) = (WriteState::Idle, (now, now - start_time));
+            return;
+        }
         let WriteOutput { result, checked_files } = *output.downcast().expect("the output of a log write");
         // Truncation may have retired or detached the oldest segments meanwhile. None is added during a write.
         for (segment, (file, _)) in self.segments.iter_mut().rev().zip(checked_files.into_iter().rev()) {
@@ -436,6 +479,7 @@ impl SharedLog {
         self.lacks_headroom = !has_headroom && !self.pool.has_spare();
         self.durable_frame += 1;
         self.last_write_duration = now - self.write_start_time;
+        (self.last_sync, self.has_probe_failed) = ((now, self.last_write_duration), false);
         self.write_state = WriteState::Idle;
         self.failure_count = 0;
         self.is_disk_full = false;

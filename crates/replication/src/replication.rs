@@ -198,6 +198,13 @@ impl Replication {
         self.shared.get_disk_health()
     }
 
+    /// Returns whether the running or the last log write has taken over an election timeout. Unlike `DiskLatency::Stalled`,
+    /// that holds until a write has been fast.
+    pub fn is_log_stalled(&self) -> bool {
+        let shared = &self.shared;
+        shared.log.get_write_age(shared.now).max(shared.log.get_last_sync_duration()) > shared.config.election_timeout
+    }
+
     /// Records whether the disk has only its reserve left. The leaders learn of it, and the log releases its spares.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.shared.is_space_low = is_space_low;

@@ -7,6 +7,7 @@
 
 use crate::bulk::{BulkJob, BulkWindow};
 use crate::data_directory::WorkerDirectory;
+use crate::member_links::MemberLinks;
 use crate::settings::StoreSettings;
 use hearthdb_base::file_system::FileSystem;
 use hearthdb_base::{Address, Instant, Job, JobId, NodeId, RegionId, ShardId};
@@ -14,7 +15,7 @@ use hearthdb_protocol::bootstrap::CatalogPermission;
 use hearthdb_protocol::message::Message;
 use hearthdb_protocol::placement::DiskProblem;
 use hearthdb_protocol::region_map::RegionMap;
-use hearthdb_protocol::replication::{DiskLatency, DiskSpace, SnapshotMetadata};
+use hearthdb_protocol::replication::{DiskSpace, SnapshotMetadata};
 use hearthdb_protocol::service::{Caller, WritePressure};
 use hearthdb_protocol::store::StoreMessage;
 use hearthdb_protocol::topology::NodeRole;
@@ -92,6 +93,7 @@ pub(crate) struct ReplicaHost {
     requested_log_bytes: u64,
     checkpoint_progress_time: Instant,
     pub are_checkpoints_stalled: bool,
+    pub member_links: MemberLinks,
 }
 
 impl ReplicaHost {
@@ -151,6 +153,7 @@ impl ReplicaHost {
             requested_log_bytes: 0,
             checkpoint_progress_time: context.get_time(),
             are_checkpoints_stalled: false,
+            member_links: MemberLinks::default(),
             empty_map: RegionMap::default(),
         };
         host.check_stored_region(host.orphaned_shards.iter().copied().chain(host.replication.list_shards()))?;
@@ -287,8 +290,7 @@ impl ReplicaHost {
         if self.is_disk_full() {
             return Some(DiskProblem::Full);
         }
-        (self.are_checkpoints_stalled || self.replication.get_disk_health().latency == DiskLatency::Stalled)
-            .then_some(DiskProblem::Stalled)
+        (self.are_checkpoints_stalled || self.replication.is_log_stalled()).then_some(DiskProblem::Stalled)
     }
 
     /// Exchanges the unwritten bytes with the node's other workers, tells the log whether space is low, and detects

@@ -31,10 +31,9 @@ pub(crate) fn create_shard_report(
             !follower.is_caught_up
                 || follower.disk.space == DiskSpace::Exhausted
                 || rebuilds.is_replica_corrupt(shard, node)
+                || find_silent_follower(host, &status, node).is_some()
         }
-        None => {
-            own_disk.space == DiskSpace::Exhausted || own_disk.latency == DiskLatency::Stalled || host.is_corrupt(shard)
-        }
+        None => own_disk.space == DiskSpace::Exhausted || host.replication.is_log_stalled() || host.is_corrupt(shard),
     };
     Some(ShardReport {
         shard,
@@ -49,6 +48,14 @@ pub(crate) fn create_shard_report(
             .map(|node| create_replica_report(&status, node, is_blocked(node)))
             .collect(),
     })
+}
+
+/// Returns a voter that the leader reaches, but whose messages do not reach `node`. The two could not replace the leader.
+fn find_silent_follower(host: &ReplicaHost, status: &GroupStatus, node: NodeId) -> Option<NodeId> {
+    let reachable_followers = status.followers.iter().filter(|follower| follower.state.is_some());
+    reachable_followers
+        .map(|follower| follower.node)
+        .find(|voter| status.membership.voters.contains(voter) && host.member_links.is_link_broken(*voter, node))
 }
 
 fn create_replica_report(status: &GroupStatus, node: NodeId, is_blocked: bool) -> ReplicaReport {
@@ -88,9 +95,9 @@ pub(crate) fn describe_catalog_group(
         }
     }
     let has_former_member = nodes.len() > replica_count as usize;
-    let followers = host.replication.get_status(ShardId::CATALOG)?.followers;
+    let status = host.replication.get_status(ShardId::CATALOG)?;
     let explain_wait = |(id, name): &(NodeId, String)| {
-        let (disk, is_unfit) = match followers.iter().find(|follower| follower.node == *id) {
+        let (disk, is_unfit) = match status.followers.iter().find(|follower| follower.node == *id) {
             Some(follower) => (follower.state.map(|_| follower.disk)?, handover.is_persistently_unfit(*id)),
             None if *id == host.address.node => (host.replication.get_disk_health(), context.is_unreachable()),
             None => return None,
@@ -99,7 +106,10 @@ pub(crate) fn describe_catalog_group(
             (DiskSpace::Reserve | DiskSpace::Exhausted, _) => "have free disk space",
             (_, DiskLatency::Stalled) => "complete a log write",
             _ if is_unfit => "be able to lead (see its /ready)",
-            _ => return None,
+            _ => {
+                let silent_follower = find_silent_follower(host, &status, *id)?;
+                &format!("receive messages from {}", host.get_node_name(silent_follower))
+            }
         };
         Some(format!("{name} to {action}"))
     };

@@ -256,6 +256,9 @@ impl StoreWorker {
                 }
             }
             StoreMessage::FrontHeartbeatNotice => self.front_reachability.record_notice(now),
+            StoreMessage::LinkReport { silent_members } => {
+                host.member_links.record_report(from.node, silent_members, now)
+            }
             StoreMessage::CatalogSuccessorQuery => {
                 self.catalog_reachability.handle_query(context, host, from.node, now)
             }

@@ -63,6 +63,12 @@ impl SegmentFile {
         Ok(WrittenFrame { frame_bytes, has_headroom })
     }
 
+    /// Writes and syncs one block of zeros at `offset`, which must be the end of the last frame.
+    pub fn write_probe(&self, offset: u64) -> io::Result<()> {
+        self.file.write_all_at(&AlignedBuffer::new(DIRECT_IO_ALIGNMENT), offset)?;
+        self.file.sync_data()
+    }
+
     /// Appends zeros until the file has `headroom_bytes` after `frame_end`. They do not count toward `capacity_bytes`.
     fn allocate_headroom(&self, frame_end: u64, headroom_bytes: u64) -> io::Result<()> {
         let end = frame_end + headroom_bytes;

@@ -27,6 +27,33 @@ fn hand_over_an_idle_group_when_the_log_stalls() {
 }
 
 #[test]
+fn report_an_idle_disk_as_stalled_until_a_sync_is_fast() {
+    let mut cluster = Cluster::with_group(1);
+    let is_stalled = |cluster: &mut Cluster| cluster.get_process(B).unwrap().replication.is_log_stalled();
+    cluster.advance_time(3000);
+    let used_bytes = cluster.get_node(B).disk.files.get_used_bytes();
+    cluster.get_node(B).sync_delay_us = 3_000_000;
+    assert!(cluster.wait_until(is_stalled).as_millis() < 2200);
+    for _ in 0..200 {
+        cluster.advance_time(100);
+        assert!(is_stalled(&mut cluster));
+    }
+    cluster.get_node(B).sync_delay_us = 0;
+    cluster.wait_until(|cluster| !is_stalled(cluster));
+    cluster.counts.sync_count = 0;
+    cluster.advance_time(60_000);
+    assert!(cluster.counts.sync_count <= 3 * 60, "sync_count={}", cluster.counts.sync_count);
+    assert_eq!(cluster.get_node(B).disk.files.get_used_bytes(), used_bytes, "probes use no space");
+}
+
+#[test]
+fn stop_an_idle_node_whose_syncs_fail() {
+    let mut cluster = Cluster::with_group(1);
+    cluster.get_node(B).disk.files.fail_next_syncs(100);
+    cluster.wait_until(|cluster| cluster.get_failure(B).is_some());
+}
+
+#[test]
 fn hand_over_when_only_the_leader_has_slow_syncs() {
     for (slow_nodes, is_transfer_expected) in [(&[A][..], true), (&[A, B], false), (&[A, B, C], false)] {
         let mut cluster = Cluster::with_group(6);

@@ -240,7 +240,12 @@ const ERASURE_DEADLINE_MS: u64 = MAX_LOG_AGE_MS / 7 * 10;
 const MARKER: &[u8] = b"the contents of an erased document";
 
 fn create_aging_cluster(seed: u64) -> Cluster {
-    let config = ReplicationConfig { max_log_age: Duration::from_millis(MAX_LOG_AGE_MS), ..create_small_config() };
+    // Without probes, each sync is that of a frame.
+    let config = ReplicationConfig {
+        max_log_age: Duration::from_millis(MAX_LOG_AGE_MS),
+        disk_probe_interval: Duration::MAX,
+        ..create_small_config()
+    };
     let mut cluster = Cluster::new(seed, 3, config);
     cluster.create_group(SHARD, &[A, B, C]);
     cluster.wait_for_convergence(SHARD);

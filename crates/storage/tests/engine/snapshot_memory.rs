@@ -128,18 +128,22 @@ fn revoke_the_oldest_snapshots_of_the_keyspace_that_retains_the_most() {
     }
 }
 
-/// The limit is 64 MiB, and the snapshot with priority is the oldest and the largest.
+/// The limit is 64 MiB, and the first snapshot is the largest.
 #[test]
 fn revoke_snapshots_with_priority_last() {
     for kind in [CommitKind::Appended, CommitKind::Multipart, CommitKind::Ingested] {
         let (mut driver, mut random) = open_driver(256 << 20);
         let mut snapshots = Vec::new();
-        for (keyspace, row_count, has_priority, expected_revocations) in [
-            (1, 300, true, &[false][..]),
-            (2, 250, false, &[false, false]),
-            (3, 200, false, &[false, true, false]),
-            (4, 200, true, &[false, true, true, false]),
-            (5, 200, true, &[true, true, true, false, false]),
+        for (keyspace, row_count, has_priority, expected_keyspaces) in [
+            (1, 150, true, &[][..]),
+            (2, 140, false, &[]),
+            (3, 130, false, &[]),
+            (4, 120, false, &[]),
+            (5, 110, false, &[]),
+            (6, 100, true, &[2]),
+            (7, 145, true, &[2, 3]),
+            (8, 144, true, &[2, 3, 4]),
+            (9, 143, true, &[1, 2, 3, 4, 5]),
         ] {
             commit_rows(&mut driver, KeyspaceId(keyspace), kind, &generate_rows(&mut random, 0..row_count, 100_000));
             let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(keyspace));
@@ -148,8 +152,9 @@ fn revoke_snapshots_with_priority_last() {
             }
             snapshots.push(snapshot);
             driver.write_checkpoint();
-            let revocations = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.is_revoked()));
-            assert_eq!(revocations, expected_revocations, "kind={kind:?}");
+            let revoked_keyspaces =
+                Vec::from_iter((1..=keyspace).filter(|id| snapshots[*id as usize - 1].is_revoked()));
+            assert_eq!(revoked_keyspaces, expected_keyspaces, "kind={kind:?}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::StoreWorker;
 use crate::handover::{Condition, WARM_UP_TIMEOUT};
+use crate::member_links::send_link_report_if_due;
 use crate::placement_client::WorkerCondition;
 use crate::status::{FULL_DISK_REASON, explain_unready_replica, has_recovering_follower, is_catching_up};
 use hearthdb_base::{Instant, ShardId};
@@ -92,6 +93,7 @@ impl StoreWorker {
         }
         self.route_server.handle_tick(context, host, |shard| self.snapshot_receiver.is_installing(shard));
         self.view_cache.handle_tick(context, host, now);
+        send_link_report_if_due(context, host, now);
         self.handover.announce_condition(context, host, condition);
         self.catalog_reachability.handle_tick(context, host, condition == Condition::Healthy, now);
         for shard in self.leaders.list_shards() {
