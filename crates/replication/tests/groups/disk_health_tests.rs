@@ -42,7 +42,8 @@ fn report_an_idle_disk_as_stalled_until_a_sync_is_fast() {
     cluster.wait_until(|cluster| !is_stalled(cluster));
     cluster.counts.sync_count = 0;
     cluster.advance_time(60_000);
-    assert!(cluster.counts.sync_count <= 3 * 60, "sync_count={}", cluster.counts.sync_count);
+    let max_sync_count = 60 * cluster.list_nodes().count() as u64;
+    assert!(cluster.counts.sync_count <= max_sync_count, "sync_count={}", cluster.counts.sync_count);
     assert_eq!(cluster.get_node(B).disk.files.get_used_bytes(), used_bytes, "probes use no space");
 }
 

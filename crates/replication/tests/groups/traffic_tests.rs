@@ -8,10 +8,8 @@ use std::time::Duration;
 /// Returns three nodes with the default settings, where A leads every group.
 fn create_groups(group_count: u32) -> Cluster {
     // Without probes, each sync is that of a frame.
-    let config = ReplicationConfig {
-        disk_probe_interval: std::time::Duration::MAX,
-        ..ReplicationConfig::for_region("log".to_owned())
-    };
+    let config =
+        ReplicationConfig { disk_probe_interval: Duration::MAX, ..ReplicationConfig::for_region("log".to_owned()) };
     let mut cluster = Cluster::new(1, 3, config);
     (0..group_count).for_each(|index| cluster.create_group(get_shard(index), &[A, B, C]));
     (0..group_count).for_each(|index| _ = cluster.wait_for_convergence(get_shard(index)));
