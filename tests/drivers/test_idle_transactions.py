@@ -9,7 +9,6 @@ from scenarios.driver_programs import run_node_scenario
 PAUSE_MS = 3000
 
 
-@pytest.mark.known_issue("The error that ends a `hello` stream fails an idle Node.js transaction without a retry")
 @pytest.mark.cluster_settings(region_count=1)
 @with_trigger
 def test_statement_after_pause_of_all_stores(small_cluster: Cluster, is_triggered: bool) -> None:

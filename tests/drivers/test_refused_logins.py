@@ -16,7 +16,6 @@ MAX_CONNECTIONS = 128
 MAX_RECOVERY_S = 3
 
 
-@pytest.mark.known_issue("After a refused login, a streaming monitor keeps the front unknown for up to 10 s")
 @pytest.mark.cluster_settings(arguments=["--set", f"front.max_connections={MAX_CONNECTIONS}"])
 @with_trigger
 def test_read_after_login_at_connection_limit(small_cluster: Cluster, is_triggered: bool) -> None:

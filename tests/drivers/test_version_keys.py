@@ -7,7 +7,6 @@ from markers import with_trigger
 from scenarios.driver_programs import run_node_scenario
 
 
-@pytest.mark.known_issue("One document with `__v` ends the retries of the plain Node.js driver's connection")
 @pytest.mark.parametrize("scenario", ["conflict", "abort"])
 @with_trigger
 def test_plain_driver_after_reading_version_key(small_cluster: Cluster, scenario: str, is_triggered: bool) -> None:

@@ -1,4 +1,4 @@
-"""Runs the transactions of an unmodified driver while a system shard has no quorum."""
+"""Runs the transactions of PyMongo and Node.js while a system shard has no quorum."""
 
 import time
 from collections import Counter
@@ -11,10 +11,12 @@ from faults.disk_faults import describe_region
 from harness import Cluster, Database, assert_promise, require_condition
 from markers import with_trigger
 from outcomes import Failure, capture_status
+from scenarios.driver_programs import run_node_script
 
 NAMES = [f"user_{index}" for index in range(16)]
 CLIENT_COUNT = 24
-TRANSACTION_COUNT = 5
+# About one new session in five has its claims on the dead stores.
+TRANSACTION_COUNT = 12
 
 
 def is_readable(database: Database) -> bool:
@@ -36,9 +38,6 @@ def run_transactions(database: Database) -> list[str | Failure]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(
-    "A driver reuses a pooled session whose claims have no majority, so every transaction fails", is_deterministic=False
-)
 @pytest.mark.cluster_settings(region_count=3, arguments=("--stores", "7", "--set", "placement.replica_count=3"))
 @with_trigger
 def test_new_session_objects_without_directory(small_cluster: Cluster, is_triggered: bool) -> None:
@@ -54,5 +53,8 @@ def test_new_session_objects_without_directory(small_cluster: Cluster, is_trigge
         names = [name for name, is_ok in zip(NAMES, executor.map(is_readable, databases), strict=True) if is_ok]
         require_condition(names, "some data shard keeps its quorum")
         client_statuses = list(executor.map(run_transactions, (client[names[0]] for client in clients)))
+    options = {"database": names[0], "clientCount": CLIENT_COUNT, "transactionCount": TRANSACTION_COUNT}
+    client_statuses += run_node_script("pooled_sessions.js", small_cluster.get_uri(), timeout_s=120, **options)
     counts = Counter(tuple(statuses) for statuses in client_statuses)
     assert_promise(all("ok" in statuses for statuses in counts), f"a client has committed nothing: {dict(counts)}")
+    assert_promise(all(statuses[-1] == "ok" for statuses in counts), f"a client fails again: {dict(counts)}")

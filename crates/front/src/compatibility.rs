@@ -5,3 +5,4 @@ pub mod pending_changes;
 pub mod rerun_guard;
 pub mod saved_documents;
 pub mod session_mark;
+pub mod version_keys;

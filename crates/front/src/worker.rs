@@ -10,6 +10,7 @@ mod store_heartbeats;
 use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
+use crate::compatibility::version_keys::VersionedCollections;
 use crate::connection::Connection;
 use crate::connection::hello_stream::HelloStream;
 use crate::connection::reply::ReplyEncoder;
@@ -78,6 +79,9 @@ pub struct SharedState {
     pub(crate) slow_log_limiter: SlowLogLimiter,
     pub(crate) listing_schedule: ListingSchedule,
     pub(crate) fail_point: Mutex<FailPoint>,
+    /// Of the latest login that has failed temporarily.
+    pub(crate) login_refusal_time: Mutex<Option<Instant>>,
+    pub(crate) versioned_collections: VersionedCollections,
     redirection: Arc<Mutex<isolation::Redirection>>,
 }
 
@@ -101,6 +105,8 @@ impl SharedState {
             slow_log_limiter: SlowLogLimiter::default(),
             listing_schedule: ListingSchedule::default(),
             fail_point: Mutex::default(),
+            login_refusal_time: Mutex::default(),
+            versioned_collections: VersionedCollections::default(),
             redirection: Arc::default(),
             settings,
         })

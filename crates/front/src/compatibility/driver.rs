@@ -125,6 +125,9 @@ pub struct DriverProperties {
     /// first attempt may have been applied.
     pub reports_retry_rejection: bool,
     pub login_retry: LoginRetry,
+    /// Any end of a `hello` stream is an error for Node.js, which then pauses its pool for up to 10 s and fails the open
+    /// transactions without a retry. If the error has an outdated `topologyVersion`, it keeps the pool and polls.
+    pub needs_stale_stream_error: bool,
 }
 
 impl DriverProperties {
@@ -146,6 +149,7 @@ impl DriverProperties {
             mapper: mapper.filter(|_| !has_library(STATELESS_CALLBACKS_NAME)),
             may_hide_mongoose: name == "nodejs",
             shares_read_concern: is_nodejs,
+            needs_stale_stream_error: is_nodejs,
             can_resend_first_statement: has_min_version(name, version, &MIN_RESTARTING_VERSIONS) == Some(true),
             needs_early_conflicts: mapper.is_some() || has_library("Motor"),
             reports_retry_rejection: has_min_version(name, version, &MIN_LABEL_AWARE_VERSIONS) == Some(false),
@@ -157,6 +161,7 @@ impl DriverProperties {
         })
     }
 
+    /// Called on the copy of one request.
     pub fn reveal_mongoose(&mut self) {
         (self.mapper, self.needs_early_conflicts, self.may_hide_mongoose) = (Some(ObjectMapper::Mongoose), true, false);
     }

@@ -42,7 +42,11 @@ pub struct LoadedDocuments {
 
 pub fn hash_collection_name(command: Document<'_>) -> u64 {
     let name = command.get(command.get_first_name()).as_str().or_else(|| command.get("collection").as_str());
-    xxh3_64(name.unwrap_or_default().as_bytes())
+    hash_name(name.unwrap_or_default())
+}
+
+pub fn hash_name(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
 }
 
 /// Returns `None` if `_id` is missing or a condition. Equal numbers of any type have the same hash.
@@ -62,15 +66,9 @@ fn count_elements(operand: Value<'_>) -> usize {
     first_values.take(3).find_map(Value::as_array).map_or(1, |array| array.iter_values().count())
 }
 
-fn iterate_returned_documents(reply: Document<'_>) -> impl Iterator<Item = Value<'_>> {
+pub fn iterate_returned_documents(reply: Document<'_>) -> impl Iterator<Item = Value<'_>> {
     let batch = reply.get("cursor").as_document().and_then(|cursor| cursor.iter_values().find_map(Value::as_array));
     batch.into_iter().flat_map(Document::iter_values).chain(std::iter::once_with(move || reply.get("value")))
-}
-
-/// Returns whether the first document of `reply` has the version key that Mongoose gives each of its documents.
-pub fn has_version_key(reply: Document<'_>) -> bool {
-    let document = iterate_returned_documents(reply).next().and_then(Value::as_document);
-    document.is_some_and(|document| document.get("__v").is_number())
 }
 
 impl LoadedDocuments {

@@ -52,7 +52,7 @@ pub struct SessionRequest {
     /// Mongoose may mark documents as saved although the request fails.
     may_hide_failure: bool,
     pending_changes: PendingChanges,
-    collection_hash: u64,
+    pub collection_hash: u64,
     /// The time of the request's commit or snapshot, if a store has reported it. It has no mark.
     pub store_time: Option<Timestamp>,
     /// The request is `hello` or `ping`. Any other one could raise the session's time above a commit that it has missed.
@@ -63,6 +63,10 @@ pub struct SessionRequest {
 pub struct RerunGuard {
     mapper: ObjectMapper,
     transaction: SessionNumber,
+    /// If false, the client may be a plain program, and no write counts. It has no name, and has sent nothing like a save.
+    pub is_mapper_confirmed: bool,
+    /// A reply of the transaction to a client without a name has had Mongoose's version key.
+    pub has_returned_version_key: bool,
     /// At least the time that the session had at the transaction's start.
     start_time: Timestamp,
     is_rerun: bool,
@@ -156,7 +160,8 @@ impl SessionRequest {
 
     pub fn check_session(&self, role: TransactionRole, mapper: ObjectMapper) -> Result<(), Failure> {
         if self.follows_interruption {
-            let message = "the previous transaction of this session was interrupted after a write";
+            let message = "the previous transaction of this session was interrupted after a write, or the session was \
+                           advanced to the operationTime of such a transaction";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
         }
         if (mapper, self.action, role.get_transaction()) == (ObjectMapper::Django, Action::Write, None)
@@ -243,6 +248,8 @@ impl RerunGuard {
         Self {
             mapper,
             transaction,
+            is_mapper_confirmed: false,
+            has_returned_version_key: false,
             start_time,
             is_rerun: request.is_rerun,
             previous_digest: session_mark::find_digest(start_time).filter(|_| request.is_rerun),
@@ -270,7 +277,9 @@ impl RerunGuard {
 
     /// Rejects a rerun's write that may add to the changes of a failed attempt.
     pub fn check_statement(&mut self, request: &mut SessionRequest, command: Document<'_>) -> Result<(), Failure> {
-        let Some(loaded_documents) = &mut self.loaded_documents else { return Ok(()) };
+        let Some(loaded_documents) = self.loaded_documents.as_mut().filter(|_| self.is_mapper_confirmed) else {
+            return Ok(());
+        };
         request.pending_changes = loaded_documents.inspect_command(request.collection_hash, command);
         let digests = self.compute_digest(request.pending_changes).zip(self.previous_digest);
         self.has_repeated_digest |= digests.is_some_and(|(digest, previous)| digest == previous);
@@ -322,7 +331,7 @@ impl RerunGuard {
         reply: Option<Document<'_>>,
         unix_time_ms: i64,
     ) -> Timestamp {
-        let is_acknowledged_write = reply.is_some() && request.action == Action::Write;
+        let is_acknowledged_write = reply.is_some() && request.action == Action::Write && self.is_mapper_confirmed;
         self.has_acknowledged_write |= is_acknowledged_write;
         // Also a write that saves no document counts, because a save after it may never reach a front.
         self.has_changed_objects |= is_acknowledged_write;

@@ -11,9 +11,10 @@ use crate::commands::parser::{Command, MAX_WRITE_BATCH_SIZE};
 use crate::compatibility::driver::{DriverProperties, LoginRetry};
 use crate::failure::{Failure, RequestKind};
 use crate::fair_pool::Account;
-use crate::worker::{FrontWorker, generate_random_bytes};
+use crate::worker::{FrontWorker, SharedState, generate_random_bytes};
 use bson::raw::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use bson::{DateTime, rawdoc};
+use hearthdb_base::Instant;
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::User;
 use hearthdb_protocol::limits::SESSION_TIMEOUT_MINUTES;
@@ -60,8 +61,11 @@ fn build_authentication_error() -> CommandError {
     CommandError::new(ErrorCode::AuthenticationFailed, "Authentication failed.")
 }
 
+/// Records a temporary refusal, and returns its error.
+///
 /// The driver reports this error as that of its request, which may be the retry of an applied write or commit.
-fn build_temporary_login_failure(driver: DriverProperties, cause: &str) -> Failure {
+fn refuse_login(shared: &SharedState, now: Instant, driver: DriverProperties, cause: &str) -> Failure {
+    *shared.login_refusal_time.lock() = Some(now);
     match driver.login_retry {
         LoginRetry::Safe => Failure::for_lost_reply(RequestKind::RetryableWrite, cause),
         LoginRetry::UnsafeByLabel => Failure::for_lost_reply(RequestKind::Write, cause),
@@ -168,7 +172,8 @@ impl FrontWorker {
                 worker.send_failure(context, &request, failure)
             }
             Err(CommandError { message, .. }) => {
-                worker.send_failure(context, &request, build_temporary_login_failure(request.driver, &message))
+                let failure = refuse_login(&worker.shared, worker.now, request.driver, &message);
+                worker.send_failure(context, &request, failure)
             }
         };
         match self.directory.get_cached_user(&user_name) {
@@ -202,7 +207,7 @@ impl FrontWorker {
         request: &ClientRequest,
         command: &Command<'_>,
     ) -> Result<RawDocumentBuf, Failure> {
-        let (now, login_pool) = (self.now, self.logins.clone());
+        let (now, login_pool, shared) = (self.now, self.logins.clone(), self.shared.clone());
         let has_proof = self.directory.has_revocation_proof(now);
         let connection = self.find_connection(request).ok_or_else(build_authentication_error)?;
         let mut conversation = connection.conversation.take().ok_or_else(build_authentication_error)?;
@@ -213,7 +218,7 @@ impl FrontWorker {
                 challenge.verify_response(&conversation.user.verifier, response).ok_or_else(|| match has_proof {
                     true => build_authentication_error().into(),
                     // The password may have changed.
-                    false => build_temporary_login_failure(request.driver, crate::worker::MISSING_PROOF_CAUSE),
+                    false => refuse_login(&shared, now, request.driver, crate::worker::MISSING_PROOF_CAUSE),
                 })?;
             if !conversation.skips_empty_exchange {
                 connection.conversation = Some(conversation);
@@ -223,7 +228,7 @@ impl FrontWorker {
         (connection.login, connection.login_charge) = (Login::None, None);
         let charge = login_pool.try_reserve(now, Account::User(conversation.user.id), 1).ok_or_else(|| {
             let message = format!("the user has reached its share of max_connections of {}", login_pool.get_limit());
-            let failure = build_temporary_login_failure(request.driver, &message);
+            let failure = refuse_login(&shared, now, request.driver, &message);
             match request.driver.is_sequential {
                 // `hearthdb-client` waits for a connection at this code, and takes the unknown outcome from the label.
                 true => Failure { error: CommandError::new(ErrorCode::ExceededMemoryLimit, message), ..failure },

@@ -7,7 +7,8 @@
 //! - A stream continues during the drain of a shutdown. Its error would make the driver fail the open transactions.
 //! - A streaming monitor ignores its driver's requests for a check, which follow each `ShutdownInProgress`. So the streams
 //!   end when the front begins to redirect, and `hello` has no `topologyVersion` until that has ended.
-//! - No error has a `topologyVersion`, because a driver ignores an error whose version it already knows.
+//! - No error of a request has a `topologyVersion`, because a driver ignores an error whose version it already knows.
+//! - A failed login also makes a driver wait for its monitor. So the streams reply early after a temporary refusal.
 
 use super::reply::ClientRequest;
 use super::wire::{ReplyFormat, ReplyHeader};
@@ -53,6 +54,8 @@ pub struct HelloStream {
     /// `None` if the request has arrived while the front redirects.
     version: Option<TopologyVersion>,
     await_duration: Duration,
+    /// Of the request, or of the latest reply.
+    await_start_time: Instant,
     /// `None` while a timer runs for the next reply. A timer is short, so that a closed connection leaves nothing behind.
     reply_time: Option<Instant>,
 }
@@ -85,8 +88,15 @@ impl FrontWorker {
         let await_duration = Duration::from_millis(await_time_ms.into()).max(MIN_AWAIT_DURATION);
         let (version, is_legacy_command) = (self.find_topology_version(), command.name != "hello");
         let reply_time = Some(self.now + await_duration);
-        let stream =
-            HelloStream { serial: request.serial, header, is_legacy_command, version, await_duration, reply_time };
+        let stream = HelloStream {
+            serial: request.serial,
+            header,
+            is_legacy_command,
+            version,
+            await_duration,
+            await_start_time: self.now,
+            reply_time,
+        };
         self.hello_streams.insert(request.connection, stream);
         self.finish_request(request.connection);
         if version.is_none() || version != known_version {
@@ -103,11 +113,15 @@ impl FrontWorker {
     /// Called once in each `MAINTENANCE_INTERVAL`.
     pub(crate) fn advance_hello_streams(&mut self) {
         let (now, version) = (self.now, self.find_topology_version());
+        // A reply can overtake the error of the login, so one must follow it by a margin.
+        let refusal_end_time = self.shared.login_refusal_time.lock().map(|time| time + MAINTENANCE_INTERVAL);
         self.hello_streams.retain(|&id, stream| {
             let serial = stream.serial;
             let is_open = self.connections.get(&id).is_some_and(|connection| connection.request_count == serial);
             if stream.version != version {
                 stream.reply_time = stream.reply_time.map(|_| now);
+            } else if refusal_end_time.is_some_and(|time| stream.await_start_time < time) {
+                stream.reply_time = stream.reply_time.map(|_| now.max(stream.await_start_time + MIN_AWAIT_DURATION));
             }
             if let Some(time) = stream.reply_time.take_if(|time| *time <= now + MAINTENANCE_INTERVAL) {
                 self.continuations
@@ -124,7 +138,12 @@ impl FrontWorker {
         };
         let Some(stream) = self.hello_streams.remove(&id) else { return };
         if stream.version.is_none() || stream.version != self.find_topology_version() {
-            let failure = Failure::new(ErrorCode::ShutdownInProgress, "this front has reached no region");
+            let mut failure = Failure::new(ErrorCode::ShutdownInProgress, "this front has reached no region");
+            if driver.needs_stale_stream_error {
+                let version = TopologyVersion { process_id: self.process_id, counter: -1 };
+                failure.error =
+                    failure.error.with_extra_fields(rawdoc! { "topologyVersion": version.build_document() });
+            }
             return self.send_unrequested_reply(context, id, stream.header, &failure.build_reply(driver));
         }
         let mut reply = self.build_hello_fields(context, number, stream.is_legacy_command, stream.version);
@@ -133,7 +152,7 @@ impl FrontWorker {
         self.send_unrequested_reply(context, id, headers.map_or(stream.header, |headers| headers.0), reply.as_bytes());
         if let Some((_, header)) = headers {
             let reply_time = Some(self.now + stream.await_duration);
-            self.hello_streams.insert(id, HelloStream { header, reply_time, ..stream });
+            self.hello_streams.insert(id, HelloStream { header, await_start_time: self.now, reply_time, ..stream });
         }
     }
 }

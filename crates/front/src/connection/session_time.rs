@@ -3,9 +3,10 @@
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::{Command, SessionNumber};
 use crate::compatibility::driver::ObjectMapper;
-use crate::compatibility::pending_changes::has_version_key;
+use crate::compatibility::pending_changes::hash_collection_name;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
 use crate::compatibility::session_mark::{MIN_TIME, compute_payload, convert_from_bits};
+use crate::compatibility::version_keys::{has_version_key, hash_cursor_collection, may_be_save};
 use crate::failure::Failure;
 use crate::worker::FrontWorker;
 use bson::Timestamp;
@@ -29,11 +30,20 @@ impl FrontWorker {
     pub(super) fn inspect_session_request(
         &mut self,
         context: &mut dyn Context,
-        request: &ClientRequest,
+        request: &mut ClientRequest,
         command: &Command<'_>,
         action: Action,
     ) -> Option<SessionRequest> {
-        let session_request = SessionRequest::new(action, request.driver, command);
+        let mut session_request = SessionRequest::new(action, request.driver, command);
+        if request.driver.may_hide_mongoose && action == Action::Write {
+            let body = Document::new(command.body.as_bytes());
+            if command.name == "findAndModify" {
+                // Its reply does not name the collection.
+                session_request.collection_hash = hash_collection_name(body);
+            } else if !self.shared.versioned_collections.is_empty() && self.is_unnamed_save(request, body) {
+                request.driver.reveal_mongoose();
+            }
+        }
         let Some(connection) = self.find_connection(request) else { return Some(session_request) };
         let active = connection.request.as_mut().expect("find_connection requires a request in progress");
         active.session_request = session_request;
@@ -49,8 +59,18 @@ impl FrontWorker {
             self.send_reply(context, request, &Failure::for_resend().build_reply(request.driver), |_| {});
             return None;
         }
-        active.saved_documents = active.session_request.inspect_statement(mapper, command).map(Box::new);
+        if !request.driver.may_hide_mongoose {
+            active.saved_documents = active.session_request.inspect_statement(mapper, command).map(Box::new);
+        }
         Some(active.session_request)
+    }
+
+    /// Returns whether the write `command` belongs to a transaction, and may save a document of Mongoose.
+    fn is_unnamed_save(&mut self, request: &ClientRequest, command: Document<'_>) -> bool {
+        let Some((user, _)) = self.find_transaction(request) else { return false };
+        let is_versioned = self.shared.versioned_collections.contains_collection(user, hash_collection_name(command))
+            || self.update_guard(request, |guard| guard.has_returned_version_key) == Some(true);
+        may_be_save(command, is_versioned)
     }
 
     /// The session must have been advanced to the request's `txnNumber`.
@@ -97,7 +117,7 @@ impl FrontWorker {
         Some((self.find_connection(request)?.get_session_user()?.id, number))
     }
 
-    /// Does nothing if the request's transaction has a guard, or is unknown to this front.
+    /// Keeps the guard that the request's transaction has. Does nothing if that is unknown to this front.
     fn create_guard(&mut self, context: &dyn Context, request: &ClientRequest, mapper: ObjectMapper) {
         let Some(((user, number), session_request)) =
             self.find_transaction(request).zip(self.find_session_request(request).copied())
@@ -106,9 +126,10 @@ impl FrontWorker {
         };
         self.sessions.update_attempt(user, number, |attempt| {
             let (future_time, unix_time_ms) = (attempt.future_session_time, context.get_unix_time_ms());
-            attempt.rerun_guard.get_or_insert_with(|| {
+            let guard = attempt.rerun_guard.get_or_insert_with(|| {
                 Box::new(RerunGuard::new(mapper, number, request.role, &session_request, future_time, unix_time_ms))
             });
+            guard.is_mapper_confirmed |= !request.driver.may_hide_mongoose;
         });
     }
 
@@ -161,11 +182,17 @@ impl FrontWorker {
         reply: &[u8],
     ) -> Option<Timestamp> {
         let connection = self.find_connection(request)?;
-        let session_request = connection.request.as_ref()?.session_request;
+        let mut session_request = connection.request.as_ref()?.session_request;
         let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
-        if connection.driver.may_hide_mongoose && reply.is_some_and(has_version_key) {
-            connection.driver.reveal_mongoose();
+        if request.driver.may_hide_mongoose
+            && let Some(reply) = reply.filter(|reply| has_version_key(*reply))
+            && let Some(user) = connection.get_session_user().map(|user| user.id)
+        {
+            session_request.collection_hash = hash_cursor_collection(reply).unwrap_or(session_request.collection_hash);
+            self.shared.versioned_collections.insert_collection(user, session_request.collection_hash);
+            // The guard records the loaded documents, in case a save follows.
             self.create_guard(context, request, ObjectMapper::Mongoose);
+            self.update_guard(request, |guard| guard.has_returned_version_key = true);
         }
         self.update_guard(request, |guard| guard.record_reply(session_request, reply, unix_time_ms)).or_else(|| {
             let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));

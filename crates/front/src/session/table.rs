@@ -112,6 +112,8 @@ pub struct Attempt {
     pub rerun_guard: Option<Box<RerunGuard>>,
     /// The `afterClusterTime` of a first statement without a guard, if it was ahead of this front's clock.
     pub future_session_time: Option<bson::Timestamp>,
+    /// The claim has failed without the voters of the session's partition, while those of another one respond.
+    pub needs_other_session: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -134,6 +136,8 @@ pub struct Session {
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
     attempt: Attempt,
+    /// `SessionTable::take_session_discard` has returned true.
+    is_discarded: bool,
     queue: StatementQueue,
 }
 
@@ -275,6 +279,7 @@ impl SessionTable {
             last_write: None,
             transaction: None,
             attempt: Attempt::default(),
+            is_discarded: false,
             queue: StatementQueue::default(),
         };
         map.update_partition(&key.1, |entries| {
@@ -415,6 +420,14 @@ impl SessionTable {
             session.transaction.is_some().then(|| update(&mut session.attempt))
         })
         .ok()?
+    }
+
+    /// Returns whether the driver should be made to discard the session. That is true at most once for a session.
+    pub fn take_session_discard(&mut self, user: UserId, request: SessionNumber) -> bool {
+        self.update_session(user, request, |session, _| {
+            Some(session.attempt.needs_other_session && !std::mem::replace(&mut session.is_discarded, true))
+        })
+        .is_ok_and(|result| result == Some(true))
     }
 
     pub fn record_claim(&mut self, user: UserId, request: SessionNumber, claim: HeldClaim) {

@@ -112,3 +112,18 @@ fn make_monitors_poll_while_the_front_is_isolated() {
     front.advance_time(3000);
     assert_eq!(connect_monitor(&mut front).1.unwrap().get_i64("counter").ok(), Some(1));
 }
+
+#[test]
+fn end_only_the_stream_of_nodejs_with_an_outdated_version() {
+    for (driver_name, expected_counter) in [("nodejs", Some(-1)), ("PyMongo", None)] {
+        let (mut front, _) = start_front();
+        let (monitor, version) = (front.connect_driver(driver_name), connect_monitor(&mut front).1.unwrap());
+        send_awaitable_hello(&mut front, monitor, &version, true);
+        front.unreachable_nodes.extend(["local", "remote", "catalog"]);
+        front.advance_time(5000);
+        let last_reply = std::iter::from_fn(|| front.poll_reply(monitor)).last().unwrap();
+        assert_failure(&last_reply, 91, &[]);
+        let counter = last_reply.get_document("topologyVersion").and_then(|version| version.get_i64("counter"));
+        assert_eq!(counter.ok(), expected_counter);
+    }
+}

@@ -1,0 +1,65 @@
+//! Recognizes a save of Mongoose without its name, by the version key `__v` that it gives each of its documents.
+//!
+//! The key is evidence about the data, which plain programs use too. So only a write with the shape of a save counts.
+
+use super::pending_changes::{hash_name, iterate_returned_documents};
+use hearthdb_document::{Document, Value};
+use hearthdb_protocol::catalog::UserId;
+use std::hash::BuildHasher;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const SLOT_COUNT: usize = 1 << 16;
+
+/// A direct-mapped cache of the collection names for which a user has got a version key, in any database.
+#[derive(Default)]
+pub struct VersionedCollections {
+    slots: OnceLock<Box<[AtomicU64]>>,
+}
+
+fn compute_key(user: UserId, collection_hash: u64) -> u64 {
+    collection_hash ^ rustc_hash::FxBuildHasher.hash_one(user)
+}
+
+impl VersionedCollections {
+    pub fn is_empty(&self) -> bool {
+        self.slots.get().is_none()
+    }
+
+    pub fn contains_collection(&self, user: UserId, collection_hash: u64) -> bool {
+        let key = compute_key(user, collection_hash);
+        self.slots.get().is_some_and(|slots| slots[key as usize % SLOT_COUNT].load(Ordering::Relaxed) == key)
+    }
+
+    pub fn insert_collection(&self, user: UserId, collection_hash: u64) {
+        // All workers read the slot, so it is written only if it changes.
+        if !self.contains_collection(user, collection_hash) {
+            let key = compute_key(user, collection_hash);
+            let slots = self.slots.get_or_init(|| (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect());
+            slots[key as usize % SLOT_COUNT].store(key, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Returns whether the first document of `reply` has a version key.
+pub fn has_version_key(reply: Document<'_>) -> bool {
+    let document = iterate_returned_documents(reply).next().and_then(Value::as_document);
+    document.is_some_and(|document| document.get("__v").is_number())
+}
+
+/// Returns `None` if `reply` has no cursor.
+pub fn hash_cursor_collection(reply: Document<'_>) -> Option<u64> {
+    let (_, name) = reply.get("cursor").as_document()?.get("ns").as_str()?.split_once('.')?;
+    Some(hash_name(name))
+}
+
+/// Returns whether the write `command` inserts a document with a version key, or, with `is_versioned`, selects one by `_id`.
+pub fn may_be_save(command: Document<'_>, is_versioned: bool) -> bool {
+    let iterate_entries = |name| {
+        let entries = command.get(name).as_array().into_iter().flat_map(Document::iter_values);
+        entries.take(super::pending_changes::MAX_INSPECTED_UPDATES).filter_map(Value::as_document)
+    };
+    let selects_id = |entry: Document<'_>| entry.get("q").as_document().is_some_and(|q| !q.get("_id").is_missing());
+    iterate_entries("documents").next().is_some_and(|document| document.get("__v").is_number())
+        || is_versioned && iterate_entries("updates").chain(iterate_entries("deletes")).any(selects_id)
+}
