@@ -12,5 +12,6 @@
 - **Test.** `tests/drivers/test_front_selection.py`, `tests/drivers/test_streaming_hello.py`,
   `crates/front/tests/front/hello_streams.rs`.
 - **Cost.** A second monitoring connection for each client and front. A proxy that pairs one reply with each request must forward
-  replies with `moreToCome`. A front that redirects clears its clients' pools once, also if they are idle. Each worker visits its
+  replies with `moreToCome`. A front that redirects clears its clients' pools once, also if they are idle, except
+  [for Node.js](new-check-sessions-7-pool-of-nodejs-after-a-pause.md). Each worker visits its
   streams four times a second; requests do no new work.

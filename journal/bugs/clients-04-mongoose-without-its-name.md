@@ -3,11 +3,12 @@
 - **Found by** a model-run test of clients and connectors.
 - **Symptom.** After a stale read, the commit got a labelled 112, and the rerun omitted the save of a document from outside.
 - **Cause.** `setClient` adds no name, so the handshake is that of the plain Node.js driver.
-- **Fix.** A connection of that driver counts as Mongoose's once the first document of a reply has a numeric `__v`. The requests cannot
+- **Fix.** After a reply whose first document has a numeric `__v`, [a write shaped like a
+  save](new-check-sessions-2-plain-programs-beside-mongoose.md) counts as Mongoose's. The requests alone cannot
   show it, since a save with `$set` has no `__v`. But a conflict needs a read, and the document from outside was usually loaded through
   the same pool.
-- **Open.** A transaction whose connections have never returned `__v`, as with `versionKey: false`. Its requests and replies are those
+- **Open.** A transaction whose front has never returned `__v`, as with `versionKey: false`. Its requests and replies are those
   of a plain program: see [K55](k55-unnamed-mappers.md).
 - **Test.** `test_set_client_with_conflict`.
-- **Cost.** Each reply to the plain Node.js driver has its first document's field names read. A plain program on documents that
+- **Cost.** Each reply to the plain Node.js driver has its first document's field names read. A plain program that saves documents that
   Mongoose has written gets the mappers' rules, unless it connects as `stateless-callbacks`.

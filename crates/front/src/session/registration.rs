@@ -92,6 +92,12 @@ impl Round {
         if self.recovering_voters.is_empty() { ROUND_TIMEOUT } else { RECOVERY_TIMEOUT }
     }
 
+    /// Forgets the response of a store outside the partition while `is_changing` shows that the map may lack a new voter.
+    /// That lasts until placement, which may be electing a leader, has recorded the shard's membership.
+    pub fn defer_partition_outage(&mut self, now: Instant, is_changing: impl FnOnce() -> bool) {
+        self.non_voter_response_time.take_if(|_| now - self.start_time < RECOVERY_TIMEOUT && is_changing());
+    }
+
     /// Returns whether the voters are unresponsive although other stores respond. During a stall or an outage of the whole
     /// region the round waits as long as a statement does.
     pub fn has_partition_outage(&self, now: Instant) -> bool {

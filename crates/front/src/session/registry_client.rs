@@ -13,7 +13,7 @@ use hearthdb_protocol::session_registry::{
 };
 use hearthdb_protocol::worker::Context;
 use hearthdb_routing::Router;
-use hearthdb_session_registry::PartitionMap;
+use hearthdb_session_registry::{Partition, PartitionMap};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -81,6 +81,12 @@ fn update_partition_map<'a>(
     map
 }
 
+/// Returns whether the shard of `partition` works towards a voter that the map does not list yet.
+fn has_pending_voter(router: &Router<CallOwner>, partition: &Partition) -> bool {
+    let entry = router.get_region_map(partition.shard.region).and_then(|map| map.shards.get(&partition.shard));
+    entry.is_some_and(|entry| entry.record.target.iter().any(|node| !partition.voters.contains(node)))
+}
+
 impl Outbox {
     /// Ends the rounds of `slot` that have timed out, and queues the requests that are due.
     fn advance_rounds(&mut self, router: &Router<CallOwner>, slot: &mut Slot, now: Instant) {
@@ -106,6 +112,9 @@ impl Outbox {
                 let worker = partition.map_or(0, |partition| partition.shard.worker);
                 self.requests.extend(nodes.into_iter().map(|node| (Address { node, worker }, region, request)));
             }
+            round.defer_partition_outage(now, || {
+                partition.is_some_and(|partition| has_pending_voter(router, partition))
+            });
             // The front's own region becomes unresponsive through a restart more often than through a partition.
             let is_unreachable = (!router.is_region_reachable(region) || round.has_partition_outage(now))
                 && (!is_local || (home.is_some() && !router.may_region_be_restarting(region)));

@@ -95,6 +95,26 @@ fn never_commit_after_an_abort_at_a_voter_that_has_joined_and_left_between_two_m
 }
 
 #[test]
+fn await_the_map_that_lists_a_new_voter_only_during_a_change() {
+    for is_changing in [true, false] {
+        let (mut front, connection) = start_open_transaction();
+        if is_changing {
+            front.registries.borrow_mut().set_target(&STORE_NAMES[2..5]);
+        }
+        front.unreachable_nodes.extend(&STORE_NAMES[1..3]);
+        front.send_command(connection, begin_transaction(build_insert(), 2));
+        front.respond_to_call(build_open(true));
+        advance_stores(&mut front, 3000, &STORE_NAMES[1..3]);
+        assert_eq!(front.poll_reply(connection).is_none(), is_changing);
+        if is_changing {
+            front.unreachable_nodes.retain(|name| *name == STORE_NAMES[1]);
+            set_voters(&front, 0, &STORE_NAMES[2..5], &STORE_NAMES[1..2]);
+            assert_success(&await_reply(&mut [&mut front], connection, build_open(true)));
+        }
+    }
+}
+
+#[test]
 fn await_the_slow_copy_of_a_new_shard() {
     let (mut front, connection) = start_open_transaction();
     // The session's key selects one of the two shards.

@@ -53,11 +53,21 @@ impl Registries {
     pub fn set_voters(&mut self, index: u32, voter_names: &[&str]) {
         let (region, voters) = (RegionId(1), NodeList::from_iter(voter_names.iter().copied().map(NodeId::from_name)));
         let bootstrap_disks = Vec::from_iter(voters.is_empty().then_some(DiskId(1)));
-        let target = NodeList::from_iter(["local", "second", "third"].map(NodeId::from_name));
+        let initial_members = NodeList::from_iter(["local", "second", "third"].map(NodeId::from_name));
+        let target = if voters.is_empty() { initial_members } else { voters.clone() };
         let map = self.maps.get_mut(&region).unwrap();
         map.version += 1;
         let record = ShardRecord { target, voters, bootstrap_disks, ..ShardRecord::default() };
         map.shards.insert(ShardId { region, index, worker: 0 }, Versioned { version: map.version, record });
+    }
+
+    /// Starts a change of the voters of the shard at index 0.
+    pub fn set_target(&mut self, target_names: &[&str]) {
+        let map = self.maps.get_mut(&RegionId(1)).unwrap();
+        map.version += 1;
+        let entry = map.shards.values_mut().next().unwrap();
+        (entry.version, entry.record.target) =
+            (map.version, target_names.iter().copied().map(NodeId::from_name).collect());
     }
 
     /// Runs a tick of every store, and delivers the resulting messages except to `unreachable_nodes`.
