@@ -111,6 +111,10 @@ impl Connection {
         list_documents(&catalog, "regions").map(|region| Ok(region.get_str("name")?.to_owned())).collect()
     }
 
+    pub async fn fetch_front_time(&self) -> anyhow::Result<bson::DateTime> {
+        Ok(*self.run_idempotent_command(doc! {"hello": 1}).await?.get_datetime("localTime")?)
+    }
+
     /// Returns the reply to `describeDatabase`.
     pub async fn find_database(&self, name: &str) -> hearthdb_client::Result<Option<Document>> {
         ignore_error(self.run_idempotent_command(doc! {"describeDatabase": name}).await, ErrorCode::NamespaceNotFound)

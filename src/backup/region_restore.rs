@@ -105,7 +105,9 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         "there is no region {target_region:?}; the regions are {}, and --to-region selects one",
         region_names.join(", ")
     );
-    let (location, now_ms) = ((url.clone(), options.region.to_owned()), DateTime::now().timestamp_millis());
+    // One clock that is behind must not make the archive's times seem to lead. Each restore checks them by a shard's time.
+    let now_ms = connection.fetch_front_time().await?.max(DateTime::now()).timestamp_millis();
+    let location = (url.clone(), options.region.to_owned());
     let reader = run_blocking(move || {
         RegionReader::open(&ObjectStorage::default(), (&location.0, &location.1), &region_names, master_key, now_ms)
     });

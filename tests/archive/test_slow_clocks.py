@@ -16,7 +16,7 @@ from faults.machines import build_shim
 from harness import REGIONS, Cluster, Database, assert_promise, run_cluster, run_hearthdb, wait_until
 from markers import with_trigger
 from outcomes import Failure, capture_outcome
-from replication.test_wrong_clocks import (
+from scenarios.wrong_clocks import (
     DAY_S,
     create_databases,
     restart_beside_dead_store,
@@ -34,7 +34,6 @@ def archive_document(database: Database) -> datetime:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Clocks that were briefly behind make earlier times unrestorable")
 @pytest.mark.parametrize("store_count", [1, 3])
 @with_trigger
 def test_restore_after_all_clocks_were_behind(store_count: int, is_triggered: bool) -> None:
@@ -53,7 +52,6 @@ def test_restore_after_all_clocks_were_behind(store_count: int, is_triggered: bo
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A disputed time makes earlier times unrestorable while it lasts", is_deterministic=False)
 @with_trigger
 def test_restore_an_earlier_time_during_a_dispute(is_triggered: bool) -> None:
     """The restarted store's clock is a day behind, or a day ahead in the control."""
@@ -69,7 +67,6 @@ def test_restore_an_earlier_time_during_a_dispute(is_triggered: bool) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore refuses the times after its own machine's clock")
 @pytest.mark.cluster_settings(arguments=("--archive",))
 @with_trigger
 def test_restore_a_region_from_a_slow_machine(

@@ -8,19 +8,11 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from faults.disk_faults import describe_region, wait_until_ready
-from faults.machines import Machine, start_machines
-from harness import REGIONS, Cluster, Database, assert_promise, require_condition
+from faults.disk_faults import describe_region
+from harness import REGIONS, Cluster, Database, assert_promise
 from markers import with_trigger
 from outcomes import capture_outcome
-
-DAY_S = 86_400
-
-
-def start_stores(cluster: Cluster) -> list[Machine]:
-    stores = start_machines(cluster, ["store"])
-    require_condition(wait_until_ready([*stores]), "the stores are ready")
-    return stores
+from scenarios.wrong_clocks import DAY_S, start_stores
 
 
 def create_shard_databases(cluster: Cluster) -> dict[str, Database]:
@@ -31,7 +23,6 @@ def create_shard_databases(cluster: Cluster) -> dict[str, Database]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A TTL index follows the confirmed time of another shard", is_deterministic=False)
 @pytest.mark.cluster_settings(arguments=("--stores", "5", "--zones", "5", "--set", "placement.replica_count=3"))
 @with_trigger
 def test_expiry_beside_the_wrong_majority_of_another_shard(small_cluster: Cluster, is_triggered: bool) -> None:

@@ -25,7 +25,7 @@ from harness import (
 )
 from markers import with_trigger
 from outcomes import Failure, capture_outcome, capture_status, is_rejection
-from replication.test_wrong_clocks import (
+from scenarios.wrong_clocks import (
     DATABASE_COUNT,
     DAY_S,
     count_restored_entries,
@@ -87,7 +87,6 @@ def move_database(database: Database) -> str | Failure:
     return capture_status(database.client.admin.command, "moveDatabase", database.name, toRegion=REGIONS[1])
 
 
-@pytest.mark.known_issue("A lead that passes before `upgrade finalize` is not stored")
 @with_trigger
 def test_restore_after_a_lead_has_passed(old_cluster: Cluster, is_triggered: bool) -> None:
     """A refused time is not restored without its commits later. The trigger is a finalization after the lead's end."""
@@ -105,7 +104,6 @@ def test_restore_after_a_lead_has_passed(old_cluster: Cluster, is_triggered: boo
     assert_promise(document_count in (100, None), f"the copy has {document_count} of 100 earlier documents")
 
 
-@pytest.mark.known_issue("A move passes the last 11 s of a lead to its target")
 @with_trigger
 def test_restore_beside_a_repeated_move(old_cluster: Cluster, is_triggered: bool) -> None:
     """A refused move is repeated until it succeeds. The control repeats it only after the lead's end."""
@@ -120,7 +118,6 @@ def test_restore_beside_a_repeated_move(old_cluster: Cluster, is_triggered: bool
     assert_promise(set(restored_counts) <= {100, None}, f"of 100 earlier documents, {restored_counts=}")
 
 
-@pytest.mark.known_issue("A move at a disputed time passes a lead to its target")
 @with_trigger
 def test_move_from_a_leading_shard_at_a_disputed_time(old_cluster: Cluster, is_triggered: bool) -> None:
     """The other region stays restorable. The trigger is that the clock is wrong again beside the dead store."""

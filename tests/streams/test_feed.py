@@ -106,13 +106,21 @@ def test_resume_after_every_event_on_a_front_of_another_region(cluster: Cluster)
     for index in range(6):
         client[names[index % 3]].entries.insert_one({"_id": index})
     events, other_client = take_events(stream, 6), cluster.connect_client("eu-west")
+    assert sorted(event["documentKey"]["_id"] for event in events) == list(range(6))
     for index, event in enumerate(events[:-1]):
         resumed = watch_databases(other_client, prefix, resume_after=event["_id"], batch_size=2)
         assert take_events(resumed, 5 - index)[0]["documentKey"] == events[index + 1]["documentKey"]
     resumed = watch_databases(other_client, prefix, start_at_operation_time=events[3]["clusterTime"])
     # Inserts into different shards within one millisecond can have the same time, or times in either order.
-    expected = [event["documentKey"] for event in events if event["clusterTime"] >= events[3]["clusterTime"]]
-    assert [event["documentKey"] for event in take_events(resumed, len(expected))] == expected
+    expected_events = [event for event in events if event["clusterTime"] >= events[3]["clusterTime"]]
+    resumed_events = take_events(resumed, len(expected_events))
+    for name in names:
+        keys, expected_keys = (
+            [event["documentKey"] for event in selection if event["ns"]["db"] == name]
+            for selection in (resumed_events, expected_events)
+        )
+        assert keys == expected_keys, name
+    assert resumed.try_next() is None
 
 
 def test_report_moves_only_across_the_border_of_the_feed(cluster: Cluster) -> None:

@@ -11,7 +11,7 @@ import pytest
 from faults.disk_faults import wait_until_ready
 from harness import REGIONS, assert_promise, require_condition, run_cluster
 from markers import with_trigger
-from replication.test_wrong_clocks import (
+from scenarios.wrong_clocks import (
     create_databases,
     read_event_ids,
     restart_beside_dead_store,
@@ -21,7 +21,6 @@ from replication.test_wrong_clocks import (
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A failover hides that an unrecorded commit was undated")
 @with_trigger
 def test_first_stream_after_an_undated_commit_and_a_failover(is_triggered: bool) -> None:
     """A database's first stream, from the time of `hello`, has a later commit or fails."""

@@ -179,14 +179,14 @@ impl History {
         Self { name, streams: sort_streams(streams, periods), undated_periods, read_error: None }
     }
 
-    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery, now_ms: i64) -> Self {
+    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery, date_ms: Option<i64>) -> Self {
         let (mut streams, mut periods, mut read_error) = (Vec::new(), UndatedPeriods::new(), None);
         for archive in &query.archives {
             let bucket = Bucket::open(settings, archive, query.master_key);
             let result = bucket.and_then(|bucket| {
                 let found = read_streams(&bucket, archive, &query.name)?;
                 let heads = found.iter().filter_map(|stream| Some((stream.path.log, stream.head?)));
-                periods.extend(read_undated_periods(&bucket, heads, now_ms)?);
+                periods.extend(read_undated_periods(&bucket, heads, date_ms)?);
                 streams.extend(found);
                 Ok(())
             });

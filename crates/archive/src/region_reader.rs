@@ -86,7 +86,7 @@ impl RegionReader {
         let other_locations = locations.iter().filter(|(_, other_region)| other_region != region);
         Ok(Self {
             siblings: other_locations.filter_map(|(url, region)| open_archive(url, region).ok()).collect(),
-            undated_periods: read_undated_periods(&bucket, heads.clone(), now_ms)?,
+            undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
             expired_time: read_expired_time(&bucket)?,
             catalogs: catalogs.into_iter().map(|(_, backup)| backup).collect(),
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),

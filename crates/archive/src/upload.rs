@@ -15,7 +15,7 @@ use crate::state::{
     build_queue_key, build_stream_key, decode_stream_id, decode_value, encode_value, get_key_stream, read_value,
     visit_rows,
 };
-use crate::undated::store_undated_period;
+use crate::undated::{ObservedLead, store_undated_period};
 use hearthdb_base::CommitTime;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
@@ -83,8 +83,8 @@ pub(crate) struct Upload {
     pub spools: Vec<Arc<dyn Snapshot>>,
     /// The later spools have no commit before this time.
     pub watermark: CommitTime,
-    /// The shard's time at the start of the upload, unless its voters' clocks disagree.
-    pub now_ms: Option<i64>,
+    /// The shard's undisputed time at the start of the upload, if a lead lasts or has been refuted.
+    pub lead: Option<(i64, ObservedLead)>,
     /// The streams whose names the directory has confirmed.
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
@@ -128,8 +128,8 @@ impl Upload {
         }
         bucket.store.put_objects(end_objects, PutMode::Create)?;
         let head = self.log.build_head(self.watermark, next_sequence, self.has_all_databases);
-        if let Some(now_ms) = self.now_ms {
-            store_undated_period(bucket, &mut self.nonces, (id, &head), now_ms)?;
+        if let Some(lead) = self.lead {
+            store_undated_period(bucket, &mut self.nonces, (id, &head), lead)?;
         }
         let head = bucket.seal_value(&mut self.nonces, build_log_path(id, "head"), &head);
         bucket.store.put_objects(vec![head], PutMode::Overwrite)?;

@@ -212,8 +212,8 @@ pub struct ShardTime {
     pub unix_time_ms: i64,
     /// The latest time up to `unix_time_ms` that a majority of the voters has reached, or 0 if that is unknown.
     pub expiry_time_ms: i64,
-    /// The known clocks disagree, and none is confirmed. The real time may then be any later than `unix_time_ms`.
-    pub is_disputed: bool,
+    /// The later clock, if the known ones disagree and none is confirmed. `unix_time_ms` is then the earlier one.
+    pub disputed_time_ms: Option<i64>,
 }
 
 impl ShardTime {
@@ -222,8 +222,12 @@ impl ShardTime {
     /// No commit time leads the real time by more while most clocks are right. A leader of release 0.4.0 was allowed 10 s.
     pub const MAX_COMMIT_LEAD_MS: i64 = 11_000;
 
+    pub fn is_disputed(&self) -> bool {
+        self.disputed_time_ms.is_some()
+    }
+
     pub fn get_date_ms(&self) -> Option<i64> {
-        (!self.is_disputed).then_some(self.unix_time_ms)
+        (!self.is_disputed()).then_some(self.unix_time_ms)
     }
 
     /// Returns why the commit times of the shard, which have reached `commit_time`, are no valid dates.

@@ -97,7 +97,7 @@ pub trait LeaderContext: Environment {
         ShardTime {
             unix_time_ms: self.get_unix_time_ms(),
             expiry_time_ms: self.get_expiry_time_ms(),
-            is_disputed: false,
+            disputed_time_ms: None,
         }
     }
 

@@ -162,8 +162,9 @@ pub struct StatementContext<'a> {
     pub is_staged: bool,
     /// Milliseconds since the Unix epoch.
     pub now_ms: i64,
-    /// The real time may be any later one, so `$currentDate`, `$$NOW` and generated timestamps fail.
-    pub is_time_disputed: bool,
+    /// A later time that may be the real one instead. `$currentDate`, `$$NOW` and generated timestamps then fail, and so
+    /// do queries of a collection with a document that has expired by that time.
+    pub disputed_time_ms: Option<i64>,
     /// Increases among a database's statements with the same `now_ms`, and orders their generated ObjectIds.
     pub index_in_millisecond: u16,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.

@@ -32,7 +32,7 @@ struct CursorState {
     command: Bytes,
     collection_name: String,
     now_ms: i64,
-    is_time_disputed: bool,
+    disputed_time_ms: Option<i64>,
     variable_seed: u64,
     /// They precede the results of `scan`.
     pending_results: Vec<Bytes>,
@@ -55,7 +55,7 @@ impl Cursor {
 
     /// Returns `context` with the times of the statement that opened the cursor.
     pub(crate) fn restore_times<'a>(&self, context: &StatementContext<'a>) -> StatementContext<'a> {
-        StatementContext { now_ms: self.state.now_ms, is_time_disputed: self.state.is_time_disputed, ..*context }
+        StatementContext { now_ms: self.state.now_ms, disputed_time_ms: self.state.disputed_time_ms, ..*context }
     }
 
     pub(crate) fn get_collection_name(&self) -> &str {
@@ -176,7 +176,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                 command: Bytes::copy_from_slice(command.as_bytes()),
                 collection_name: collection_name.to_owned(),
                 now_ms: self.statement.context.now_ms,
-                is_time_disputed: self.statement.context.is_time_disputed,
+                disputed_time_ms: self.statement.context.disputed_time_ms,
                 variable_seed: self.statement.variable_seed.get(),
                 pending_results: std::mem::take(&mut self.pending_results),
                 scan: scan.map(|scan| *scan),

@@ -53,7 +53,7 @@ impl Statement<'_> {
         let environment =
             &Environment::new(context.now_ms, context.random_seed, max_memory_bytes, &cache.regexes, keyspace)
                 .with_timestamp_source(&timestamp_source)
-                .with_disputed_time(context.is_time_disputed);
+                .with_disputed_time(context.disputed_time_ms.is_some());
         let metadata =
             keyspace.read_metadata(|encoded| cache.metadata.borrow_mut().load_metadata(encoded, environment));
         let result = metadata.and_then(|metadata| {

@@ -3,16 +3,18 @@
 //! Every batch of messages carries its sender's wall clock. An estimate is such a reading plus the monotonic time since
 //! its arrival, so it advances between messages, and a step of this node's wall clock does not affect it.
 //!
-//! A worker remembers the time on which a majority has last agreed. That decides between two clocks while the third voter
-//! is down. A worker that has started since gets it from a peer. If no peer has one either, the time is *disputed*.
+//! A replica remembers the time on which a majority of its own group has last agreed. That decides between two clocks while
+//! the third voter is down. A replica that has started since gets it from a peer. If no peer has one either, the time is
+//! *disputed*.
 //!
 //! # Invariants
+//! - No clock outside a group affects its `ShardTime`.
 //! - An estimate is at most 1 ms ahead of a clock that has not stepped back since its reading.
 //! - While a majority of the voters has correct clocks, `ShardTime::expiry_time_ms` is at most 1 ms ahead of those.
 //! - It then also holds that `ShardTime::unix_time_ms` leads them by at most `MAX_UNCONFIRMED_LEAD_MS`.
 
 use hearthdb_base::planted_bug::{PlantedBug, is_planted};
-use hearthdb_base::{Instant, NodeId};
+use hearthdb_base::{Instant, NodeId, ShardId};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::worker::Context;
 use rustc_hash::FxHashMap;
@@ -84,13 +86,18 @@ impl LocalTime {
 }
 
 #[derive(Default)]
-pub struct PeerClocks {
-    clocks: FxHashMap<NodeId, PeerClock>,
+struct GroupClock {
     /// Follows the readings on which a majority has agreed, and continues on the monotonic clock while none does.
     confirmed_clock: Option<PeerClock>,
-    /// Follows the peers' confirmed times, and counts until this worker has its own.
+    /// Follows the peers' confirmed times, and counts until this replica has its own.
     relayed_clock: Option<PeerClock>,
     next_confirmation_time: Instant,
+}
+
+#[derive(Default)]
+pub struct PeerClocks {
+    clocks: FxHashMap<NodeId, PeerClock>,
+    groups: FxHashMap<ShardId, GroupClock>,
 }
 
 impl PeerClocks {
@@ -103,38 +110,45 @@ impl PeerClocks {
     }
 
     /// Like `add_reading`, for a peer's result of `find_time_to_relay`.
-    pub fn add_relayed_time(&mut self, unix_time_ms: i64, arrival_time: Instant, now: Instant) {
+    pub fn add_relayed_time(&mut self, shard: ShardId, unix_time_ms: i64, arrival_time: Instant, now: Instant) {
         let offset_us = compute_offset_us(unix_time_ms, arrival_time);
         // Two peers can relay to each other, so an interval that forgets readings would accumulate their delays.
-        let clock = self.relayed_clock.get_or_insert_with(|| PeerClock::new(offset_us, now));
+        let clock =
+            self.groups.entry(shard).or_default().relayed_clock.get_or_insert_with(|| PeerClock::new(offset_us, now));
         clock.add_reading(offset_us, now, Duration::MAX / 2);
     }
 
-    pub fn is_confirmation_due(&self, now: Instant) -> bool {
-        now >= self.next_confirmation_time
+    pub fn is_confirmation_due(&self, shard: ShardId, now: Instant) -> bool {
+        self.groups.get(&shard).is_none_or(|group| now >= group.next_confirmation_time)
+    }
+
+    pub fn remove_group(&mut self, shard: ShardId) {
+        self.groups.remove(&shard);
     }
 
     /// Records the time of `voters` if a majority of them agrees on it.
-    pub fn confirm_time(&mut self, own_node: NodeId, voters: &[NodeId], local: LocalTime) {
-        self.next_confirmation_time = local.running_time + CONFIRMATION_INTERVAL;
-        // The result serves the worker's other groups too, so a sole voter confirms nothing.
+    pub fn confirm_time(&mut self, shard: ShardId, own_node: NodeId, voters: &[NodeId], local: LocalTime) {
+        // The worker's log and later voters also use the result, so a sole voter confirms nothing.
         let bounds = self.compute_bounds_ms(own_node, voters, local).filter(|_| voters.len() > 1);
+        let group = self.groups.entry(shard).or_default();
+        group.next_confirmation_time = local.running_time + CONFIRMATION_INTERVAL;
         if let Some((min_ms, _)) = bounds.filter(|(min_ms, max_ms)| max_ms.abs_diff(*min_ms) <= MAX_AGREED_SKEW_MS) {
             let offset_us = min_ms.saturating_mul(1000).saturating_sub(local.monotonic_us);
-            let clock = self.confirmed_clock.get_or_insert_with(|| PeerClock::new(offset_us, local.running_time));
+            let clock = group.confirmed_clock.get_or_insert_with(|| PeerClock::new(offset_us, local.running_time));
             clock.add_reading(offset_us, local.running_time, CONFIRMED_FILTER_INTERVAL);
         }
     }
 
     /// Returns the confirmed time if `node` may need it, because its clock and this one disagree.
-    pub fn find_time_to_relay(&self, node: NodeId, local: LocalTime) -> Option<i64> {
+    pub fn find_time_to_relay(&self, shard: ShardId, node: NodeId, local: LocalTime) -> Option<i64> {
         let skew_ms = self.clocks.get(&node)?.get_time_ms(local).abs_diff(local.unix_time_ms);
         // The receiver rounds up.
-        self.get_confirmed_time_ms(local).filter(|_| skew_ms > MAX_AGREED_SKEW_MS).map(|time_ms| time_ms - 1)
+        self.get_confirmed_time_ms(shard, local).filter(|_| skew_ms > MAX_AGREED_SKEW_MS).map(|time_ms| time_ms - 1)
     }
 
-    pub fn get_confirmed_time_ms(&self, local: LocalTime) -> Option<i64> {
-        self.confirmed_clock.as_ref().or(self.relayed_clock.as_ref()).map(|clock| clock.get_time_ms(local))
+    pub fn get_confirmed_time_ms(&self, shard: ShardId, local: LocalTime) -> Option<i64> {
+        let group = self.groups.get(&shard)?;
+        group.confirmed_clock.as_ref().or(group.relayed_clock.as_ref()).map(|clock| clock.get_time_ms(local))
     }
 
     /// Returns the latest time that a majority of `voters` has reached, and the earliest that a majority has not passed.
@@ -156,18 +170,26 @@ impl PeerClocks {
     }
 
     /// Returns the time of the group that `voters` form, as `own_node` knows it.
-    pub fn compute_shard_time(&self, own_node: NodeId, voters: &[NodeId], local: LocalTime) -> ShardTime {
+    pub fn compute_shard_time(
+        &self,
+        shard: ShardId,
+        own_node: NodeId,
+        voters: &[NodeId],
+        local: LocalTime,
+    ) -> ShardTime {
         let own_ms = local.unix_time_ms;
         if is_planted(PlantedBug::ExpiryByLeaderClock) {
-            return ShardTime { unix_time_ms: own_ms, expiry_time_ms: own_ms, is_disputed: false };
+            return ShardTime { unix_time_ms: own_ms, expiry_time_ms: own_ms, disputed_time_ms: None };
         }
-        let confirmed_ms = self.get_confirmed_time_ms(local);
+        let confirmed_ms = self.get_confirmed_time_ms(shard, local);
         let bounds = self.compute_bounds_ms(own_node, voters, local);
         let (min_ms, max_ms) = match (bounds, confirmed_ms) {
             (Some((min_ms, max_ms)), Some(time_ms)) => [time_ms.clamp(min_ms, max_ms); 2].into(),
             (None, Some(time_ms)) => (time_ms, time_ms),
             (Some(bounds), None) => bounds,
-            (None, None) => return ShardTime { unix_time_ms: own_ms, expiry_time_ms: 0, is_disputed: true },
+            (None, None) => {
+                return ShardTime { unix_time_ms: own_ms, expiry_time_ms: 0, disputed_time_ms: Some(own_ms) };
+            }
         };
         let is_disputed = max_ms.saturating_sub(min_ms) > MAX_UNCONFIRMED_LEAD_MS;
         // Only delays explain that the others seem to fall behind a clock that has kept the confirmed time.
@@ -179,7 +201,11 @@ impl PeerClocks {
             true => own_ms,
             false => max_ms,
         };
-        ShardTime { unix_time_ms, expiry_time_ms: bounds.map_or(0, |_| min_ms.min(unix_time_ms)), is_disputed }
+        ShardTime {
+            unix_time_ms,
+            expiry_time_ms: bounds.map_or(0, |_| min_ms.min(unix_time_ms)),
+            disputed_time_ms: is_disputed.then_some(max_ms),
+        }
     }
 }
 

@@ -74,12 +74,15 @@ impl Replication {
         }
         for message in batch.messages {
             match message.body {
-                MessageBody::ConfirmedTime { unix_time_ms } => {
-                    self.peer_clocks.add_relayed_time(unix_time_ms, self.shared.get_node_time(), self.shared.now)
-                }
+                MessageBody::ConfirmedTime { unix_time_ms } => self.peer_clocks.add_relayed_time(
+                    message.shard,
+                    unix_time_ms,
+                    self.shared.get_node_time(),
+                    self.shared.now,
+                ),
                 // Each election has one of these, so its winner has the time before it serves.
                 MessageBody::VoteRequest(_) | MessageBody::VoteReply(_) => self.exchange_time(context, from, &message),
-                _ if self.peer_clocks.is_confirmation_due(self.shared.now) => {
+                _ if self.peer_clocks.is_confirmation_due(message.shard, self.shared.now) => {
                     self.exchange_time(context, from, &message)
                 }
                 _ => {}
@@ -93,11 +96,11 @@ impl Replication {
     /// Updates the confirmed time, and sends it to `node`, the sender of `message`, if their clocks disagree.
     fn exchange_time(&mut self, context: &dyn Context, node: NodeId, message: &GroupMessage) {
         let local = LocalTime::read_clocks(context, self.shared.now);
-        self.peer_clocks.confirm_time(self.shared.node, get_voters(&self.groups, message.shard), local);
-        if let Some(time_ms) = self.peer_clocks.get_confirmed_time_ms(local) {
+        self.peer_clocks.confirm_time(message.shard, self.shared.node, get_voters(&self.groups, message.shard), local);
+        if let Some(time_ms) = self.peer_clocks.get_confirmed_time_ms(message.shard, local) {
             self.shared.log.confirm_time(&self.shared.config, local, time_ms);
         }
-        let time_ms = self.peer_clocks.find_time_to_relay(node, local);
+        let time_ms = self.peer_clocks.find_time_to_relay(message.shard, node, local);
         if let Some(unix_time_ms) = time_ms.filter(|_| is_version_5_active()) {
             let body = MessageBody::ConfirmedTime { unix_time_ms };
             self.shared.outbox.push_message(node, false, GroupMessage { body, ..*message });
@@ -255,6 +258,7 @@ impl Replication {
         group.assert_invariants();
         if !group.is_stored() {
             self.groups.remove(&shard);
+            self.peer_clocks.remove_group(shard);
         }
         result
     }
@@ -312,7 +316,12 @@ impl Replication {
     /// Returns the time of the led `shard`.
     pub fn compute_shard_time(&self, context: &dyn Context, shard: ShardId) -> ShardTime {
         let voters = get_voters(&self.groups, shard);
-        self.peer_clocks.compute_shard_time(self.shared.node, voters, LocalTime::read_clocks(context, self.shared.now))
+        self.peer_clocks.compute_shard_time(
+            shard,
+            self.shared.node,
+            voters,
+            LocalTime::read_clocks(context, self.shared.now),
+        )
     }
 
     /// Returns the claim for one response, if this replica still leads in `term`.

@@ -25,9 +25,9 @@ const OUTCOME_RANGE: ScanRange<'_> = ScanRange { start: &[0, 1], end: &[0, 2], i
 
 impl ShardClock for CommitClock {
     fn allocate_watermark(&mut self, context: &mut dyn LeaderContext) -> CommitTime {
-        let unix_time_ms = context.get_unix_time_ms();
-        let (time, (proposal, batch)) = (self.allocate_commit_time(unix_time_ms), context.extend_proposal());
-        self.record_proposal(proposal, batch, unix_time_ms);
+        let now = context.get_shard_time();
+        let (time, (proposal, batch)) = (self.allocate_boundary_time(now), context.extend_proposal());
+        self.record_proposal(proposal, batch, now.unix_time_ms);
         time
     }
 

@@ -7,10 +7,12 @@
 //! These hold whatever the wall clocks do, except across a quorum override.
 //! - Each commit of a database has a later time than all earlier ones, across terms and moves.
 //! - No commit has an earlier time than a read of its database that has missed it.
+//! - After an undated commit, the latest time and the ceiling are undated until they have reached an undisputed present.
 
 use crate::state::record::{decode_value, encode_value};
 use crate::task::{Blocked, read_or_prefetch};
 use hearthdb_base::CommitTime;
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, WriteBatch};
 use std::collections::VecDeque;
@@ -19,7 +21,7 @@ use std::collections::VecDeque;
 const CLOCK_KEYSPACE: KeyspaceId = KeyspaceId(4);
 const CEILING_KEY: &[u8] = &[0];
 /// A busy shard stores a ceiling once per this time. A new leader's times lead its wall clock by at most this much.
-const CEILING_LEAD_MS: i64 = 100;
+pub(crate) const CEILING_LEAD_MS: i64 = 100;
 
 #[derive(Default)]
 pub(crate) struct CommitClock {
@@ -80,14 +82,23 @@ impl CommitClock {
         time
     }
 
+    /// Returns a time for a proposal that changes no database.
+    pub fn allocate_boundary_time(&mut self, now: ShardTime) -> CommitTime {
+        match now.is_disputed() && self.latest_time.is_undated() {
+            true => self.allocate_undated_time(now.unix_time_ms),
+            false => self.allocate_commit_time(now.unix_time_ms),
+        }
+    }
+
     /// Records that the latest time belongs to `proposal`, and adds a new ceiling to its `batch` if one is needed.
     pub fn record_proposal(&mut self, proposal: ProposalId, batch: &mut WriteBatch, unix_time_ms: i64) {
         assert!(self.is_loaded, "a commit precedes the loading of the clock's ceiling: proposal={proposal:?}");
         let time = self.latest_time;
-        if time > self.proposed_ceiling {
+        if time > self.proposed_ceiling || (time.is_undated() && !self.proposed_ceiling.is_undated()) {
             // The lead is relative to the wall clock, so that it does not accumulate over failovers and moves.
             let ceiling_ms = unix_time_ms.saturating_add(CEILING_LEAD_MS).max(time.to_unix_ms() + 1);
-            self.proposed_ceiling = CommitTime::from_unix_ms(ceiling_ms).max(time);
+            let ceiling = CommitTime::from_unix_ms(ceiling_ms).max(time).max(self.proposed_ceiling);
+            self.proposed_ceiling = if time.is_undated() { ceiling.to_undated() } else { ceiling };
             batch.put(CLOCK_KEYSPACE, CEILING_KEY, &encode_value(&self.proposed_ceiling));
         }
         let ceiling = self.proposed_ceiling;

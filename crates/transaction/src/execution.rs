@@ -58,7 +58,7 @@ pub(crate) struct Program {
     pub command: Bytes,
     pub cursor_id: i64,
     pub now_ms: i64,
-    pub is_time_disputed: bool,
+    pub disputed_time_ms: Option<i64>,
     pub index_in_millisecond: u16,
     pub random_seed: u64,
     pub in_transaction: bool,

@@ -147,8 +147,8 @@ impl<'a> Shard<'a> {
 
     /// Returns the time of a commit or of a changed record, and the `unix_time_ms` for its `propose_timed`.
     pub fn allocate_commit_time(&mut self) -> (CommitTime, i64) {
-        let ShardTime { unix_time_ms, is_disputed, .. } = self.context.get_shard_time();
-        if !is_disputed {
+        let ShardTime { unix_time_ms, disputed_time_ms, .. } = self.context.get_shard_time();
+        if disputed_time_ms.is_none() {
             return (self.state.commit_clock.allocate_commit_time(unix_time_ms), unix_time_ms);
         }
         self.state.call_archiver(|archiver, _| archiver.prepare_undated_commit(self.context));

@@ -7,6 +7,7 @@ use crate::history::{History, erase_streams};
 use crate::object_store::{ArchiveSettings, Bucket};
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use std::collections::BTreeMap;
 
@@ -18,28 +19,29 @@ fn run_request(
     settings: Option<&ArchiveSettings>,
     request: ArchiveRequest,
     mut nonces: Nonces,
-    now_ms: i64,
+    now: ShardTime,
 ) -> Result<ArchiveResponse> {
+    let (now_ms, date_ms) = (now.unix_time_ms, now.get_date_ms());
     Ok(match request {
         ArchiveRequest::Prepare(archive) => {
             Bucket::open(settings, &archive, None)?.prepare_manifest(&mut nonces)?;
             ArchiveResponse::Done
         }
         ArchiveRequest::Describe(query) => {
-            ArchiveResponse::Window(History::read_history(settings, &query, now_ms).find_window(now_ms)?)
+            ArchiveResponse::Window(History::read_history(settings, &query, date_ms).find_window(now_ms)?)
         }
         ArchiveRequest::Locate(query, point) => {
-            let plan = History::read_history(settings, &query, now_ms).build_plan(point, now_ms)?;
+            let plan = History::read_history(settings, &query, date_ms).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
         }
         ArchiveRequest::LocateAndIdentify(query, point) => {
-            let history = History::read_history(settings, &query, now_ms);
+            let history = History::read_history(settings, &query, date_ms);
             let plan = history.build_plan(point, now_ms)?;
             let database = history.get_stream(&plan).descriptor.database;
             ArchiveResponse::IdentifiedPlan(Box::new(plan), database)
         }
         ArchiveRequest::LocateDrop(query, database) => {
-            let plan = History::read_history(settings, &query, now_ms).build_drop_plan(database, now_ms)?;
+            let plan = History::read_history(settings, &query, date_ms).build_drop_plan(database, now_ms)?;
             ArchiveResponse::Plan(Box::new(plan))
         }
         ArchiveRequest::Erase { query, current_logs } => {
@@ -80,8 +82,8 @@ impl RequestJobs {
             let error = ArchiveError::Unavailable(format!("{MAX_RUNNING_COUNT} requests already wait for it"));
             return send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));
         }
-        let (nonces, now_ms) = (Nonces::generate(context), context.get_unix_time_ms());
-        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now_ms));
+        let (nonces, now) = (Nonces::generate(context), context.get_shard_time());
+        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now));
         self.0.insert(context.spawn_job(job.with_owner(JOB_OWNER)), caller);
     }
 

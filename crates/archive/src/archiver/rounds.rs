@@ -14,8 +14,8 @@ use crate::layout::{Descriptor, Origin};
 use crate::state::{
     Checkpoint, END_TAG, STREAM_TAG, UNPUBLISHED_TAG, build_stream_key, get_key_stream, read_value, scan_page,
 };
+use crate::undated::ObservedLead;
 use crate::upload::{ChangeTracker, RowWrite, Upload};
-use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{ArchiveResponse, ArchiveStatus, LogId, StreamId};
 use hearthdb_protocol::catalog::{DirectoryResponse, Entry, EntryKey};
@@ -116,6 +116,8 @@ pub(super) struct Rounds {
     pub database_sizes: Vec<DatabaseSize>,
     /// Each waits for a head whose watermark is after its time.
     flushes: BTreeMap<Caller, CommitTime>,
+    /// With the log whose watermark has led. A refuted one stays until an upload has succeeded.
+    lead: Option<(LogId, ObservedLead)>,
     error: Option<ArchiveError>,
     gauges: Option<Gauges>,
 }
@@ -240,7 +242,7 @@ impl Rounds {
             is_scanning: log.is_recording
                 && log.scan_position.is_some()
                 && self.next_unpublished_key.is_none()
-                && !context.get_shard_time().is_disputed,
+                && !context.get_shard_time().is_disputed(),
             input: RoundInput::default(),
             stage: Stage::Sealing(proposal),
         });
@@ -339,12 +341,18 @@ impl Rounds {
             tracker.record_size(stream, size_bytes, has_new_base);
         }
         let spools = log.sealed_spools.iter().take(round.spool_count);
+        let lead = context.get_shard_time().get_date_ms().and_then(|now_ms| {
+            let previous = self.lead.filter(|(id, _)| *id == log.id).map(|(_, lead)| lead);
+            let lead = ObservedLead::track_lead(previous, round.watermark, now_ms, context.get_time());
+            self.lead = lead.map(|lead| (log.id, lead));
+            Some((now_ms, lead?))
+        });
         let mut upload = Upload {
             log: log.clone(),
             rows: context.get_snapshot(log.rows),
             spools: spools.map(|spool| context.get_snapshot(spool.keyspace)).collect(),
             watermark: round.watermark,
-            now_ms: context.get_shard_time().get_date_ms().filter(|_| is_version_5_active()),
+            lead,
             descriptors,
             has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,
@@ -384,6 +392,7 @@ impl Rounds {
         deleted_sequence: u64,
     ) {
         let has_recovered = self.error.take().is_some();
+        self.lead.take_if(|(_, lead)| lead.is_refuted());
         if has_recovered {
             tracing::info!(shard = %context.get_shard(), "uploads to the archive have resumed");
         }
@@ -393,7 +402,7 @@ impl Rounds {
             .increment(uploaded_spools.iter().map(|spool| spool.size_bytes).sum());
         log.next_sequence += spool_count as u64;
         (log.watermark, log.deleted_sequence) = (watermark, deleted_sequence);
-        let is_disputed = context.get_shard_time().is_disputed;
+        let is_disputed = context.get_shard_time().is_disputed();
         log.is_recording |= !is_disputed;
         log.closed_logs.clear();
         let horizon = CommitTime::from_unix_ms(log.archive.compute_horizon_ms(context.get_expiry_time_ms()));

@@ -1,5 +1,7 @@
 use super::*;
+use hearthdb_base::RegionId;
 
+const SHARD: ShardId = ShardId { region: RegionId(1), index: 1, worker: 0 };
 const START_MS: i64 = 1_800_000_000_000;
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -23,8 +25,9 @@ fn list_voters(voter_count: u64) -> Vec<NodeId> {
 
 /// Returns the errors of the date, unless that is disputed, and of `expiry_time_ms` at node 0.
 fn compute_errors_ms(clocks: &PeerClocks, voter_count: u64, elapsed_ms: i64, own_error_ms: i64) -> (Option<i64>, i64) {
-    let time = clocks.compute_shard_time(NodeId(0), &list_voters(voter_count), read_clocks(elapsed_ms, own_error_ms));
-    assert!(!time.is_disputed || [0, time.unix_time_ms].contains(&time.expiry_time_ms), "{time:?}");
+    let time =
+        clocks.compute_shard_time(SHARD, NodeId(0), &list_voters(voter_count), read_clocks(elapsed_ms, own_error_ms));
+    assert!(!time.is_disputed() || [0, time.unix_time_ms].contains(&time.expiry_time_ms), "{time:?}");
     let true_time_ms = START_MS + elapsed_ms;
     (time.get_date_ms().map(|date_ms| date_ms - true_time_ms), time.expiry_time_ms - true_time_ms)
 }
@@ -32,7 +35,7 @@ fn compute_errors_ms(clocks: &PeerClocks, voter_count: u64, elapsed_ms: i64, own
 /// Adds a reading of node 1, as a worker does for each message.
 fn receive_message(clocks: &mut PeerClocks, elapsed_ms: i64, own_error_ms: i64, peer_error_ms: i64) {
     add_reading(clocks, 1, elapsed_ms, peer_error_ms);
-    clocks.confirm_time(NodeId(0), &list_voters(3), read_clocks(elapsed_ms, own_error_ms));
+    clocks.confirm_time(SHARD, NodeId(0), &list_voters(3), read_clocks(elapsed_ms, own_error_ms));
 }
 
 #[test]
@@ -109,12 +112,22 @@ fn decide_between_two_clocks_by_the_confirmed_time() {
             let (mut peer_clocks, time) = (PeerClocks::default(), convert_time(3_600_000));
             receive_message(&mut peer_clocks, 3_600_000, peer_error_ms, own_error_ms);
             assert_eq!(compute_errors_ms(&peer_clocks, 3, 3_600_000, peer_error_ms).0, None);
-            let relayed_ms = clocks.find_time_to_relay(NodeId(1), read_clocks(3_600_000, own_error_ms)).unwrap();
-            peer_clocks.add_relayed_time(relayed_ms, time, time);
+            let relayed_ms = clocks.find_time_to_relay(SHARD, NodeId(1), read_clocks(3_600_000, own_error_ms)).unwrap();
+            peer_clocks.add_relayed_time(SHARD, relayed_ms, time, time);
             let (date_error_ms, expiry_error_ms) = compute_errors_ms(&peer_clocks, 3, 3_600_000, peer_error_ms);
             assert!(matches!((date_error_ms, expiry_error_ms), (Some(-1..=0), -1..=0)), "error_ms={error_ms}");
         }
     }
+}
+
+#[test]
+fn ignore_the_confirmed_time_of_another_group() {
+    let (mut clocks, other_shard) = (PeerClocks::default(), ShardId { index: 2, ..SHARD });
+    receive_message(&mut clocks, 0, 0, 0);
+    receive_message(&mut clocks, 3000, YEAR_MS, 0);
+    add_reading(&mut clocks, 9, 3000, YEAR_MS);
+    clocks.confirm_time(other_shard, NodeId(0), &[0, 8, 9].map(NodeId), read_clocks(3000, YEAR_MS));
+    assert_eq!(compute_errors_ms(&clocks, 3, 3000, YEAR_MS), (Some(0), 0));
 }
 
 #[test]

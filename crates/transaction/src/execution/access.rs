@@ -108,7 +108,7 @@ impl<'a> Access<'a> {
             database_name: name,
             is_staged: *is_staged,
             now_ms: program.now_ms,
-            is_time_disputed: program.is_time_disputed,
+            disputed_time_ms: program.disputed_time_ms,
             has_earlier_writes: !self.read_write_set.writes.is_empty(),
             index_in_millisecond: program.index_in_millisecond,
             random_seed: program.random_seed,
@@ -143,10 +143,11 @@ impl<'a> Access<'a> {
                 let output = hearthdb_query::run_maintenance(self, cache, &context, step.maintenance)?;
                 self.request_erasure(step.reply_cutoff).map(|()| output)
             }
-            ProgramKind::Repair(statements) => {
-                let date_ms = (!program.is_time_disputed).then_some(program.now_ms);
-                self.repair_transaction(statements, (date_ms, program.captures_feed), cache)
-            }
+            ProgramKind::Repair(statements) => self.repair_transaction(
+                statements,
+                (program.now_ms, program.disputed_time_ms, program.captures_feed),
+                cache,
+            ),
             ProgramKind::Encode => Ok(StatementOutput { keeps_writes: true, ..StatementOutput::default() }),
         });
         let result = result.unwrap_or_else(|panic| {
@@ -176,7 +177,7 @@ impl<'a> Access<'a> {
     pub fn replay_statements<'s>(
         &mut self,
         statements: &'s [ExecutedStatement],
-        (date_ms, captures_feed): (Option<i64>, bool),
+        (now_ms, disputed_time_ms, captures_feed): (i64, Option<i64>, bool),
         cache: &mut QueryCache,
     ) -> Result<Option<&'s ExecutedStatement>, Interruption> {
         for statement in statements {
@@ -184,7 +185,7 @@ impl<'a> Access<'a> {
             // time, because the `_id` that an upsert generates depends on it.
             let mut program = Program { captures_feed, ..statement.program.clone() };
             if statement.reads_clock {
-                (program.now_ms, program.is_time_disputed) = (date_ms.unwrap_or(program.now_ms), date_ms.is_none());
+                (program.now_ms, program.disputed_time_ms) = (now_ms, disputed_time_ms);
             }
             if self.run_program(&program, cache)?.reply != statement.reply {
                 return Ok(Some(statement));
@@ -197,7 +198,7 @@ impl<'a> Access<'a> {
     fn repair_transaction(
         &mut self,
         statements: &[ExecutedStatement],
-        environment: (Option<i64>, bool),
+        environment: (i64, Option<i64>, bool),
         cache: &mut QueryCache,
     ) -> Result<StatementOutput, Interrupt> {
         let result = self.replay_statements(statements, environment, cache);

@@ -8,6 +8,7 @@ use hearthdb_base::{CommitTime, DatabaseId, RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::catalog::{Role, find_role};
 use hearthdb_protocol::feed::{FeedBatch, FeedItem, FeedItemKind, FeedPosition, FeedRead, FeedResponse};
+use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::worker::catch_panic;
 use hearthdb_query::{EmptyKeyspace, FeedFormatter, FeedNotice, FeedOrigin, StatementContext, format_feed};
 use hearthdb_storage::{ReadError, ReadMode, SCAN_BATCH_BYTES, ScanRange, Snapshot};
@@ -38,7 +39,7 @@ pub(super) struct ReadPlan {
     pub batch: FeedBatch,
     /// By region id, from 1.
     pub region_names: Vec<String>,
-    pub now_ms: i64,
+    pub now: ShardTime,
     pub random_seed: u64,
 }
 
@@ -68,7 +69,12 @@ fn build_corruption_error(time: CommitTime) -> ReadFailure {
 }
 
 pub(super) fn read_batch(plan: &ReadPlan) -> FeedResponse {
-    let context = StatementContext { now_ms: plan.now_ms, random_seed: plan.random_seed, ..Default::default() };
+    let context = StatementContext {
+        now_ms: plan.now.unix_time_ms,
+        disputed_time_ms: plan.now.disputed_time_ms,
+        random_seed: plan.random_seed,
+        ..Default::default()
+    };
     let documents = Vec::with_capacity((plan.read.max_bytes as usize).min(MAX_EXAMINED_BYTES));
     let Ok(withheld_databases) = plan.withheld_events.list_databases(plan.batch.end.time) else {
         return FeedResponse::Unavailable;

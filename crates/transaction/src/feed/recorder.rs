@@ -299,15 +299,15 @@ impl FeedRecorder {
         shard: &mut ShardState,
         change: impl FnOnce(&mut FeedState, CommitTime, &mut WriteBatch),
     ) {
-        let (now, unix_time_ms) = (context.get_time(), context.get_unix_time_ms());
+        let (now, shard_time) = (context.get_time(), context.get_shard_time());
         let clock_ms = shard.feed.read_clock_ms(now);
-        let time = shard.commit_clock.allocate_commit_time(unix_time_ms);
+        let time = shard.commit_clock.allocate_boundary_time(shard_time);
         let (state, (proposal, batch)) =
             (shard.feed.state.as_mut().expect("the feed's state is loaded"), context.extend_proposal());
         (state.clock_ms, shard.feed.clock_read_at) = (clock_ms, now);
         change(state, time, batch);
         batch.put(STATE_KEYSPACE, STATE_KEY, &encode_value(state));
-        shard.commit_clock.record_proposal(proposal, batch, unix_time_ms);
+        shard.commit_clock.record_proposal(proposal, batch, shard_time.unix_time_ms);
         (shard.last_proposal, shard.feed.state_proposal) = (proposal, proposal);
     }
 

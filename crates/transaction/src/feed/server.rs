@@ -94,8 +94,8 @@ fn plan_read(
     (shard, limits): (&mut ShardState, &Limits),
     WaitingRead { read, grant_position, .. }: WaitingRead,
 ) -> Result<ReadPlan, FeedResponse> {
-    let now_ms = context.get_unix_time_ms();
-    let (watermark, state) = (shard.commit_clock.get_read_time(now_ms), shard.feed.get_state());
+    let now = context.get_shard_time();
+    let (watermark, state) = (shard.commit_clock.get_read_time(now.unix_time_ms), shard.feed.get_state());
     let is_complete = |time: CommitTime| {
         let mut patterns = read.roles.iter().filter_map(RoleGrant::find_readable_pattern);
         patterns.all(|pattern| state.subscriptions.find_complete_time(pattern).is_some_and(|start| start <= time))
@@ -140,7 +140,7 @@ fn plan_read(
         end_time: later_times.into_iter().flatten().fold(watermark, CommitTime::min),
         batch,
         region_names: context.get_topology().list_names_by_id(),
-        now_ms,
+        now,
         random_seed: context.generate_random(),
     })
 }

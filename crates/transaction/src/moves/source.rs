@@ -3,6 +3,7 @@
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
+use crate::commit_clock::CEILING_LEAD_MS;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
@@ -219,12 +220,14 @@ impl Database {
                 return;
             }
             attempt @ None => {
-                let (commit_time, now_ms) =
-                    (shard.state.commit_clock.get_next_time(), shard.context.get_shard_time().get_date_ms());
-                if let Some(lead_ms) = now_ms.and_then(|now_ms| ShardTime::find_excessive_lead_ms(commit_time, now_ms))
-                {
+                // The target would inherit any lead. At a disputed time, the earlier clock may be the right one.
+                let lead_ms = shard.state.commit_clock.get_next_time().to_unix_ms() - shard.context.get_unix_time_ms();
+                if lead_ms > CEILING_LEAD_MS {
                     outgoing.queue_position = None;
-                    return outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now);
+                    return match lead_ms > ShardTime::MAX_COMMIT_LEAD_MS {
+                        true => outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now),
+                        false => outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL,
+                    };
                 }
                 if outgoing.is_rebalancing {
                     let rebalancing_move = Some((outgoing.move_id, outgoing.target));

@@ -215,13 +215,17 @@ impl ServingCopy {
     ) -> Result<Option<Replay>, Interruption> {
         let mut replay = Replay::default();
         replay.read_write_set.writes = writes;
-        let (meter, date_ms) = (shard.create_meter(), shard.context.get_shard_time().get_date_ms());
+        let (meter, now) = (shard.create_meter(), shard.context.get_shard_time());
         let mut result = Ok(None);
         for statement in log.chunks(1) {
             replay.first_read_indexes.push(replay.read_write_set.reads.iter().len());
             result = Access::new(&self.executor.settings, view, &mut replay.read_write_set, &meter).replay_statements(
                 statement,
-                (date_ms, shard.state.feed.records_database(&self.executor.settings.name)),
+                (
+                    now.unix_time_ms,
+                    now.disputed_time_ms,
+                    shard.state.feed.records_database(&self.executor.settings.name),
+                ),
                 &mut shard.resources.query_cache.borrow_mut(),
             );
             if !matches!(result, Ok(None)) {

@@ -91,11 +91,14 @@ impl ServingCopy {
                 let undo_logs = statements.iter().rev().flat_map(|statement| &statement.undo_log);
                 undo_logs.for_each(|undo_log| undo_log.roll_back_writes(&mut read_write_set.writes));
             }
-            let (date_ms, cache) =
-                (shard.context.get_shard_time().get_date_ms(), &mut shard.resources.query_cache.borrow_mut());
+            let (now, cache) = (shard.context.get_shard_time(), &mut shard.resources.query_cache.borrow_mut());
             Access::new(&self.executor.settings, view, &mut read_write_set, &meter).replay_statements(
                 statements,
-                (date_ms, shard.state.feed.records_database(&self.executor.settings.name)),
+                (
+                    now.unix_time_ms,
+                    now.disputed_time_ms,
+                    shard.state.feed.records_database(&self.executor.settings.name),
+                ),
                 cache,
             )
         } else {

@@ -36,8 +36,7 @@ impl ServingCopy {
         if let Some(task) = self.write_priority.get_holder() {
             self.release_write_priority(shard, task);
         }
-        let now_ms = shard.context.get_unix_time_ms();
-        let (time, random) = (shard.state.commit_clock.allocate_commit_time(now_ms), shard.context.generate_random());
+        let ((time, now_ms), random) = (shard.allocate_commit_time(), shard.context.generate_random());
         // Every statement reports definitions that cannot be decoded.
         Ok(build_history_start(&definitions, head.as_deref(), time, (now_ms, random)).unwrap_or_default())
     }

@@ -48,13 +48,13 @@ pub(super) fn build_program(
     command: &Bytes,
     cursor_id: i64,
 ) -> Program {
-    let ShardTime { unix_time_ms: now_ms, is_disputed, .. } = shard.context.get_shard_time();
+    let ShardTime { unix_time_ms: now_ms, disputed_time_ms, .. } = shard.context.get_shard_time();
     Program {
         kind,
         command: copy_or_share(command),
         cursor_id,
         now_ms,
-        is_time_disputed: is_disputed,
+        disputed_time_ms,
         index_in_millisecond: shard.resources.allocate_statement_index(now_ms),
         random_seed: shard.context.generate_random(),
         in_transaction: false,
