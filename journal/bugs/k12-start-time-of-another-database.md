@@ -9,8 +9,14 @@ current readings follows the majority. This also stops restores to the present f
 
 **Test.** `test_stream_from_the_time_of_another_database`, and `keep_a_confirmed_clock_while_all_messages_are_delayed`.
 
-**What remains.** Two shards' times can still differ by 1 s, and by 100 ms with right clocks. A start time is only a number: the stream cannot tell another shard's from its
+**What remains.** Two shards' times can still differ by 200 ms with right clocks (100 ms between the clocks, and the ceiling's 100 ms after a failover
+or a move), and by 1.2 s beside a wrong one. A start time is only a number: the stream cannot tell another shard's from its
 own, and [the four ways around that](../streams/commit-times.md#not-closed-the-time-of-another-database) still fail or delay every commit. A smaller tolerance
 would let sustained delays make commit times lag, which breaks the time of `hello`.
+
+A reviewer proposed to start 1.2 s earlier whenever the start time is no commit of the database's history. We did not build it. The time of a read
+of the same database, and an event's time plus 1, with which connectors resume, are not in the history either, and look like another shard's.
+With right clocks and one database, those streams would repeat 1.2 s of events before their start time, and fail with 286 in the first 1.2 s
+of a recording. It also misses a foreign time that equals one of the database's own. A client that accepts repetitions can subtract 1.2 s itself.
 
 **Cost.** None.

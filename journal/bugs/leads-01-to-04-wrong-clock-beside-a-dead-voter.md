@@ -7,7 +7,7 @@ later delete, and a stream from `hello` skipped a commit. With a slow follower, 
 **Cause.** With two readings that disagreed, `compute_shard_time` took the leader's own. Commit times never fall, so a lead stayed, and a move's seal spread it.
 
 **Fix** (`peer_clocks.rs`).
-- A worker keeps the time on which a majority last agreed, and continues it on its monotonic clock. That time decides between two clocks, also for expiry.
+- A replica keeps the time on which its group's majority last agreed, and continues it on its monotonic clock. That time decides between two clocks, also for expiry.
 - A restarted worker gets it from a peer whose clock disagrees, at the latest with the votes of its election (`ConfirmedTime`, cluster version 5).
 - If no running voter has one, the time is *disputed*. Commits then take the earlier clock, so nothing leads. `$currentDate`, `$$NOW` and generated
   timestamps fail with 96. The first commit starts a gap in the archive. Commit times get a counter from 2^17 on, and a stream whose start time
@@ -28,6 +28,5 @@ later delete, and a stream from `hello` skipped a commit. With a slow follower, 
 `upgrade finalize`, every restart with a wrong clock beside a dead voter disputes it. A shard that leads restores no later date and moves no database until
 the lead has passed; its dropped databases also leave the archive that much later. Each worker reads its clocks ten more times per second.
 
-**What remains.** While the time is disputed, a TTL follows the earlier clock, so expired documents can be visible. Hiding them by the later clock
-would hide live ones if that is the wrong one, and the two cases are indistinguishable (`test_expiry_at_a_disputed_time`). Only the source of a move
-checks the lead, so a source of release 0.4.0, or one whose majority is still wrong, passes it on. The target then refuses the period too.
+**What remains.** Only the source of a move checks the lead, so a source of release 0.4.0, or one whose majority is still wrong, passes it on.
+The target then refuses the period too, if the lead exceeds 11 s. [Expiry during a dispute](k14-expired-documents-at-a-disputed-time.md) has its own entry.

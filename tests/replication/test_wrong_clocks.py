@@ -5,7 +5,7 @@ Needs `cc` on PATH, x86-64, and TMPDIR on a tmpfs. Some tests need release 0.4.0
 
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -310,15 +310,48 @@ def test_disputed_time_refuses_only_dates(old_cluster: Cluster, offset_s: int) -
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Expired documents are returned while a shard's time is disputed")
-def test_expiry_at_a_disputed_time(old_cluster: Cluster) -> None:
+@pytest.mark.parametrize("offset_s", [-DAY_S, DAY_S])
+def test_expiry_at_a_disputed_time(old_cluster: Cluster, offset_s: int) -> None:
+    """A document that has expired by only one of the two clocks is neither returned nor deleted."""
     stores, databases = start_stores(old_cluster), create_databases(old_cluster)
     upgrade_stores(stores)
-    with restart_beside_dead_store(old_cluster, stores, databases, -DAY_S) as (database, *_):
-        database.sessions.create_index("expires_at", expireAfterSeconds=0)
-        database.sessions.insert_one({"expires_at": datetime.now(UTC)})
-        time.sleep(3)
-        assert_promise(database.sessions.count_documents({}) == 0, "an expired document is returned")
+    with restart_beside_dead_store(old_cluster, stores, databases, offset_s) as (database, *_):
+        for collection, delay_s in [(database.sessions, offset_s / 2), (database.tokens, 2 * DAY_S)]:
+            collection.create_index("expires_at", expireAfterSeconds=0)
+            collection.insert_one({"_id": 0, "expires_at": datetime.now(UTC) + timedelta(seconds=delay_s)})
+        database.entries.insert_one({"session": 0})
+        lookup = {"$lookup": {"from": "sessions", "localField": "session", "foreignField": "_id", "as": "sessions"}}
+        requests: list[Callable[[], object]] = [
+            lambda: database.sessions.count_documents({}),
+            lambda: database.sessions.estimated_document_count(),
+            lambda: database.sessions.find_one({"_id": 0}),
+            lambda: database.sessions.distinct("_id"),
+            lambda: database.sessions.update_one({"_id": 0}, {"$unset": {"expires_at": True}}),
+            lambda: database.sessions.find_one_and_delete({"_id": 0}),
+            lambda: list(database.entries.aggregate([lookup])),
+        ]
+        for request in requests:
+            with pytest.raises(OperationFailure, match="unknown whether documents") as error:
+                request()
+            assert error.value.code == 96
+        assert database.tokens.count_documents({}) == 1
+    assert database.sessions.count_documents({}) == int(offset_s > 0)
+
+
+@pytest.mark.slow
+def test_validators_and_feeds_at_a_disputed_time(old_cluster: Cluster) -> None:
+    stores, databases = start_stores(old_cluster), create_databases(old_cluster)
+    upgrade_stores(stores)
+    for database in databases:
+        database.create_collection("visits", validator={"$expr": {"$lte": ["$at", "$$NOW"]}})
+    with restart_beside_dead_store(old_cluster, stores, databases, DAY_S) as (database, *_):
+        with pytest.raises(OperationFailure, match="current date is unknown") as error:
+            database.visits.insert_one({"at": datetime(2000, 1, 1, tzinfo=UTC)})
+        assert error.value.code == 96
+        with old_cluster.client.watch([{"$set": {"read_at": "$$NOW"}}]) as feed:
+            database.entries.insert_one({})
+            with pytest.raises(OperationFailure, match="current date is unknown"):
+                wait_until(feed.try_next, "the feed has the insert")
 
 
 @pytest.mark.slow

@@ -1,10 +1,10 @@
 //! Deletes the documents that TTL indexes have expired.
 //!
 //! A deletion is an ordinary write in a maintenance step, so expiry has one position in the serial order, conflicts
-//! with the transactions that read the document, and is permanent. No read consults the clock: if it did, two
+//! with the transactions that read the document, and is permanent. No result depends on the clock: if it did, two
 //! transactions could disagree about a document without any conflict between them.
 
-use hearthdb_document::{Comparison, Document, Result, UNLIMITED_TTL_SECONDS, Value};
+use hearthdb_document::{Comparison, Document, Result, UNLIMITED_TTL_SECONDS, Value, fail};
 
 use crate::index_entry::get_document_key;
 use crate::keyspace::{KeyRange, METADATA_KEY, StepBudget};
@@ -98,6 +98,23 @@ impl Statement<'_> {
     /// Returns the time by which a document must be due to count as expired.
     pub fn get_expiry_time_ms(&self) -> i64 {
         self.context.now_ms.min(self.context.schema.max_expiry_time_ms.unwrap_or(i64::MAX))
+    }
+
+    /// Fails if `collection` has a document that has expired by `disputed_time_ms`, which may or may not be the real time.
+    #[cold]
+    pub fn reject_disputed_expiry(&self, collection: &Collection<'_>, disputed_time_ms: i64) -> Result<()> {
+        for (_, index, lifetime_ms) in iter_ttl_indexes(std::slice::from_ref(collection)) {
+            let mut range = build_date_range(index, disputed_time_ms.saturating_sub(lifetime_ms));
+            self.keyspace.visit_rows(&mut range, false, 1, |_, _| {
+                fail!(
+                    OperationFailed,
+                    "it is unknown whether documents of collection {:?} have expired, because the clocks of the shard's \
+                     voters disagree; correct them, or start the missing voter",
+                    collection.record.name
+                )
+            })?;
+        }
+        Ok(())
     }
 
     /// Deletes expired documents, the oldest of each index first, until `budget` is exhausted.

@@ -176,6 +176,9 @@ impl<'s, 'a> Source<'s, 'a> {
 
     #[inline(always)]
     pub fn plan_scan(&self, selection: &Selection<'_>) -> Result<Scan> {
+        if let Some((time_ms, collection)) = self.statement.context.disputed_time_ms.zip(self.collection) {
+            self.statement.reject_disputed_expiry(collection, time_ms)?;
+        }
         Ok(Scan::new(self.choose_plan(selection, Some(self.statement.keyspace))?, selection))
     }
 

@@ -45,6 +45,7 @@ pub(super) fn count_documents(statement: &Statement<'_>, command: Document<'_>) 
             return source.read_view(view, &selection, count_document).map(|()| count);
         }
         if let Some(collection) = source.collection
+            && statement.context.disputed_time_ms.is_none()
             && query.filter.is_empty()
             && (query.skip, query.limit, query.hint) == (0, 0, Value::Missing)
         {

@@ -229,7 +229,8 @@ fn evaluate_rule(rule: &Filter<'_>, document: Document<'_>, scope: &Scope<'_>) -
     match evaluate().or_else(evaluate_as_stored) {
         Err(error)
             if !rule.contains_expression()
-                || [ErrorCode::Interrupted, ErrorCode::ExceededMemoryLimit].contains(&error.code) =>
+                || [ErrorCode::Interrupted, ErrorCode::ExceededMemoryLimit, ErrorCode::OperationFailed]
+                    .contains(&error.code) =>
         {
             Err(error)
         }
