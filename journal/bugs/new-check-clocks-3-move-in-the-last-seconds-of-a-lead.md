@@ -10,4 +10,5 @@ above that. The proposed limit of 1.2 s would still have passed that much on, an
 
 **Test.** `test_inherited_leads.py::test_restore_beside_a_repeated_move`.
 
-**Cost.** After a wrong clock, a move can start up to 11 s later. Writes continue meanwhile.
+**Cost.** After a wrong clock, a move can start up to 11 s later. It also waits while moves keep arriving from a shard whose time is over 100 ms
+ahead. Writes continue meanwhile.
