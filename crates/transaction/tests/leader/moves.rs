@@ -97,8 +97,24 @@ fn move_back_and_forth_with_writes_and_delayed_duplicates() {
         target.route_epoch = home.epoch;
         assert_eq!((read_count(target, 0), read_count(target, 29_999)), (expected_count, 0));
         assert_eq!(committed.commit_transaction(target), None);
+        // The shards' clocks differ by 10 ms, and the next move would wait for that lead.
+        target.advance_time(Duration::from_millis(20));
         shards.reverse();
         sent_requests.reverse();
+    }
+}
+
+#[test]
+fn start_a_move_after_the_lead_of_the_commit_times() {
+    let (source, target) = (&mut create_habits(Limits::default(), 1), &TestShard::new(2, Limits::default()));
+    source.context.clock_step_ms = 2000;
+    assert_eq!(get_error_code(&Session::new(1).run_write(source, &build_increment(0))), None);
+    source.context.clock_step_ms = 0;
+    start_move(source, target, 1);
+    for (elapsed_ms, has_started) in [(1850, false), (150, true)] {
+        source.advance_time(Duration::from_millis(elapsed_ms));
+        let has_transfer = source.context.calls.iter().any(|(_, request)| matches!(request, Request::Transfer(_)));
+        assert_eq!(has_transfer, has_started);
     }
 }
 
