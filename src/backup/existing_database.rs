@@ -31,13 +31,13 @@ pub async fn verify_existing_database(
         None => (None, None),
     };
     let (plan, source) = match state {
-        ArchivedState::Restorable { plan, source } => (plan, source),
+        ArchivedState::Restorable { plan, source, .. } => (plan, source),
         ArchivedState::Departed { database, epoch, reason } => {
             let is_restored = stored.is_some_and(|stored| stored.database == database && stored.epoch >= epoch);
             ensure!(
                 incarnation == Some(database.0) || is_restored,
-                "{reason}, and neither this cluster nor a readable archive has its later copy; restore the region that \
-                 has it and repeat the command, or use an earlier --at"
+                "{reason}, and neither this cluster nor a readable archive has its later copy; name the archive that has \
+                 it with --other-archive, use an earlier --at, or accept its absence with --omit-departed"
             );
             return Ok(());
         }

@@ -8,7 +8,7 @@ use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
 use crate::output::print_reply;
 use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, DateTime, Document, doc};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,9 +16,10 @@ use hearthdb_archive::{ArchivedDatabase, ArchivedState, CatalogBackup, RegionRea
 use hearthdb_client::{Error, retry_request};
 use hearthdb_document::ErrorCode;
 use hearthdb_front::build_user_description;
-use hearthdb_protocol::archive::RestorePoint;
+use hearthdb_protocol::archive::{RestorePoint, validate_url};
+use hearthdb_query::find_added_ttl;
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -45,6 +46,18 @@ pub struct ArchiveSourceArgs {
     /// The home of the databases of the archive [default: --region]
     #[arg(long, value_name = "REGION", requires = "archive")]
     to_region: Option<String>,
+    /// Another region's archive, which tells what has become of the databases that moved there (repeatable)
+    #[arg(long, value_name = "REGION=URL", requires = "archive", value_parser = parse_location)]
+    other_archive: Vec<(String, String)>,
+    /// Do not fail for a database that had moved away or been replaced, and whose later copy no archive has
+    #[arg(long, requires = "archive")]
+    omit_departed: bool,
+}
+
+/// Returns the URL and the region.
+fn parse_location(text: &str) -> Result<(String, String), String> {
+    let (region, url) = text.split_once('=').ok_or("expected REGION=URL")?;
+    validate_url(url).map(|()| (url.trim_end_matches('/').to_owned(), region.to_owned()))
 }
 
 pub fn parse_time(text: &str) -> Result<DateTime, String> {
@@ -95,7 +108,9 @@ where
 }
 
 pub async fn restore_region(connection: &Connection, options: RegionRestoreOptions<'_>) -> anyhow::Result<()> {
-    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region } = options.source else {
+    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region, other_archive, omit_departed } =
+        options.source
+    else {
         unreachable!("--archive requires --key-file");
     };
     let (master_key, target_region) = (load_master_key(key_file)?, to_region.as_deref().unwrap_or(options.region));
@@ -106,13 +121,17 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         region_names.join(", ")
     );
     let (location, now_ms) = ((url.clone(), options.region.to_owned()), DateTime::now().timestamp_millis());
+    let other_locations = other_archive.clone();
     let reader = run_blocking(move || {
-        RegionReader::open(&ObjectStorage::default(), (&location.0, &location.1), &region_names, master_key, now_ms)
+        let (storage, location) = (ObjectStorage::default(), (location.0.as_str(), location.1.as_str()));
+        RegionReader::open(&storage, location, &region_names, &other_locations, master_key, now_ms)
     });
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
     let (catalogs, catalog_errors) = reader.get_catalogs();
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
-    summary.borrow_mut().schemas = create_missing_schemas(connection, catalogs).await?;
+    let (created_count, mut added_ttls) = create_missing_schemas(connection, catalogs).await?;
+    summary.borrow_mut().schemas = created_count;
+    added_ttls.retain(|_, _| !options.accepts_ttl);
 
     let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
     let arguments = doc! {
@@ -138,7 +157,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         }
         let result = match state {
             Ok(ArchivedState::Departed { reason, .. }) if options.names.is_some() => Ok(Outcome::Failed(reason)),
-            Ok(state) => restore_missing_database(connection, &reader, &name, (state, point), &arguments).await,
+            Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
+            Ok(state) => {
+                restore_missing_database(connection, &reader, &name, (state, point), &arguments, &added_ttls).await
+            }
             Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
         match result.with_context(|| format!("stopped at database {name:?}; repeat the command to resume"))? {
@@ -187,15 +209,22 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     Ok(())
 }
 
-/// Returns their number. An existing schema is never changed, because that would change other databases.
-async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBackup]) -> anyhow::Result<i64> {
-    let mut created_count = 0;
-    for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas) {
+/// Returns their number, and for each existing schema a TTL that its newest archived definition lacks or lengthens. An
+/// existing schema is never changed, because that would change other databases.
+async fn create_missing_schemas(
+    connection: &Connection,
+    catalogs: &[CatalogBackup],
+) -> anyhow::Result<(i64, BTreeMap<String, String>)> {
+    let (mut created_count, mut added_ttls, mut names) = (0, BTreeMap::new(), BTreeSet::new());
+    for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(name, _)| names.insert(name)) {
         let collections = Document::from_reader(&schema.collections[..])?;
         match connection.find_schema(name).await? {
             Some(existing) if existing.get_document("collections")? == &collections => {}
-            Some(_) => {
-                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow")
+            Some(existing) => {
+                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow");
+                let ttl = find_added_ttl(&schema.collections, &existing.get_document("collections")?.to_vec()?)
+                    .map_err(|error| anyhow!("cannot compare the definitions of schema {name:?}: {}", error.message))?;
+                added_ttls.extend(ttl.map(|ttl| (name.clone(), ttl)));
             }
             None => {
                 let command =
@@ -208,7 +237,7 @@ async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBack
             }
         }
     }
-    Ok(created_count)
+    Ok((created_count, added_ttls))
 }
 
 fn is_transient_error(error: &Error) -> bool {
@@ -222,11 +251,24 @@ async fn restore_missing_database(
     name: &str,
     (state, point): (ArchivedState, RestorePoint),
     arguments: &Document,
+    added_ttls: &BTreeMap<String, String>,
 ) -> Result<Outcome, Error> {
     let mut description = connection.find_database(name).await?;
-    if description.is_none() && matches!(state, ArchivedState::Restorable { .. }) {
+    if let (None, ArchivedState::Restorable { plan, other_archives, .. }) = (&description, &state) {
+        // The stores compare only the database's own definitions, and an idle one keeps a TTL that its schema has removed.
+        if let Some((schema, ttl)) = plan.schema.as_ref().and_then(|schema| added_ttls.get_key_value(schema)) {
+            return Ok(Outcome::Failed(format!(
+                "schema '{schema}' may be older than the archived one, and its {ttl} can delete documents that the \
+                 archive keeps; apply the schema's newest definition, or allow that with --accept-ttl"
+            )));
+        }
         let mut command = doc! {"restoreDatabase": name};
         command.extend(remove_null_fields(arguments.clone()));
+        if !other_archives.is_empty() {
+            let locations = other_archives.iter().map(|archive| doc! {"url": &archive.url, "region": &archive.region});
+            let source = command.get_document_mut("source").expect("the arguments have a source");
+            source.insert("otherArchives", Vec::from_iter(locations));
+        }
         match retry_request(is_transient_error, async || connection.run_admin_command(command.clone()).await).await {
             Ok(_) => return Ok(Outcome::Restored),
             // An attempt whose reply was lost, or another run of this command, may have restored it.

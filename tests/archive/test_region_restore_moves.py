@@ -3,7 +3,7 @@
 import os
 import shutil
 import time
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -23,6 +23,7 @@ from scenarios.archived_regions import (
 from scenarios.schema_versions import HOUR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
 
 REGIONS = [HOME, OTHER_REGION]
+UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 pytestmark = pytest.mark.slow
 
 
@@ -33,11 +34,16 @@ def configure_archives(cluster: Cluster, parent: Path) -> dict[str, ArchiveDirec
     return archives
 
 
+def parse_object_time_ms(path: Path) -> int:
+    """Returns the Unix time of the commit time in the name of a stream's end or base image."""
+    seconds, low_bits = divmod(int(path.suffix.split("-")[1], 16), 1 << 32)
+    return seconds * 1000 + (low_bits >> 22)
+
+
 def copy_master_key(cluster: Cluster, directory: Path) -> Path:
     return Path(shutil.copy(cluster.directory / "archive.key", directory))
 
 
-@pytest.mark.known_issue("A region restore to a time shortly before a move omits the database")
 @with_trigger
 def test_region_restore_to_a_time_before_a_move(tmp_path: Path, is_triggered: bool) -> None:
     """The move is requested after `--at`. In the control, the database has a commit between the two."""
@@ -63,12 +69,65 @@ def test_region_restore_to_a_time_before_a_move(tmp_path: Path, is_triggered: bo
         assert_promise(len(names) == len(databases), f"restored {names}; the repeated commands returned {results[2:]}")
 
 
-@pytest.mark.known_issue("A region restore loses the schema of a database that was dropped just after its move")
-@with_trigger
-def test_region_restore_keeps_the_schema_of_a_moved_database(tmp_path: Path, is_triggered: bool) -> None:
-    """The drop precedes the target's next upload. In the control, it follows that upload."""
+def test_region_restores_have_a_database_once_at_each_time_of_its_move(tmp_path: Path) -> None:
+    """The times include the pause between the end at the source and the start at the target."""
     with run_cluster(REGIONS, NEAR_REGIONS) as source:
         archives = configure_archives(source, tmp_path)
+        database = source.create_named_database()
+        database.entries.insert_one({"_id": "before"})
+        source.client.admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+        wait_for_archive(database, mark_time() + timedelta(seconds=UPLOAD_DELAY_S))
+        key_path = copy_master_key(source, tmp_path)
+    [end], [base] = (
+        list_objects(archives[HOME].objects, "*.end-*"),
+        list_objects(archives[OTHER_REGION].objects, "*.base-*"),
+    )
+    end_ms, start_ms = parse_object_time_ms(end), parse_object_time_ms(base)
+    require_condition(end_ms < start_ms, f"the move has a pause: {end_ms=} {start_ms=}")
+    with run_cluster(REGIONS, NEAR_REGIONS) as target:
+        for time_ms in (end_ms - 1, end_ms, start_ms - 1, start_ms):
+            flags = ["--at", (UNIX_EPOCH + timedelta(milliseconds=time_ms)).isoformat()]
+            for region in REGIONS * 2:
+                exit_status, output = run_region_restore(target, archives[region].url, key_path, region, *flags)
+                assert_promise(exit_status == 0, f"{time_ms=} {end_ms=} {start_ms=} {region=}: {output}")
+            assert target.client.user_a.entries.distinct("_id") == ["before"]
+            home = target.client.admin.command("describeDatabase", "user_a")["region"]
+            assert home == (HOME if time_ms < start_ms else OTHER_REGION)
+            target.client.drop_database("user_a")
+
+
+def test_restore_to_a_time_before_a_move_to_a_region_without_an_archive(tmp_path: Path) -> None:
+    with run_cluster(REGIONS, NEAR_REGIONS) as cluster:
+        archive = ArchiveDirectory(tmp_path)
+        archive.configure_region(cluster)
+        database = cluster.create_named_database()
+        database.entries.insert_one({"_id": "before"})
+        wait_for_archive(database, mark_time() + timedelta(seconds=UPLOAD_DELAY_S))
+        at_time = mark_time()
+        cluster.client.admin.command("moveDatabase", database.name, toRegion=OTHER_REGION)
+        time.sleep(UPLOAD_DELAY_S)
+        assert restore_copy(database, at_time).entries.distinct("_id") == ["before"]
+        cluster.client.drop_database(database)
+        location = (cluster, archive.url, cluster.directory / "archive.key", HOME)
+        exit_status, output = run_region_restore(*location)
+        assert exit_status == 1 and "--omit-departed" in output, output
+        exit_status, output = run_region_restore(*location, "--omit-departed")
+        assert exit_status == 0 and database.name not in cluster.client.list_database_names(), output
+
+
+@pytest.mark.parametrize("source_archive", ["present", "absent", "previous_release"])
+@with_trigger
+def test_region_restore_keeps_the_schema_of_a_moved_database(
+    tmp_path: Path, is_triggered: bool, source_archive: str
+) -> None:
+    """The drop precedes the target's next upload. In the control, it follows that upload."""
+    is_previous = source_archive == "previous_release"
+    with run_cluster(
+        REGIONS, NEAR_REGIONS, binary=os.environ["HEARTHDB_0_4_0"] if is_previous else BINARY_PATH
+    ) as source:
+        archives = configure_archives(source, tmp_path)
+        if source_archive == "absent":
+            source.client.admin.command("configureRegion", HOME, archive=False)
         apply_indexes(source.client, "journal", build_ttl_index(HOUR_S))
         database = source.create_named_database(schema="journal")
         database.entries.insert_one(build_entry(0))
@@ -82,19 +141,19 @@ def test_region_restore_keeps_the_schema_of_a_moved_database(tmp_path: Path, is_
         key_path = copy_master_key(source, tmp_path)
     with run_cluster(REGIONS, NEAR_REGIONS) as target:
         url, flags = archives[OTHER_REGION].url, ["--at", at_time.isoformat()]
+        flags += ["--other-archive", f"{HOME}={archives[HOME].url}"] if is_previous else []
         exit_status, output = run_region_restore(target, url, key_path, OTHER_REGION, *flags)
         require_condition(exit_status == 0, f"the restore succeeds: {output}")
         schema = describe_after_use(target.client.user_a)["schema"]
         assert_promise(schema == "journal", f"schema={schema} after {output}")
 
 
-@pytest.mark.known_issue("A region restore fails for a database that was dropped after its move")
 @pytest.mark.parametrize("cause", ["previous_release", "expiry"])
 @with_trigger
 def test_region_restore_omits_a_moved_and_dropped_database(tmp_path: Path, is_triggered: bool, cause: str) -> None:
     """Each region has its own URL. Either 0.4.0 has written the archives, or the drop has expired from the target's.
 
-    In the control, the database is not dropped.
+    In the control, the database is not dropped. An archive of 0.4.0 does not list the others, so an option must.
     """
     binary = os.environ["HEARTHDB_0_4_0"] if cause == "previous_release" else BINARY_PATH
     with run_cluster(REGIONS, [*NEAR_REGIONS, *FAST_UPLOADS], binary=binary) as source:
@@ -116,12 +175,16 @@ def test_region_restore_omits_a_moved_and_dropped_database(tmp_path: Path, is_tr
     with run_cluster(REGIONS, NEAR_REGIONS) as target:
         exit_status, output = run_region_restore(target, archives[OTHER_REGION].url, key_path, OTHER_REGION)
         require_condition(exit_status == 0, f"the restore of {OTHER_REGION} succeeds: {output}")
-        exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, "--with-users")
+        flags = ["--with-users"]
+        if is_triggered and cause == "previous_release":
+            exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME)
+            assert exit_status == 1 and "--other-archive" in output, output
+            flags += ["--other-archive", f"{OTHER_REGION}={archives[OTHER_REGION].url}"]
+        exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, *flags)
         region = target.client.admin.command("usersInfo", "app")["users"][0].get("autoCreateRegion")
         assert_promise((exit_status, region) == (0, HOME), f"{exit_status=} autoCreateRegion={region}: {output}")
 
 
-@pytest.mark.known_issue("A dropped database returns after the archive's objects have got another URL")
 @with_trigger
 def test_dropped_database_expires_after_a_change_of_the_url(tmp_path: Path, is_triggered: bool) -> None:
     """The new URL names the same objects, as after a change of the mount point. The control keeps the URL."""

@@ -50,7 +50,6 @@ def test_restore_keeps_documents_whose_own_ttl_the_schema_has_removed(tmp_path: 
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore applies a removed TTL to a database that was idle since its removal")
 @with_trigger
 def test_region_restore_keeps_the_documents_of_an_idle_database(tmp_path: Path, is_triggered: bool) -> None:
     """The target has version 1, with a TTL that version 2 has removed. In the control, the database has adopted 2."""

@@ -28,6 +28,7 @@ mod region_reader;
 mod restore;
 mod retention;
 mod segment;
+mod siblings;
 mod state;
 mod stream_order;
 mod undated;

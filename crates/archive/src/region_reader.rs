@@ -4,11 +4,12 @@ use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
 use crate::layout::{
-    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, StreamPath, build_partition_path,
+    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path,
 };
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
+use crate::siblings::Siblings;
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::{CommitTime, DatabaseId};
 use hearthdb_protocol::archive::{LogId, RegionArchive, RestorePlan, RestorePoint, SecretKey};
@@ -24,13 +25,19 @@ pub enum ArchivedState {
     Restorable {
         plan: Box<RestorePlan>,
         source: RestoreSource,
+        /// The other regions' archives without which a store would not select `plan`.
+        other_archives: Vec<RegionArchive>,
     },
     /// The name has passed to `database` at `epoch`, by a move or a switch, and no known archive has that copy at that point.
-    Departed {
-        database: DatabaseId,
-        epoch: u64,
-        reason: String,
-    },
+    Departed { database: DatabaseId, epoch: u64, reason: String },
+}
+
+impl ArchivedState {
+    fn from_plan(history: &History, plan: RestorePlan, other_archives: Vec<RegionArchive>) -> Self {
+        let database = history.get_stream(&plan).descriptor.database;
+        let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
+        Self::Restorable { plan: Box::new(plan), source, other_archives }
+    }
 }
 
 pub struct RegionReader {
@@ -45,18 +52,19 @@ pub struct RegionReader {
     /// The copies that the clusters which have used the archive have left, the newest first.
     catalogs: Vec<CatalogBackup>,
     damaged_catalogs: Vec<ArchiveError>,
-    /// The archives of the other regions that can be read.
-    siblings: Vec<(RegionArchive, Bucket)>,
+    siblings: Siblings,
 }
 
 impl RegionReader {
     pub const PARTITION_COUNT: u64 = PARTITION_COUNT;
 
     /// An archive that does not list the other regions' may have them at the same URL, among `candidate_regions`.
+    /// `other_locations` are the URLs and regions of further ones, which must be readable.
     pub fn open(
         factory: &dyn ObjectStoreFactory,
         (url, region): (&str, &str),
         candidate_regions: &[String],
+        other_locations: &[(String, String)],
         master_key: SecretKey,
         now_ms: i64,
     ) -> Result<Self> {
@@ -74,18 +82,29 @@ impl RegionReader {
             split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
         let (schema_copies, damaged_schemas) =
             split_results::<(i64, SchemaBackup)>(read_log_objects(&bucket, &logs, SCHEMAS_OBJECT)?);
-        let mut locations =
-            BTreeSet::from_iter(candidate_regions.iter().map(|region| (url.to_owned(), region.clone())));
+        let mut listed_locations = BTreeSet::new();
         for (log, (time_ms, SchemaBackup { schemas, archives })) in schema_copies {
-            locations.extend(archives.into_iter().map(|archive| (archive.url, archive.region)));
+            listed_locations.extend(archives.into_iter().map(|archive| (archive.url, archive.region)));
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
         let mut catalogs = Vec::from_iter(catalogs.into_values());
         catalogs.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
-        let other_locations = locations.iter().filter(|(_, other_region)| other_region != region);
+        let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
+        let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
+        locations.extend(listed_locations.iter().cloned());
+        let mut siblings = Siblings::default();
+        for location in locations.iter().filter(|(_, other_region)| other_region != region) {
+            match open_archive(&location.0, &location.1)
+                .and_then(|(archive, bucket)| siblings.add_archive(archive, bucket))
+            {
+                Err(error) if other_locations.contains(location) => return Err(error),
+                Err(_) if listed_locations.contains(location) => siblings.add_unreadable_region(&location.1),
+                _ => {}
+            }
+        }
         Ok(Self {
-            siblings: other_locations.filter_map(|(url, region)| open_archive(url, region).ok()).collect(),
+            siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), now_ms)?,
             expired_time: read_expired_time(&bucket)?,
             catalogs: catalogs.into_iter().map(|(_, backup)| backup).collect(),
@@ -141,46 +160,70 @@ impl RegionReader {
             }
             result => result?,
         };
-        // The archives of one cluster have a name in the same directory.
-        let sibling_paths = self.siblings.iter().flat_map(|(_, bucket)| bucket.store.list_objects(&partition_path));
-        let sibling_directories = BTreeSet::from_iter(
-            sibling_paths.flatten().filter_map(|path| Some(StreamPath::parse_path(&path)?.0.directory)),
-        );
+        let sibling_directories = self.siblings.list_directories(&partition_path);
         while let Some(name) = streams.last().map(|stream| stream.descriptor.name.clone()) {
             let other_count =
                 streams.iter().rposition(|stream| stream.descriptor.name != name).map_or(0, |index| index + 1);
             let is_in_sibling = sibling_directories.contains(&streams[other_count].path.directory);
-            let is_elsewhere = |successor| is_in_sibling && self.has_sibling_with(&name, successor, point);
-            let state = self.find_state(&name, streams.split_off(other_count), point, is_elsewhere).transpose();
+            let sibling_streams = if is_in_sibling { self.siblings.read_streams(&name) } else { Vec::new() };
+            let state = self.find_state(&name, streams.split_off(other_count), sibling_streams, point).transpose();
             databases.extend(state.map(|state| ArchivedDatabase { name, state }));
         }
         Ok(databases)
     }
 
     /// Returns `None` if the name had no database at `point`, or one that the restore of another region covers.
-    /// `is_elsewhere` tells whether another region's archive has a database from an epoch on.
     fn find_state(
         &self,
         name: &str,
         streams: Vec<Stream>,
+        sibling_streams: Vec<Stream>,
         point: RestorePoint,
-        is_elsewhere: impl Fn((DatabaseId, u64)) -> bool,
     ) -> Result<Option<ArchivedState>> {
         let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));
+        let ends = Vec::from_iter(streams.iter().map(|stream| (stream.descriptor.database, stream.end)));
         let history = History::new(name.to_owned(), streams, &self.undated_periods);
+        let iterate_copies = |database, epoch| {
+            let is_copy =
+                move |stream: &&Stream| stream.descriptor.database == database && stream.path.stream.epoch >= epoch;
+            sibling_streams.iter().filter(is_copy)
+        };
+        let has_started = |stream: &Stream| !matches!(point, RestorePoint::Time(time_ms) if stream.descriptor.start.to_unix_ms() > time_ms);
         let plan = match (history.build_plan(point, 0), head_error) {
             (Err(ArchiveError::NotFound(reason)), _) => {
-                let successor = history.find_successor(point);
-                let lost_successor = successor.filter(|successor| !is_elsewhere(*successor));
-                return Ok(lost_successor.map(|(database, epoch)| ArchivedState::Departed { database, epoch, reason }));
+                let Some((database, epoch)) = history.find_successor(point) else { return Ok(None) };
+                let departed = ArchivedState::Departed { database, epoch, reason };
+                if iterate_copies(database, epoch).any(has_started) {
+                    return Ok(None);
+                }
+                // The source of a move has the database until the target's stream starts.
+                if iterate_copies(database, epoch).next().is_some() {
+                    return Ok(Some(self.find_joint_state(name, sibling_streams, point)?.unwrap_or(departed)));
+                }
+                let is_departure = |(own, end): &&(_, Option<_>)| {
+                    *own == database || end.is_some_and(|(_, reason)| reason == EndReason::Replaced(database))
+                };
+                let end_time = ends.iter().filter(is_departure).filter_map(|(_, end)| Some(end.as_ref()?.0)).max();
+                let has_expired = end_time.is_some_and(|time| self.siblings.has_expired_arrival(time));
+                return Ok((!has_expired).then_some(departed));
             }
             (_, Some(error)) => return Err(error.clone()),
             (result, None) => result?,
         };
-        let database = history.get_stream(&plan).descriptor.database;
+        let Stream { descriptor, end, .. } = history.get_stream(&plan);
+        let database = descriptor.database;
         // This archive has failed before it could record the move.
-        if is_elsewhere((database, plan.stream.epoch + 1)) {
+        if iterate_copies(database, plan.stream.epoch + 1).any(has_started) {
             return Ok(None);
+        }
+        // A stream lacks its schema if the directory had no route at its first upload.
+        if plan.schema.is_none()
+            && end.is_some()
+            && matches!(point, RestorePoint::Time(_))
+            && iterate_copies(database, 0).any(|stream| stream.descriptor.schema.is_some())
+            && let Some(state) = self.find_joint_state(name, sibling_streams, point)?
+        {
+            return Ok(Some(state));
         }
         let last_time_ms = self.heads.values().map(|head| head.watermark.to_unix_ms()).max().unwrap_or(0);
         let cause = match point {
@@ -190,23 +233,30 @@ impl RegionReader {
             RestorePoint::Latest if history.has_stale_move(&plan, last_time_ms) => {
                 "it has moved to a shard whose uploads lack it"
             }
-            _ => {
-                let source = RestoreSource { database, epoch: plan.stream.epoch, cutoff: plan.cutoff };
-                return Ok(Some(ArchivedState::Restorable { plan: Box::new(plan), source }));
-            }
+            _ => return Ok(Some(ArchivedState::from_plan(&history, plan, Vec::new()))),
         };
         Err(ArchiveError::NotCovered(format!("{cause}; an earlier time can be restored")))
     }
 
-    /// Returns whether another region's archive has a copy of `database` from `epoch` on that had started by `point`.
-    fn has_sibling_with(&self, name: &str, (database, epoch): (DatabaseId, u64), point: RestorePoint) -> bool {
-        let is_successor = |Stream { descriptor, path, .. }: &Stream| {
-            descriptor.database == database
-                && path.stream.epoch >= epoch
-                && !matches!(point, RestorePoint::Time(time_ms) if descriptor.start.to_unix_ms() > time_ms)
-        };
-        let mut results = self.siblings.iter().map(|(archive, bucket)| read_streams(bucket, archive, name));
-        results.any(|result| result.is_ok_and(|streams| streams.iter().any(is_successor)))
+    /// Returns the state that a store selects if it also reads the archives of `sibling_streams`, if this archive has it.
+    fn find_joint_state(
+        &self,
+        name: &str,
+        sibling_streams: Vec<Stream>,
+        point: RestorePoint,
+    ) -> Result<Option<ArchivedState>> {
+        let mut other_archives = Vec::from_iter(sibling_streams.iter().map(|stream| stream.archive.clone()));
+        other_archives.dedup();
+        let mut streams = read_streams(&self.bucket, &self.archive, name)?;
+        streams.extend(sibling_streams);
+        let history = History::new(name.to_owned(), streams, &self.undated_periods);
+        match history.build_plan(point, 0) {
+            Ok(plan) if plan.archive == self.archive => {
+                Ok(Some(ArchivedState::from_plan(&history, plan, other_archives)))
+            }
+            Ok(_) | Err(ArchiveError::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns whether a restore of the stream of `plan` up to `cutoff` has the same commits as `plan`.

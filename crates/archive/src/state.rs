@@ -8,6 +8,7 @@
 //!                 'u', stream             its first sequence number; the descriptor is not uploaded yet
 //!                 'c', stream             empty; the copy was staged without data, and gets a base image with its descriptor
 //!                 'n', stream             the `CommitTime` at which the staged copy has taken its name
+//!                 'm', stream             the schema of a dropped database, beside its end
 //!                 'e', stream             `(CommitTime, EndReason)`, until it is uploaded
 //!                 'q', period, stream     the changed bytes, or 0; the stream needs a base image
 //!                 'q', 0, time, stream    0; it needs one after the commit at that time
@@ -31,6 +32,7 @@ pub(crate) const STREAM_TAG: u8 = b's';
 pub(crate) const UNPUBLISHED_TAG: u8 = b'u';
 pub(crate) const EMPTY_TAG: u8 = b'c';
 pub(crate) const NAMED_TAG: u8 = b'n';
+pub(crate) const SCHEMA_TAG: u8 = b'm';
 pub(crate) const END_TAG: u8 = b'e';
 const QUEUE_TAG: u8 = b'q';
 pub(crate) const STREAM_ID_BYTES: usize = 16;

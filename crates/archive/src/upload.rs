@@ -11,7 +11,7 @@ use crate::object_store::{Bucket, PutMode};
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
-    EMPTY_TAG, END_TAG, LARGE_CHANGE_PERIOD, Log, NAMED_TAG, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG,
+    EMPTY_TAG, END_TAG, LARGE_CHANGE_PERIOD, Log, NAMED_TAG, SCHEMA_TAG, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG,
     build_queue_key, build_stream_key, decode_stream_id, decode_value, encode_value, get_key_stream, read_value,
     visit_rows,
 };
@@ -153,7 +153,7 @@ impl Upload {
                 return Ok(());
             }
             self.writes.extend(
-                [END_TAG, STREAM_TAG, UNPUBLISHED_TAG, EMPTY_TAG, NAMED_TAG]
+                [END_TAG, STREAM_TAG, UNPUBLISHED_TAG, EMPTY_TAG, NAMED_TAG, SCHEMA_TAG]
                     .map(|tag| (build_stream_key(tag, stream), None)),
             );
             let Some(descriptor) = descriptor else { return Ok(()) };
@@ -161,7 +161,8 @@ impl Upload {
                 || self.descriptors.iter().any(|(confirmed, _)| *confirmed == stream);
             // A former leader may have published the others, so they get an end too.
             if !is_published && let Some(start) = read_name_time(&*rows, stream)? {
-                self.descriptors.push((stream, Descriptor { start, ..descriptor.clone() }));
+                let schema = read_value(&*rows, &build_stream_key(SCHEMA_TAG, stream))?.or(descriptor.schema.clone());
+                self.descriptors.push((stream, Descriptor { start, schema, ..descriptor.clone() }));
             }
             ends.push((stream, descriptor.name, time, reason));
             Ok(())

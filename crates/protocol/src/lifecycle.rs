@@ -108,6 +108,8 @@ pub enum LifecycleOperation {
     /// Since cluster version 5. `TakeName` and then `Drop`. `successor` is the staged database that replaces this one.
     DropNamed {
         successor: Option<DatabaseId>,
+        /// That of the route, for an archive that has yet to publish the database. A catalog failover can lose it.
+        schema: Option<Arc<str>>,
     },
 }
 

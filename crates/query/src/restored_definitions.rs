@@ -35,10 +35,23 @@ pub fn adapt_restored_definitions(encoded: &[u8], has_schema: bool, is_foreign: 
     Ok(if definitions == previous { Bytes::copy_from_slice(encoded) } else { definitions.encode()?.into() })
 }
 
+/// Describes a TTL that the `collections` of a schema have, and that `previous_collections` lack or lengthen.
+pub fn find_added_ttl(previous_collections: &[u8], collections: &[u8]) -> Result<Option<String>> {
+    let records = Document::new(collections).iter_named().map(|(name, _)| {
+        let declaration = Document::new(previous_collections).get(name).as_document();
+        apply_declaration(CollectionRecord::new(name), declaration, &|_| false)
+    });
+    Ok(compare_ttls(records.collect::<Result<_>>()?, collections).into_iter().next().map(|ttl| ttl.description))
+}
+
 /// Lists the TTLs that the first adoption of the `collections` of a schema would add to the definitions `encoded`, or shorten.
 pub fn list_new_ttls(encoded: &[u8], collections: &[u8]) -> Result<Vec<NewTtl>> {
+    Ok(compare_ttls(Definitions::decode(encoded)?.collections, collections))
+}
+
+fn compare_ttls(records: Vec<CollectionRecord>, collections: &[u8]) -> Vec<NewTtl> {
     let mut new_ttls = Vec::new();
-    for record in Definitions::decode(encoded)?.collections {
+    for record in records {
         let Some(declaration) = Document::new(collections).get(&record.name).as_document() else { continue };
         // An own index that prevents the adoption can be dropped later.
         let mut declared = record.clone();
@@ -52,5 +65,5 @@ pub fn list_new_ttls(encoded: &[u8], collections: &[u8]) -> Result<Vec<NewTtl>> 
             }
         }
     }
-    Ok(new_ttls)
+    new_ttls
 }

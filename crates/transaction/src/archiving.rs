@@ -75,7 +75,7 @@ fn find_new_ttl(rows: &dyn Snapshot, collections: &[u8]) -> Result<Option<String
 pub(crate) struct ChangeDetails {
     /// The copy that starts is staged. The record says so only since cluster version 5.
     pub is_staged: bool,
-    /// That of the copy that starts, unless it has arrived by a move.
+    /// That of the copy that is dropped, or that starts unless it has arrived by a move.
     pub schema: Option<String>,
     /// The staged database that replaces the dropped one.
     pub successor: Option<DatabaseId>,

@@ -167,8 +167,12 @@ impl Database {
                 let database = shard.database;
                 shard.propose(|batch| write_dropped_sessions(batch, database, &DroppedSessions::default()));
             }
-            LifecycleOperation::Drop => response = self.drop_database(shard, None, progress)?,
-            LifecycleOperation::DropNamed { successor } => response = self.drop_database(shard, successor, progress)?,
+            LifecycleOperation::Drop => response = self.drop_database(shard, ChangeDetails::default(), progress)?,
+            LifecycleOperation::DropNamed { successor, ref schema } => {
+                let details =
+                    ChangeDetails { successor, schema: schema.as_deref().map(str::to_owned), is_staged: false };
+                response = self.drop_database(shard, details, progress)?;
+            }
             LifecycleOperation::CompleteMove { epoch, source } => {
                 response = self.complete_move(shard, epoch, source)?
             }
@@ -297,7 +301,7 @@ impl Database {
     fn drop_database(
         &mut self,
         shard: &mut Shard<'_>,
-        successor: Option<DatabaseId>,
+        details: ChangeDetails,
         progress: &Progress,
     ) -> Result<LifecycleResponse, Blocked> {
         // Only a catalog that has lost the move sends `Drop` to its source, so the response names the new `home`.
@@ -315,17 +319,12 @@ impl Database {
         }
         let (sessions, history_end) =
             self.copy.as_mut().map(|copy| copy.prepare_drop(shard, progress)).transpose()?.unzip();
-        self.propose_record_with_rows(
-            shard,
-            record,
-            ChangeDetails { successor, ..ChangeDetails::default() },
-            |batch| {
-                history_end.flatten().inspect(|end| write_history_end(batch, database, end));
-                if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
-                    write_dropped_sessions(batch, database, &sessions);
-                }
-            },
-        );
+        self.propose_record_with_rows(shard, record, details, |batch| {
+            history_end.flatten().inspect(|end| write_history_end(batch, database, end));
+            if let Some(sessions) = sessions.filter(|sessions| !sessions.is_empty()) {
+                write_dropped_sessions(batch, database, &sessions);
+            }
+        });
         Err(Blocked::Wait)
     }
 

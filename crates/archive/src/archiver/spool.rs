@@ -9,8 +9,8 @@ use crate::layout::{Descriptor, EndReason, Origin};
 use crate::object_store::{ArchiveSettings, Bucket};
 use crate::record::{is_archived_key, put_commit_header, put_part, put_row};
 use crate::state::{
-    Checkpoint, EMPTY_TAG, END_TAG, FIRST_BASE_PERIOD, FORMER_LOGS_KEY, Log, ROOT_KEY, ROOT_KEYSPACE, STREAM_TAG,
-    SealedSpool, ShardRoot, UNPUBLISHED_TAG, build_commit_queue_key, build_queue_key, build_stream_key,
+    Checkpoint, EMPTY_TAG, END_TAG, FIRST_BASE_PERIOD, FORMER_LOGS_KEY, Log, ROOT_KEY, ROOT_KEYSPACE, SCHEMA_TAG,
+    STREAM_TAG, SealedSpool, ShardRoot, UNPUBLISHED_TAG, build_commit_queue_key, build_queue_key, build_stream_key,
     encode_stream_id, encode_value,
 };
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub struct CopyChange {
     pub is_created: bool,
     /// `started` is empty, and a later change will give it its name.
     pub awaits_name: bool,
-    /// That of `started`, if the shard knows it. The directory supplies it for a stream that is still open at its upload.
+    /// That of the database, if the shard knows it. The directory supplies it for a stream that is still open at its upload.
     pub schema: Option<String>,
 }
 
@@ -184,13 +184,13 @@ impl Spool {
         let now = CommitTime::from_unix_ms(context.get_unix_time_ms());
         if let Some(log) = &previous {
             let ids = log.closed_logs.iter().copied().chain([log.id]);
-            self.root.former_logs.extend(ids.clone().map(|id| (log.archive.url.clone(), id)));
-            self.root.closed_logs.extend(ids.filter(|_| archive.is_none()));
+            self.root.former_logs.extend(ids.map(|id| (log.archive.url.clone(), id)));
+            self.root.former_logs.sort();
+            self.root.former_logs.dedup();
         }
-        // Only the archive that has a log can mark it as closed.
-        let is_in_archive =
-            |(url, _): &mut (String, LogId)| archive.as_ref().is_some_and(|archive| archive.url == *url);
-        self.root.closed_logs.extend(self.root.former_logs.extract_if(.., is_in_archive).map(|(_, id)| id));
+        // Another URL may name the same objects or a copy of them, so every archive gets the markers of all former logs.
+        self.root.closed_logs.extend(self.root.former_logs.iter().map(|(_, id)| *id));
+        self.root.former_logs.retain(|(url, _)| archive.as_ref().is_none_or(|archive| archive.url != *url));
         self.root.closed_logs.sort();
         self.root.closed_logs.dedup();
         let former_logs = encode_value(&self.root.former_logs);
@@ -311,6 +311,9 @@ impl Spool {
         if let Some((stream, reason)) = change.ended {
             self.streams_with_parts.remove(&stream);
             rows.0.push((log.rows, build_stream_key(END_TAG, stream), encode_value(&(change.time, reason))));
+            if let Some(schema) = change.schema.as_ref().filter(|_| change.started.is_none()) {
+                rows.0.push((log.rows, build_stream_key(SCHEMA_TAG, stream), encode_value(schema)));
+            }
         }
         if let Some(copy) = change.started {
             let (stream, origin) = match copy.stream {

@@ -170,9 +170,12 @@ impl Catalog {
     /// Drops the database, after the step that its task is running, if any.
     pub(super) fn start_drop(&mut self, name: &str, route: &Route) -> TaskId {
         let Some(task @ Task { id, .. }) = self.tasks.find_task(route.database).cloned() else {
-            return self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Drop);
+            let id = self.tasks.start_task(&mut self.state, name, route.database, route.home, Step::Drop);
+            self.tasks.set_schema(id, route.schema.clone());
+            return id;
         };
-        self.tasks.put_task(&mut self.state, Task { completion: Completion::Drop, ..task });
+        self.tasks
+            .put_task(&mut self.state, Task { completion: Completion::Drop, schema: route.schema.clone(), ..task });
         id
     }
 

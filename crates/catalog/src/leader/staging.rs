@@ -119,9 +119,10 @@ impl Catalog {
             return defer_command(format!("the last move of database {final_name:?} is being completed"));
         }
         let completion = Completion::Replace { staged_name: name.to_owned(), route };
-        let Route { database, home, .. } = live_route;
+        let Route { database, home, schema } = live_route;
         let task =
             self.tasks.start_task_with_completion(&mut self.state, final_name, database, home, Step::Drop, completion);
+        self.tasks.set_schema(task, schema);
         Ok(Outcome::new(reply, [Condition::TaskFinished(task)]))
     }
 

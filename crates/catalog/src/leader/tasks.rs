@@ -68,7 +68,7 @@ pub struct Task {
     pub completion: Completion,
     /// In `Step::Create`, those that the database inherits. In `Step::Drop`, those that the shard has reported.
     pub sessions: Arc<DroppedSessions>,
-    /// In `Step::Create`, that of the route. It is not stored.
+    /// In a creation or a drop, that of the route. It is not stored.
     pub schema: Option<Arc<str>>,
 }
 
@@ -165,7 +165,7 @@ impl Task {
             Step::TakeName => (shard, LifecycleOperation::TakeName),
             Step::Drop if is_version_5_active() && StagedName::parse(&self.name).is_none() => {
                 let successor = self.get_replacing_route().map(|route| route.database);
-                (shard, LifecycleOperation::DropNamed { successor })
+                (shard, LifecycleOperation::DropNamed { successor, schema: self.schema.clone() })
             }
             Step::DeleteSessions => (shard, LifecycleOperation::DeleteSessions),
             Step::Drop => (shard, LifecycleOperation::Drop),
@@ -318,7 +318,7 @@ impl Tasks {
         id
     }
 
-    /// Must precede the first `send_new_steps` after the task's start.
+    /// Must precede the `send_new_steps` that sends the step.
     pub fn set_schema(&mut self, id: TaskId, schema: Option<Arc<str>>) {
         self.tasks.get_mut(&id).expect("the task has started").task.schema = schema;
     }

@@ -341,6 +341,8 @@ impl Attempt {
         let change_bytes = changes.get_size_bytes();
         let mut part = TransferPart { changes: changes.remove_first(change_bytes), ..TransferPart::default() };
         let checksum = extend_checksum(self.checksum, &part);
+        // The archive's stream ends at the seal, and the next time of a quiet shard lags the wall clock.
+        shard.state.commit_clock.get_read_time(shard.context.get_unix_time_ms());
         let time = shard.state.commit_clock.get_next_time();
         part.seal =
             Some(Box::new(TransferSeal { epoch: self.home.epoch, checksum, time, source: shard.context.get_shard() }));

@@ -48,13 +48,21 @@ struct Restore {
     respond: Responder,
 }
 
-/// Parses the archive of another cluster, and its master key.
-fn parse_source(document: &RawDocument) -> Result<(RegionArchive, SecretKey)> {
-    let arguments = Arguments::from_document("source", document, &["url", "region", "key"])?;
+fn parse_location(arguments: Arguments<'_>) -> Result<RegionArchive> {
+    let region = validate_name("region", arguments.get_required("region")?)?;
+    Ok(RegionArchive { region, url: parse_url(arguments)?, retention_seconds: u64::MAX })
+}
+
+/// Parses the archives of another cluster, and their master key.
+fn parse_source(document: &RawDocument) -> Result<(Vec<RegionArchive>, SecretKey)> {
+    let arguments = Arguments::from_document("source", document, &["url", "region", "key", "otherArchives"])?;
     let key =
         arguments.get_required::<&[u8]>("key")?.try_into().map_err(|_| build_type_error("source.key", "32 bytes"))?;
-    let region = validate_name("region", arguments.get_required("region")?)?;
-    Ok((RegionArchive { region, url: parse_url(arguments)?, retention_seconds: u64::MAX }, SecretKey(key)))
+    let mut archives = vec![parse_location(arguments)?];
+    for other in arguments.get_optional::<Vec<&RawDocument>>("otherArchives")?.unwrap_or_default() {
+        archives.push(parse_location(Arguments::from_document("source.otherArchives", other, &["url", "region"])?)?);
+    }
+    Ok((archives, SecretKey(key)))
 }
 
 pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
@@ -100,8 +108,8 @@ pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, req
         respond: request.respond,
     });
     match source {
-        Some((archive, key)) => {
-            (restore.query.archives, restore.query.master_key) = (vec![archive], Some(key));
+        Some((archives, key)) => {
+            (restore.query.archives, restore.query.master_key) = (archives, Some(key));
             let region = region_id.unwrap_or(worker.shared.settings.region);
             restore.locate_state(worker, context, region, false);
         }
