@@ -25,7 +25,6 @@ def get_ttl_seconds(database: Database) -> object:
     return database.entries.index_information().get("retention", {}).get("expireAfterSeconds")
 
 
-@pytest.mark.known_issue("A restored database keeps an own TTL index that its schema has taken over and removed")
 @with_trigger
 def test_restore_keeps_documents_whose_own_ttl_the_schema_has_removed(tmp_path: Path, is_triggered: bool) -> None:
     """Version 2 lengthens a TTL from `createIndexes`, and version 3 removes it. The control omits version 3."""
@@ -47,6 +46,46 @@ def test_restore_keeps_documents_whose_own_ttl_the_schema_has_removed(tmp_path: 
         wait_for_version(database, 2 + is_triggered)
         document_count, ttl_seconds = database.entries.count_documents({}), get_ttl_seconds(database)
         assert_promise(document_count == DOCUMENT_COUNT, f"document_count={document_count} ttl_seconds={ttl_seconds}")
+
+
+def test_restore_keeps_an_own_ttl_that_was_created_after_the_schema_removed_it(tmp_path: Path) -> None:
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as cluster:
+        ArchiveDirectory(tmp_path).configure_region(cluster)
+        apply_indexes(cluster.client, "journal", build_ttl_index(YEAR_S))
+        database = cluster.create_named_database(schema="journal")
+        wait_for_version(database, 1)
+        apply_indexes(cluster.client, "journal")
+        wait_for_version(database, 2)
+        database.entries.create_index("created_at", name="retention", expireAfterSeconds=HOUR_S)
+
+        cluster.client.admin.command("restoreDatabase", database.name, atTime=mark_time(), replace=True)
+        wait_for_version(database, 2)
+        assert get_ttl_seconds(database) == HOUR_S
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("A region restore keeps an own TTL index that the schema removed while the database was idle")
+@with_trigger
+def test_region_restore_removes_an_own_ttl_that_the_schema_has_removed(tmp_path: Path, is_triggered: bool) -> None:
+    """Version 2 lengthens a TTL from `createIndexes`, and version 3 removes it. In the control, the database adopts 3."""
+    archive = ArchiveDirectory(tmp_path)
+    with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source:
+        archive.configure_region(source)
+        apply_indexes(source.client, "journal")
+        database, marker = source.create_named_database(schema="journal"), source.create_named_database("marker")
+        database.entries.create_index("created_at", name="retention", expireAfterSeconds=HOUR_S)
+        apply_indexes(source.client, "journal", build_ttl_index(YEAR_S))
+        apply_indexes(source.client, "journal")
+        if not is_triggered:
+            wait_for_version(database, 3)
+        wait_for_archive(marker, mark_time() + timedelta(seconds=2))
+        key_path = Path(shutil.copy(source.directory / "archive.key", tmp_path))
+    with run_cluster([HOME], SMALL_CLUSTER) as target:
+        exit_status, output = run_region_restore(target, archive.url, key_path)
+        require_condition(exit_status == 0, f"the restore succeeds: {output}")
+        wait_for_version(target.client.user_a, 1)
+        ttl_seconds = get_ttl_seconds(target.client.user_a)
+        assert_promise(ttl_seconds is None, f"{ttl_seconds=}")
 
 
 @pytest.mark.slow

@@ -85,6 +85,9 @@ pub(crate) struct Definitions {
     /// `None` once the indexes are known to be complete, as those of a new database are.
     pub index_check: Option<IndexCheck>,
     pub history_state: HistoryState,
+    /// The newest version among the schema's retired TTLs at the latest adoption, or 0. Unlike the adopted version, the
+    /// archive has it.
+    pub retirement_version: u64,
 }
 
 pub(crate) struct ParsedDefinitions<'a> {
@@ -109,6 +112,10 @@ impl Metadata {
     #[inline]
     pub fn get_progress(&self) -> &Progress {
         &self.borrow_owner().progress
+    }
+
+    pub fn get_retirement_version(&self) -> u64 {
+        self.borrow_owner().retirement_version
     }
 
     pub fn find_restored_version(&self, collection_id: u16) -> Option<u64> {

@@ -31,7 +31,9 @@ pub fn adapt_restored_definitions(encoded: &[u8], has_schema: bool, is_foreign: 
     let previous = Definitions::decode(encoded)?;
     let mut definitions = Definitions { history_state: HistoryState::Absent, ..previous.clone() };
     definitions.collections.iter_mut().filter(|_| has_schema).for_each(|record| record.hold_ttls_until_adoption());
-    definitions.restored_versions.retain(|_| !is_foreign);
+    if is_foreign {
+        (definitions.restored_versions, definitions.retirement_version) = (Vec::new(), 0);
+    }
     Ok(if definitions == previous { Bytes::copy_from_slice(encoded) } else { definitions.encode()?.into() })
 }
 

@@ -136,10 +136,9 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         let is_new_version = |version| base_version > 0 && version > base_version as i64;
         let retired_ttls = retired_ttls.get(record.name.as_str()).into_iter().flatten();
         // An entry applies once, so that it leaves alone an index that the application creates after its removal.
-        let is_pending = |ttl: &&RetiredTtl<'_>| {
-            ttl.is_declared()
-                || (is_new_version(ttl.version) && ttl.version > statement.context.schema.ttl_version as i64)
-        };
+        let applied_version =
+            base_version.max(statement.context.schema.ttl_version).max(metadata.get_retirement_version());
+        let is_pending = |ttl: &&RetiredTtl<'_>| ttl.is_declared() || ttl.version > applied_version as i64;
         let retired_ttls: Vec<_> = retired_ttls.filter(is_pending).map(|ttl| ttl.index).collect();
         let indexes = IndexDeclaration {
             fields: declaration.unwrap_or_default(),
@@ -197,6 +196,10 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     }
     if wrapped_schema.is_none() {
         records.iter().try_for_each(|record| statement.set_restored_version(record.id, None))?;
+    }
+    let retirement_versions = schema.iter_retired_ttls().filter(|ttl| !ttl.is_declared()).map(|ttl| ttl.version as u64);
+    if let Some(version) = retirement_versions.max().filter(|version| *version != metadata.get_retirement_version()) {
+        statement.change_definitions(|definitions| definitions.retirement_version = version)?;
     }
     statement.start_recording_for_records(&records)?;
     records.into_iter().try_for_each(|record| statement.define_collection(record))?;

@@ -20,7 +20,6 @@ use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan
 use crate::state::write_set::append_write;
 use crate::sweep::update_unused_copy_row;
 use crate::task::{Blocked, Progress, read_or_prefetch};
-use hearthdb_base::DatabaseId;
 use hearthdb_protocol::catalog::{StagedName, get_original_name};
 use hearthdb_protocol::data::Home;
 use hearthdb_protocol::dropped_sessions::DroppedSessions;

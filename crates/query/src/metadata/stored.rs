@@ -2,7 +2,7 @@
 //!
 //! | Version | Values | Optional values, each only after the previous one |
 //! | --- | --- | --- |
-//! | 4 | As 3. It is written only while `index_check` is a rebuild of the text indexes, which needs cluster version 5 | As 3 |
+//! | 4 | As 3. It is written only with a `retirement_version`, or while `index_check` is a rebuild of the text indexes. Both need cluster version 5 | As 3; `retirement_version` |
 //! | 3 | The records, sorted by name | `Progress`, `restored_versions` and `index_check` together; `history_state` |
 //! | 2 | The records, `Progress`, the expiry holds, `restored_versions`, the ids of the timed-out holds | The origins of the indexes' collations; their suspensions; their rejections of dumped documents |
 //! | 1 | The records | `Progress` |
@@ -74,9 +74,14 @@ impl Definitions {
 
     fn encode_with_state(&self, progress: &Progress, index_check: &Option<IndexCheck>) -> Result<Vec<u8>> {
         let is_rebuilding = index_check.as_ref().is_some_and(IndexCheck::is_text_rebuild);
-        let required = (if is_rebuilding { FORMAT_VERSION } else { 3 }, &self.collections);
+        let required =
+            (if is_rebuilding || self.retirement_version > 0 { FORMAT_VERSION } else { 3 }, &self.collections);
         let encoded =
             match *progress == Progress::default() && self.restored_versions.is_empty() && index_check.is_none() {
+                _ if self.retirement_version > 0 => {
+                    let optional = (progress, &self.restored_versions, index_check, self.history_state);
+                    postcard::to_stdvec(&(required, optional, self.retirement_version))
+                }
                 _ if self.history_state != HistoryState::Absent => {
                     postcard::to_stdvec(&(required, progress, &self.restored_versions, index_check, self.history_state))
                 }
@@ -99,15 +104,22 @@ impl Definitions {
         }
         if version >= 3 {
             let (progress, restored_versions, index_check) = reader.read_optional_value()?;
-            let history_state = reader.read_optional_value()?;
-            return Ok(Self { collections, progress, restored_versions, index_check, history_state });
+            let (history_state, retirement_version) = (reader.read_optional_value()?, reader.read_optional_value()?);
+            return Ok(Self {
+                collections,
+                progress,
+                restored_versions,
+                index_check,
+                history_state,
+                retirement_version,
+            });
         }
         let progress = reader.read_optional_value()?;
         let restored_versions =
             if version == 2 { decode_version_2(&mut reader, &mut collections)? } else { Vec::new() };
         let has_index = collections.iter().any(|record| !record.indexes.is_empty());
         let index_check = has_index.then(|| IndexCheck::Pending(Position::new()));
-        Ok(Self { collections, progress, restored_versions, index_check, history_state: HistoryState::Absent })
+        Ok(Self { collections, progress, restored_versions, index_check, ..Self::default() })
     }
 }
 
