@@ -7,8 +7,9 @@ documents.
 
 **Cause.** The target's schema was compared only with the database's definitions, which still had that TTL.
 
-**Fix.** `restore --archive` also compares it with the newest archived schema, and fails that schema's missing databases unless `--accept-ttl` is given.
+**Fix.** `restore --archive` passes the newest archived schema in `source.schema`, and the store applies its longer and removed TTLs to the definitions before
+it compares them. A first fix compared the two schemas in the command line, which also refused databases without such documents.
 
 **Test.** `test_region_restore_keeps_the_documents_of_an_idle_database`.
 
-**Cost.** That comparison ignores whether a collection has documents. A direct `restoreDatabase` with `source` does not make it.
+**Cost.** A `restoreDatabase` with `source` but without `source.schema` compares only the stored definitions.

@@ -8,16 +8,15 @@ use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
 use crate::output::print_reply;
 use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, DateTime, Document, doc};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hearthdb_archive::{ArchivedDatabase, ArchivedState, CatalogBackup, RegionReader};
 use hearthdb_client::{Error, retry_request};
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{ErrorCode, StoredSchema};
 use hearthdb_front::build_user_description;
 use hearthdb_protocol::archive::{RestorePoint, validate_url};
-use hearthdb_query::find_added_ttl;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -129,9 +128,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
     let (catalogs, catalog_errors) = reader.get_catalogs();
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
-    let (created_count, mut added_ttls) = create_missing_schemas(connection, catalogs).await?;
+    let (created_count, archived_schemas) = create_missing_schemas(connection, catalogs).await?;
     summary.borrow_mut().schemas = created_count;
-    added_ttls.retain(|_, _| !options.accepts_ttl);
 
     let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
     let arguments = doc! {
@@ -159,7 +157,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
             Ok(ArchivedState::Departed { reason, .. }) if options.names.is_some() => Ok(Outcome::Failed(reason)),
             Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
             Ok(state) => {
-                restore_missing_database(connection, &reader, &name, (state, point), &arguments, &added_ttls).await
+                restore_missing_database(connection, &reader, &name, (state, point), &arguments, &archived_schemas)
+                    .await
             }
             Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
@@ -209,22 +208,21 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     Ok(())
 }
 
-/// Returns their number, and for each existing schema a TTL that its newest archived definition lacks or lengthens. An
-/// existing schema is never changed, because that would change other databases.
+/// Returns their number, and the newest archived definition of each schema whose TTLs may not be those of the cluster's.
+/// An existing schema is never changed, because that would change other databases.
 async fn create_missing_schemas(
     connection: &Connection,
     catalogs: &[CatalogBackup],
-) -> anyhow::Result<(i64, BTreeMap<String, String>)> {
-    let (mut created_count, mut added_ttls, mut names) = (0, BTreeMap::new(), BTreeSet::new());
+) -> anyhow::Result<(i64, BTreeMap<String, Binary>)> {
+    let (mut created_count, mut archived_schemas, mut names) = (0, BTreeMap::new(), BTreeSet::new());
     for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(name, _)| names.insert(name)) {
-        let collections = Document::from_reader(&schema.collections[..])?;
+        let stored = StoredSchema::decode_bytes(&schema.collections);
+        let (collections, mut is_different) = (Document::from_reader(stored.collections)?, false);
         match connection.find_schema(name).await? {
             Some(existing) if existing.get_document("collections")? == &collections => {}
-            Some(existing) => {
-                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow");
-                let ttl = find_added_ttl(&schema.collections, &existing.get_document("collections")?.to_vec()?)
-                    .map_err(|error| anyhow!("cannot compare the definitions of schema {name:?}: {}", error.message))?;
-                added_ttls.extend(ttl.map(|ttl| (name.clone(), ttl)));
+            Some(_) => {
+                is_different = true;
+                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow")
             }
             None => {
                 let command =
@@ -236,8 +234,12 @@ async fn create_missing_schemas(
                 created_count += 1;
             }
         }
+        if is_different || stored.iter_retired_ttls().next().is_some() {
+            let definition = Binary { subtype: BinarySubtype::Generic, bytes: schema.collections.to_vec() };
+            archived_schemas.insert(name.clone(), definition);
+        }
     }
-    Ok((created_count, added_ttls))
+    Ok((created_count, archived_schemas))
 }
 
 fn is_transient_error(error: &Error) -> bool {
@@ -251,22 +253,18 @@ async fn restore_missing_database(
     name: &str,
     (state, point): (ArchivedState, RestorePoint),
     arguments: &Document,
-    added_ttls: &BTreeMap<String, String>,
+    archived_schemas: &BTreeMap<String, Binary>,
 ) -> Result<Outcome, Error> {
     let mut description = connection.find_database(name).await?;
     if let (None, ArchivedState::Restorable { plan, other_archives, .. }) = (&description, &state) {
-        // The stores compare only the database's own definitions, and an idle one keeps a TTL that its schema has removed.
-        if let Some((schema, ttl)) = plan.schema.as_ref().and_then(|schema| added_ttls.get_key_value(schema)) {
-            return Ok(Outcome::Failed(format!(
-                "schema '{schema}' may be older than the archived one, and its {ttl} can delete documents that the \
-                 archive keeps; apply the schema's newest definition, or allow that with --accept-ttl"
-            )));
-        }
         let mut command = doc! {"restoreDatabase": name};
         command.extend(remove_null_fields(arguments.clone()));
+        let source = command.get_document_mut("source").expect("the arguments have a source");
+        if let Some(definition) = plan.schema.as_ref().and_then(|schema| archived_schemas.get(schema)) {
+            source.insert("schema", definition.clone());
+        }
         if !other_archives.is_empty() {
             let locations = other_archives.iter().map(|archive| doc! {"url": &archive.url, "region": &archive.region});
-            let source = command.get_document_mut("source").expect("the arguments have a source");
             source.insert("otherArchives", Vec::from_iter(locations));
         }
         match retry_request(is_transient_error, async || connection.run_admin_command(command.clone()).await).await {

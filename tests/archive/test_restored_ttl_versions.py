@@ -48,9 +48,10 @@ def test_restore_keeps_documents_whose_own_ttl_the_schema_has_removed(tmp_path: 
         assert_promise(document_count == DOCUMENT_COUNT, f"document_count={document_count} ttl_seconds={ttl_seconds}")
 
 
-def test_restore_keeps_an_own_ttl_that_was_created_after_the_schema_removed_it(tmp_path: Path) -> None:
+def test_restores_keep_an_own_ttl_that_was_created_after_the_schema_removed_it(tmp_path: Path) -> None:
+    archive = ArchiveDirectory(tmp_path)
     with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as cluster:
-        ArchiveDirectory(tmp_path).configure_region(cluster)
+        archive.configure_region(cluster)
         apply_indexes(cluster.client, "journal", build_ttl_index(YEAR_S))
         database = cluster.create_named_database(schema="journal")
         wait_for_version(database, 1)
@@ -58,16 +59,23 @@ def test_restore_keeps_an_own_ttl_that_was_created_after_the_schema_removed_it(t
         wait_for_version(database, 2)
         database.entries.create_index("created_at", name="retention", expireAfterSeconds=HOUR_S)
 
-        cluster.client.admin.command("restoreDatabase", database.name, atTime=mark_time(), replace=True)
+        at_time = mark_time()
+        cluster.client.admin.command("restoreDatabase", database.name, atTime=at_time, replace=True)
+        wait_for_version(database, 2)
+        assert get_ttl_seconds(database) == HOUR_S
+
+        cluster.client.drop_database(database)
+        key_path, flags = cluster.directory / "archive.key", ["--at", at_time.isoformat()]
+        exit_status, output = run_region_restore(cluster, archive.url, key_path, HOME, *flags)
+        assert exit_status == 0, output
         wait_for_version(database, 2)
         assert get_ttl_seconds(database) == HOUR_S
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A region restore keeps an own TTL index that the schema removed while the database was idle")
 @with_trigger
 def test_region_restore_removes_an_own_ttl_that_the_schema_has_removed(tmp_path: Path, is_triggered: bool) -> None:
-    """Version 2 lengthens a TTL from `createIndexes`, and version 3 removes it. In the control, the database adopts 3."""
+    """Version 2 lengthens a TTL from `createIndexes`, and version 3 removes it. The control adopts version 3."""
     archive = ArchiveDirectory(tmp_path)
     with run_cluster([HOME], [*SMALL_CLUSTER, *FAST_UPLOADS]) as source:
         archive.configure_region(source)

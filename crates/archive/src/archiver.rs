@@ -15,7 +15,7 @@ use crate::object_store::ArchiveSettings;
 use crate::state::{NAMED_TAG, ShardRoot, build_stream_key, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, JobId, JobOutput};
-use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan, StreamId};
+use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan, RestoreSchemas, StreamId};
 use hearthdb_protocol::message::{CallId, Response};
 use hearthdb_protocol::service::{Caller, LeaderContext, ProposalId};
 use hearthdb_storage::{KeyspaceId, ReadError, Snapshot, WriteBatch};
@@ -55,7 +55,7 @@ pub struct ShardFormat {
     /// Reads a page of `record_keyspace`, from a database on. Blocks.
     pub list_copies: fn(&dyn Snapshot, DatabaseId, usize) -> Result<CopyPage, ReadError>,
     /// Adapts an archived row, given as a key and a value, to a new database. Returns the reason if it cannot.
-    pub adapt_row: fn(&RestorePlan, &[u8], &mut Bytes) -> Result<(), String>,
+    pub adapt_row: fn(&RestorePlan, &RestoreSchemas, &[u8], &mut Bytes) -> Result<(), String>,
     /// The key of a restored database's `RestoreSource`. It is not archived.
     pub source_key: &'static [u8],
     /// Describes a TTL that the `collections` of a schema would add to the documents of a database, or shorten. Blocks.
@@ -181,10 +181,10 @@ impl Archiver {
             }
             ArchiveRequest::Flush => self.rounds.add_flush(context, clock, &mut self.spool, caller),
             ArchiveRequest::Restore(database, plan) => {
-                self.restores.handle_request(context, caller, database, plan, None)
+                self.restores.handle_request(context, caller, database, plan, Default::default())
             }
-            ArchiveRequest::RestoreWithTtlCheck { database, plan, schema_collections } => {
-                self.restores.handle_request(context, caller, database, plan, Some(schema_collections))
+            ArchiveRequest::RestoreWithTtlCheck { database, plan, schemas } => {
+                self.restores.handle_request(context, caller, database, plan, schemas)
             }
             request => self.requests.start_request(context, self.spool.settings.clone(), caller, request),
         }

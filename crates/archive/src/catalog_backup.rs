@@ -13,6 +13,7 @@ pub struct CatalogBackup {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SchemaBackup {
+    /// Each definition is a whole `StoredSchema`.
     pub schemas: Vec<(String, Schema)>,
     /// Those of all regions.
     pub archives: Vec<RegionArchive>,

@@ -96,6 +96,17 @@ pub struct RestorePlan {
     pub latest_region: String,
 }
 
+/// The definitions of a restored database's schema in two clusters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RestoreSchemas {
+    /// The newest `StoredSchema` in the archive. The database first gets its longer and removed TTLs.
+    pub archived_definition: Option<Bytes>,
+    /// What the database will adopt. The restore fails if it then adds or shortens a TTL of a collection with documents.
+    pub target_collections: Option<Bytes>,
+    /// The newest version in this cluster, or 0 if it is unknown.
+    pub target_version: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ArchiveRequest {
     /// Returns `Status`. Also makes the shard read its configuration again.
@@ -112,9 +123,8 @@ pub enum ArchiveRequest {
     Erase { query: ArchiveQuery, current_logs: Vec<LogId> },
     /// Fills a staged database of the shard, at most once. Returns  `Pending` or `Done`.
     Restore(DatabaseId, RestorePlan),
-    /// Since cluster version 5. Like `Restore`, but fails if `schema_collections`, the definition that the database will
-    /// adopt, adds or shortens a TTL of a collection with documents.
-    RestoreWithTtlCheck { database: DatabaseId, plan: RestorePlan, schema_collections: Bytes },
+    /// Since cluster version 5. Like `Restore`, for the archive of another cluster.
+    RestoreWithTtlCheck { database: DatabaseId, plan: RestorePlan, schemas: RestoreSchemas },
     /// Since cluster version 5. Returns the `Plan` for the state of this database at its drop.
     LocateDrop(ArchiveQuery, DatabaseId),
     /// Since cluster version 5. Like `Locate`, but returns `IdentifiedPlan`.

@@ -284,6 +284,8 @@ pub enum Query {
     CheckOwnership { user: Actor, name: String, database: DatabaseId },
     /// Since cluster version 5. Replies `Archives`, with those that have been stopped or replaced by another URL.
     ListFormerArchives,
+    /// Since cluster version 5. Like `ListSchemas`, but each definition is a whole `StoredSchema`.
+    ListStoredSchemas(PageRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

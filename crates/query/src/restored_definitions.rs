@@ -7,7 +7,7 @@ use hearthdb_document::{Document, Result, UNLIMITED_TTL_SECONDS};
 use crate::change_stream::HistoryState;
 use crate::keyspace::encode_prefix;
 use crate::metadata::{CollectionRecord, Definitions};
-use crate::schema::apply_declaration;
+use crate::schema::{apply_declaration, extend_archived_ttls};
 
 /// A TTL that a schema adds to a collection, or shortens.
 pub struct NewTtl {
@@ -26,34 +26,32 @@ impl CollectionRecord {
 }
 
 /// Returns the definitions for a copy without the change history and the adopted version. With `has_schema`, its TTLs
-/// delete nothing before an adoption. With `is_foreign`, the versions of its schema have other numbers.
-pub fn adapt_restored_definitions(encoded: &[u8], has_schema: bool, is_foreign: bool) -> Result<Bytes> {
+/// delete nothing before an adoption. If the archive may be another cluster's, `foreign_target_version` is the schema's
+/// version in this one, whose history may differ. So the copy gets the longer and removed TTLs of `archived_schema`.
+pub fn adapt_restored_definitions(
+    encoded: &[u8],
+    has_schema: bool,
+    foreign_target_version: Option<u64>,
+    archived_schema: Option<&[u8]>,
+) -> Result<Bytes> {
     let previous = Definitions::decode(encoded)?;
     let mut definitions = Definitions { history_state: HistoryState::Absent, ..previous.clone() };
     definitions.collections.iter_mut().filter(|_| has_schema).for_each(|record| record.hold_ttls_until_adoption());
-    if is_foreign {
-        (definitions.restored_versions, definitions.retirement_version) = (Vec::new(), 0);
+    if let Some(schema) = archived_schema.filter(|_| has_schema) {
+        extend_archived_ttls(&mut definitions, schema)?;
+    }
+    if let Some(target_version) = foreign_target_version {
+        definitions.restored_versions.clear();
+        // This keeps the value in the archive's own cluster, and lets every later version apply in another.
+        definitions.retirement_version = definitions.retirement_version.min(target_version);
     }
     Ok(if definitions == previous { Bytes::copy_from_slice(encoded) } else { definitions.encode()?.into() })
 }
 
-/// Describes a TTL that the `collections` of a schema have, and that `previous_collections` lack or lengthen.
-pub fn find_added_ttl(previous_collections: &[u8], collections: &[u8]) -> Result<Option<String>> {
-    let records = Document::new(collections).iter_named().map(|(name, _)| {
-        let declaration = Document::new(previous_collections).get(name).as_document();
-        apply_declaration(CollectionRecord::new(name), declaration, &|_| false)
-    });
-    Ok(compare_ttls(records.collect::<Result<_>>()?, collections).into_iter().next().map(|ttl| ttl.description))
-}
-
 /// Lists the TTLs that the first adoption of the `collections` of a schema would add to the definitions `encoded`, or shorten.
 pub fn list_new_ttls(encoded: &[u8], collections: &[u8]) -> Result<Vec<NewTtl>> {
-    Ok(compare_ttls(Definitions::decode(encoded)?.collections, collections))
-}
-
-fn compare_ttls(records: Vec<CollectionRecord>, collections: &[u8]) -> Vec<NewTtl> {
     let mut new_ttls = Vec::new();
-    for record in records {
+    for record in Definitions::decode(encoded)?.collections {
         let Some(declaration) = Document::new(collections).get(&record.name).as_document() else { continue };
         // An own index that prevents the adoption can be dropped later.
         let mut declared = record.clone();
@@ -67,5 +65,5 @@ fn compare_ttls(records: Vec<CollectionRecord>, collections: &[u8]) -> Vec<NewTt
             }
         }
     }
-    new_ttls
+    Ok(new_ttls)
 }

@@ -206,6 +206,26 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     Ok(StatementOutput::from_reply(Writer::default()))
 }
 
+/// Applies `Step::LongerTtls` of the `StoredSchema` in `encoded_schema` to the `definitions` of an archived database.
+pub(crate) fn extend_archived_ttls(definitions: &mut Definitions, encoded_schema: &[u8]) -> Result<()> {
+    validate_bson(encoded_schema, MAX_COMMAND_DEPTH + 1)?;
+    let schema = StoredSchema::decode_bytes(encoded_schema);
+    for record in &mut definitions.collections {
+        let restored_version = definitions.restored_versions.iter().find(|(id, _)| *id == record.id);
+        let applied_version = restored_version.map_or(0, |(_, version)| *version).max(definitions.retirement_version);
+        let retired_ttls = schema
+            .iter_retired_ttls()
+            .filter(|ttl| ttl.collection_name == record.name && ttl.version > applied_version as i64);
+        let indexes = IndexDeclaration {
+            fields: Document::new(schema.collections).get(&record.name).as_document().unwrap_or_default(),
+            is_new_rule: &|_| false,
+            retired_ttls: &Vec::from_iter(retired_ttls.map(|ttl| ttl.index)),
+        };
+        *record = indexes.extend_ttls(record.clone())?;
+    }
+    Ok(())
+}
+
 fn is_build_required(build: &IndexBuild, records: &[CollectionRecord]) -> bool {
     let is_built = |index: &IndexRecord| index.id == UNASSIGNED_ID && index.has_same_specification(&build.index);
     records.iter().any(|record| record.id == build.collection_id && record.indexes.iter().any(is_built))

@@ -13,7 +13,7 @@ use hearthdb_archive::{
     ShardRoot,
 };
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_protocol::archive::{RestorePlan, StreamId};
+use hearthdb_protocol::archive::{RestorePlan, RestoreSchemas, StreamId};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_query::{METADATA_KEY, RESTORE_SOURCE_KEY, adapt_restored_definitions, list_new_ttls};
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
@@ -49,10 +49,15 @@ fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: us
     Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
 }
 
-fn adapt_row(plan: &RestorePlan, key: &[u8], value: &mut Bytes) -> Result<(), String> {
+fn adapt_row(plan: &RestorePlan, schemas: &RestoreSchemas, key: &[u8], value: &mut Bytes) -> Result<(), String> {
     if key == METADATA_KEY {
-        *value = adapt_restored_definitions(value, plan.schema.is_some(), plan.master_key.is_some())
-            .map_err(|error| error.message)?;
+        *value = adapt_restored_definitions(
+            value,
+            plan.schema.is_some(),
+            plan.master_key.map(|_| schemas.target_version),
+            schemas.archived_definition.as_deref(),
+        )
+        .map_err(|error| error.message)?;
     }
     Ok(())
 }

@@ -46,8 +46,12 @@ impl CatalogCopy {
         let is_enabled = !self.omits_users || is_version_5_active();
         if is_due && is_enabled && spool.get_log().is_some() && context.find_older_shard().is_none() {
             self.backup = CatalogBackup::default();
-            self.request_page(context, Query::ListSchemas, None);
+            self.request_schemas(context, None);
         }
+    }
+
+    fn request_schemas(&mut self, context: &mut dyn LeaderContext, after: Option<String>) {
+        self.request_page(context, if self.omits_users { Query::ListStoredSchemas } else { Query::ListSchemas }, after);
     }
 
     fn request_page(
@@ -82,7 +86,7 @@ impl CatalogCopy {
                 match page.next {
                     None if self.omits_users => self.start_query(context, Query::ListArchives),
                     None => self.request_page(context, Query::ListUsers, None),
-                    after => self.request_page(context, Query::ListSchemas, after),
+                    after => self.request_schemas(context, after),
                 }
             }
             Some(Response::Catalog(CatalogResponse::Completed(Ok(Reply::Archives(archives))))) => {

@@ -14,7 +14,7 @@ use crate::state::{ROOT_KEY, ROOT_KEYSPACE, build_restore_key, encode_value};
 use bytes::Bytes;
 use hearthdb_base::{DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_document::ErrorCode;
-use hearthdb_protocol::archive::{ArchiveResponse, RestorePlan};
+use hearthdb_protocol::archive::{ArchiveResponse, RestorePlan, RestoreSchemas};
 use hearthdb_protocol::catalog::Rejection;
 use hearthdb_protocol::service::{BulkBudget, Caller, LeaderContext, ProposalId, SegmentResult};
 use hearthdb_storage::{KeyspaceId, ReadMode, encode_commit_parts, encode_row_chunks};
@@ -41,10 +41,18 @@ struct Chunk {
     reader: Option<Box<RestoreReader>>,
 }
 
-fn read_chunk(mut reader: Box<RestoreReader>, plan: &RestorePlan, format: ShardFormat) -> Result<Option<Chunk>> {
+fn read_chunk(
+    mut reader: Box<RestoreReader>,
+    plan: &RestorePlan,
+    schemas: &RestoreSchemas,
+    format: ShardFormat,
+) -> Result<Option<Chunk>> {
     let mut rows = reader.read_chunk()?;
     for (key, value) in &mut rows {
-        value.iter_mut().try_for_each(|value| (format.adapt_row)(plan, key, value)).map_err(ArchiveError::Refused)?;
+        value
+            .iter_mut()
+            .try_for_each(|value| (format.adapt_row)(plan, schemas, key, value))
+            .map_err(ArchiveError::Refused)?;
     }
     let writes = match reader.is_first_batch() || rows.is_empty() {
         true => Writes::Tables(encode_row_chunks(
@@ -72,8 +80,8 @@ enum Stage {
 
 struct Restore {
     plan: Arc<RestorePlan>,
-    /// The definition that must add no TTL, until it has been compared.
-    schema_collections: Option<Bytes>,
+    /// It has `target_collections` until they have been compared.
+    schemas: RestoreSchemas,
     stage: Stage,
     keyspace: Option<KeyspaceId>,
     last_proposal: ProposalId,
@@ -90,14 +98,14 @@ impl Restore {
     }
 
     fn start_reading(&mut self, context: &mut dyn LeaderContext, spool: &Spool, database: DatabaseId) {
-        let plan = self.plan.clone();
+        let (plan, schemas) = (self.plan.clone(), self.schemas.clone());
         let (settings, format, root) = (spool.settings.clone(), spool.format, context.get_snapshot(ROOT_KEYSPACE));
         let job = Job::new(JobClass::Archive, move || {
             if root.get(&build_restore_key(database), ReadMode::Blocking)?.is_some() {
                 return Ok(None);
             }
             let bucket = Bucket::open(settings.as_ref(), &plan.archive, plan.master_key)?;
-            read_chunk(Box::new(RestoreReader::open(bucket, &plan, format.source_key)?), &plan, format)
+            read_chunk(Box::new(RestoreReader::open(bucket, &plan, format.source_key)?), &plan, &schemas, format)
         });
         self.stage = Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)));
     }
@@ -156,9 +164,9 @@ impl Restore {
                 self.last_proposal = spool.propose(context, |batch| batch.commit_parts(keyspace, parts.len()));
             }
         }
-        let (format, plan) = (spool.format, self.plan.clone());
+        let (format, plan, schemas) = (spool.format, self.plan.clone(), self.schemas.clone());
         let start_job = |reader| {
-            let job = Job::new(JobClass::Archive, move || read_chunk(reader, &plan, format));
+            let job = Job::new(JobClass::Archive, move || read_chunk(reader, &plan, &schemas, format));
             Stage::Reading(context.spawn_job(job.with_owner(JOB_OWNER)))
         };
         self.stage = reader.map_or(Stage::Written, start_job);
@@ -182,11 +190,11 @@ impl Restores {
         caller: Caller,
         database: DatabaseId,
         plan: RestorePlan,
-        schema_collections: Option<Bytes>,
+        schemas: RestoreSchemas,
     ) {
         let restore = self.restores.entry(database).or_insert_with(|| Restore {
             plan: Arc::new(plan),
-            schema_collections,
+            schemas,
             stage: Stage::Queued,
             keyspace: None,
             last_proposal: ProposalId::default(),
@@ -236,7 +244,7 @@ impl Restores {
                 (Stage::Loaded(chunk), BulkBudget::Available) if is_applied => {
                     restore.write_chunk(context, spool, chunk)
                 }
-                (Stage::Written, _) if is_applied => match restore.schema_collections.take() {
+                (Stage::Written, _) if is_applied => match restore.schemas.target_collections.take() {
                     Some(collections) => restore.start_comparison(context, spool.format, collections),
                     None => self.restored_copies.extend(restore.keyspace.map(|keyspace| (*database, keyspace))),
                 },

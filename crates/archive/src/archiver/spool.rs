@@ -396,7 +396,7 @@ mod tests {
         let format = ShardFormat {
             record_keyspace: KeyspaceId(0),
             list_copies: |_, _, _| Ok(Default::default()),
-            adapt_row: |_, _, _| Ok(()),
+            adapt_row: |_, _, _, _| Ok(()),
             source_key: &[],
             find_new_ttl: |_, _| Ok(None),
         };

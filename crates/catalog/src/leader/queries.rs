@@ -172,6 +172,10 @@ impl Catalog {
                 };
                 Ok(build_response(Reply::Schemas(list_entries(&snapshots, EntryKey::Schema, &request, build_item)?)))
             }),
+            Query::ListStoredSchemas(request) => self.reader.serve_scan(context, caller, move || {
+                let build_item = |name, entry: Entry| Some((name, entry.into_schema()?));
+                Ok(build_response(Reply::Schemas(list_entries(&snapshots, EntryKey::Schema, &request, build_item)?)))
+            }),
             Query::ListMoves(request) => self.list_moves(context, caller, snapshots.names, request),
             Query::ListSchemaFailures(request) => {
                 let failures = context.get_snapshot(Table::SchemaFailures.get_keyspace());

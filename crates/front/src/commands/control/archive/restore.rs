@@ -20,7 +20,7 @@ use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{DatabaseId, RegionId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{
-    ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestorePoint, SecretKey,
+    ArchiveQuery, ArchiveRequest, ArchiveResponse, RegionArchive, RestorePlan, RestorePoint, RestoreSchemas, SecretKey,
 };
 use hearthdb_protocol::catalog::{
     Actor, Command, DatabaseDescription, LastDrop, PageRequest, Query, Reply, Role, StagingRequest,
@@ -39,8 +39,8 @@ struct Restore {
     region: Option<String>,
     /// The archive is another cluster's, so the schema may be older than the database, and `acceptTtl` is not set.
     should_check_ttls: bool,
-    /// With `should_check_ttls`, the definition that the database will adopt.
-    schema_collections: Option<Bytes>,
+    /// It gets `target_collections` only with `should_check_ttls`.
+    schemas: RestoreSchemas,
     /// With `RestorePoint::Drop`, the catalog's record.
     last_drop: Option<LastDrop>,
     /// The user, if it restores as `dbOwner`, and so only the databases that were not dropped before its grant.
@@ -53,16 +53,16 @@ fn parse_location(arguments: Arguments<'_>) -> Result<RegionArchive> {
     Ok(RegionArchive { region, url: parse_url(arguments)?, retention_seconds: u64::MAX })
 }
 
-/// Parses the archives of another cluster, and their master key.
-fn parse_source(document: &RawDocument) -> Result<(Vec<RegionArchive>, SecretKey)> {
-    let arguments = Arguments::from_document("source", document, &["url", "region", "key", "otherArchives"])?;
+/// Parses the archives of another cluster, their master key, and their definition of the database's schema.
+fn parse_source(document: &RawDocument) -> Result<(Vec<RegionArchive>, SecretKey, Option<Bytes>)> {
+    let arguments = Arguments::from_document("source", document, &["url", "region", "key", "otherArchives", "schema"])?;
     let key =
         arguments.get_required::<&[u8]>("key")?.try_into().map_err(|_| build_type_error("source.key", "32 bytes"))?;
     let mut archives = vec![parse_location(arguments)?];
     for other in arguments.get_optional::<Vec<&RawDocument>>("otherArchives")?.unwrap_or_default() {
         archives.push(parse_location(Arguments::from_document("source.otherArchives", other, &["url", "region"])?)?);
     }
-    Ok((archives, SecretKey(key)))
+    Ok((archives, SecretKey(key), arguments.get_optional("schema")?.map(Bytes::copy_from_slice)))
 }
 
 pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
@@ -102,13 +102,14 @@ pub fn restore_database(worker: &mut FrontWorker, context: &mut dyn Context, req
         should_replace,
         region: region.map(str::to_owned),
         should_check_ttls: !arguments.get_optional("acceptTtl")?.unwrap_or(false) && source.is_some(),
-        schema_collections: None,
+        schemas: RestoreSchemas::default(),
         last_drop: None,
         owner: (!request.user.has_any_role(&[Role::Restore]) && is_version_5_active()).then(|| request.user.to_actor()),
         respond: request.respond,
     });
     match source {
-        Some((archives, key)) => {
+        Some((archives, key, definition)) => {
+            restore.schemas.archived_definition = definition.filter(|_| is_version_5_active());
             (restore.query.archives, restore.query.master_key) = (archives, Some(key));
             let region = region_id.unwrap_or(worker.shared.settings.region);
             restore.locate_state(worker, context, region, false);
@@ -239,16 +240,16 @@ impl Restore {
         }
         let schema = self.last_drop.as_ref().map_or(plan.schema, |record| record.schema.as_deref().map(str::to_owned));
         let plan = RestorePlan { schema, ..plan };
-        match plan.schema.clone().filter(|_| self.should_check_ttls) {
-            None => self.stage_database(worker, context, plan),
+        match plan.schema.clone().filter(|_| self.query.master_key.is_some()) {
             Some(name) if is_version_5_active() => self.read_schema(worker, name, plan),
-            Some(name) => {
+            Some(name) if self.should_check_ttls => {
                 let message = format!(
                     "the TTL indexes of schema '{name}' cannot be compared with those of the archive before \
                      `hearthdb upgrade finalize`; acceptTtl (--accept-ttl) omits the comparison"
                 );
                 self.fail_command(worker, context, CommandError::new(ErrorCode::IllegalOperation, message));
             }
+            _ => self.stage_database(worker, context, plan),
         }
     }
 
@@ -263,7 +264,8 @@ impl Restore {
                 let message = format!("unknown schema {name:?}: define it with applySchema first");
                 return self.fail_command(worker, context, CommandError::new(ErrorCode::BadValue, message));
             };
-            self.schema_collections = Some(schema.collections);
+            self.schemas.target_collections = self.should_check_ttls.then_some(schema.collections);
+            self.schemas.target_version = schema.version;
             self.stage_database(worker, context, plan);
         });
     }
@@ -319,11 +321,11 @@ impl Restore {
             return self.abort_restore(worker, context, staged.name, error);
         }
         let database = staged.route.database;
-        let request = match self.schema_collections.clone() {
-            Some(schema_collections) => {
-                ArchiveRequest::RestoreWithTtlCheck { database, plan: plan.clone(), schema_collections }
+        let request = match self.schemas == RestoreSchemas::default() {
+            true => ArchiveRequest::Restore(database, plan.clone()),
+            false => {
+                ArchiveRequest::RestoreWithTtlCheck { database, plan: plan.clone(), schemas: self.schemas.clone() }
             }
-            None => ArchiveRequest::Restore(database, plan.clone()),
         };
         call_archiver(worker, context, staged.route.home.shard, request, LONG_TIMEOUT, |worker, context, result| {
             match result {
