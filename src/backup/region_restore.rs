@@ -14,11 +14,11 @@ use bson::{Binary, DateTime, Document, doc};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hearthdb_archive::{ArchivedDatabase, ArchivedState, CatalogBackup, RegionReader};
 use hearthdb_client::{Error, retry_request};
-use hearthdb_document::ErrorCode;
+use hearthdb_document::{ErrorCode, StoredSchema};
 use hearthdb_front::build_user_description;
-use hearthdb_protocol::archive::RestorePoint;
+use hearthdb_protocol::archive::{RestorePoint, validate_url};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -45,6 +45,18 @@ pub struct ArchiveSourceArgs {
     /// The home of the databases of the archive [default: --region]
     #[arg(long, value_name = "REGION", requires = "archive")]
     to_region: Option<String>,
+    /// Another region's archive, which tells what has become of the databases that moved there (repeatable)
+    #[arg(long, value_name = "REGION=URL", requires = "archive", value_parser = parse_location)]
+    other_archive: Vec<(String, String)>,
+    /// Do not fail for a database that had moved away or been replaced, and whose later copy no archive has
+    #[arg(long, requires = "archive")]
+    omit_departed: bool,
+}
+
+/// Returns the URL and the region.
+fn parse_location(text: &str) -> Result<(String, String), String> {
+    let (region, url) = text.split_once('=').ok_or("expected REGION=URL")?;
+    validate_url(url).map(|()| (url.trim_end_matches('/').to_owned(), region.to_owned()))
 }
 
 pub fn parse_time(text: &str) -> Result<DateTime, String> {
@@ -95,7 +107,9 @@ where
 }
 
 pub async fn restore_region(connection: &Connection, options: RegionRestoreOptions<'_>) -> anyhow::Result<()> {
-    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region } = options.source else {
+    let ArchiveSourceArgs { archive: Some(url), key_file: Some(key_file), at, to_region, other_archive, omit_departed } =
+        options.source
+    else {
         unreachable!("--archive requires --key-file");
     };
     let (master_key, target_region) = (load_master_key(key_file)?, to_region.as_deref().unwrap_or(options.region));
@@ -108,13 +122,16 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     // One clock that is behind must not make the archive's times seem to lead. Each restore checks them by a shard's time.
     let now_ms = connection.fetch_front_time().await?.max(DateTime::now()).timestamp_millis();
     let location = (url.clone(), options.region.to_owned());
+    let other_locations = other_archive.clone();
     let reader = run_blocking(move || {
-        RegionReader::open(&ObjectStorage::default(), (&location.0, &location.1), &region_names, master_key, now_ms)
+        let (storage, location) = (ObjectStorage::default(), (location.0.as_str(), location.1.as_str()));
+        RegionReader::open(&storage, location, &region_names, &other_locations, master_key, now_ms)
     });
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
     let (catalogs, catalog_errors) = reader.get_catalogs();
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
-    summary.borrow_mut().schemas = create_missing_schemas(connection, catalogs).await?;
+    let (created_count, archived_schemas) = create_missing_schemas(connection, catalogs).await?;
+    summary.borrow_mut().schemas = created_count;
 
     let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
     let arguments = doc! {
@@ -140,7 +157,11 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         }
         let result = match state {
             Ok(ArchivedState::Departed { reason, .. }) if options.names.is_some() => Ok(Outcome::Failed(reason)),
-            Ok(state) => restore_missing_database(connection, &reader, &name, (state, point), &arguments).await,
+            Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
+            Ok(state) => {
+                restore_missing_database(connection, &reader, &name, (state, point), &arguments, &archived_schemas)
+                    .await
+            }
             Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
         match result.with_context(|| format!("stopped at database {name:?}; repeat the command to resume"))? {
@@ -189,14 +210,20 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     Ok(())
 }
 
-/// Returns their number. An existing schema is never changed, because that would change other databases.
-async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBackup]) -> anyhow::Result<i64> {
-    let mut created_count = 0;
-    for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas) {
-        let collections = Document::from_reader(&schema.collections[..])?;
+/// Returns their number, and the newest archived definition of each schema whose TTLs may not be those of the cluster's.
+/// An existing schema is never changed, because that would change other databases.
+async fn create_missing_schemas(
+    connection: &Connection,
+    catalogs: &[CatalogBackup],
+) -> anyhow::Result<(i64, BTreeMap<String, Binary>)> {
+    let (mut created_count, mut archived_schemas, mut names) = (0, BTreeMap::new(), BTreeSet::new());
+    for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(name, _)| names.insert(name)) {
+        let stored = StoredSchema::decode_bytes(&schema.collections);
+        let (collections, mut is_different) = (Document::from_reader(stored.collections)?, false);
         match connection.find_schema(name).await? {
             Some(existing) if existing.get_document("collections")? == &collections => {}
             Some(_) => {
+                is_different = true;
                 eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow")
             }
             None => {
@@ -209,8 +236,12 @@ async fn create_missing_schemas(connection: &Connection, catalogs: &[CatalogBack
                 created_count += 1;
             }
         }
+        if is_different || stored.iter_retired_ttls().next().is_some() {
+            let definition = Binary { subtype: BinarySubtype::Generic, bytes: schema.collections.to_vec() };
+            archived_schemas.insert(name.clone(), definition);
+        }
     }
-    Ok(created_count)
+    Ok((created_count, archived_schemas))
 }
 
 fn is_transient_error(error: &Error) -> bool {
@@ -224,11 +255,20 @@ async fn restore_missing_database(
     name: &str,
     (state, point): (ArchivedState, RestorePoint),
     arguments: &Document,
+    archived_schemas: &BTreeMap<String, Binary>,
 ) -> Result<Outcome, Error> {
     let mut description = connection.find_database(name).await?;
-    if description.is_none() && matches!(state, ArchivedState::Restorable { .. }) {
+    if let (None, ArchivedState::Restorable { plan, other_archives, .. }) = (&description, &state) {
         let mut command = doc! {"restoreDatabase": name};
         command.extend(remove_null_fields(arguments.clone()));
+        let source = command.get_document_mut("source").expect("the arguments have a source");
+        if let Some(definition) = plan.schema.as_ref().and_then(|schema| archived_schemas.get(schema)) {
+            source.insert("schema", definition.clone());
+        }
+        if !other_archives.is_empty() {
+            let locations = other_archives.iter().map(|archive| doc! {"url": &archive.url, "region": &archive.region});
+            source.insert("otherArchives", Vec::from_iter(locations));
+        }
         match retry_request(is_transient_error, async || connection.run_admin_command(command.clone()).await).await {
             Ok(_) => return Ok(Outcome::Restored),
             // An attempt whose reply was lost, or another run of this command, may have restored it.

@@ -7,7 +7,7 @@ use hearthdb_document::{Document, Result, UNLIMITED_TTL_SECONDS};
 use crate::change_stream::HistoryState;
 use crate::keyspace::encode_prefix;
 use crate::metadata::{CollectionRecord, Definitions};
-use crate::schema::apply_declaration;
+use crate::schema::{apply_declaration, extend_archived_ttls};
 
 /// A TTL that a schema adds to a collection, or shortens.
 pub struct NewTtl {
@@ -26,12 +26,25 @@ impl CollectionRecord {
 }
 
 /// Returns the definitions for a copy without the change history and the adopted version. With `has_schema`, its TTLs
-/// delete nothing before an adoption. With `is_foreign`, the versions of its schema have other numbers.
-pub fn adapt_restored_definitions(encoded: &[u8], has_schema: bool, is_foreign: bool) -> Result<Bytes> {
+/// delete nothing before an adoption. If the archive may be another cluster's, `foreign_target_version` is the schema's
+/// version in this one, whose history may differ. So the copy gets the longer and removed TTLs of `archived_schema`.
+pub fn adapt_restored_definitions(
+    encoded: &[u8],
+    has_schema: bool,
+    foreign_target_version: Option<u64>,
+    archived_schema: Option<&[u8]>,
+) -> Result<Bytes> {
     let previous = Definitions::decode(encoded)?;
     let mut definitions = Definitions { history_state: HistoryState::Absent, ..previous.clone() };
     definitions.collections.iter_mut().filter(|_| has_schema).for_each(|record| record.hold_ttls_until_adoption());
-    definitions.restored_versions.retain(|_| !is_foreign);
+    if let Some(schema) = archived_schema.filter(|_| has_schema) {
+        extend_archived_ttls(&mut definitions, schema)?;
+    }
+    if let Some(target_version) = foreign_target_version {
+        definitions.restored_versions.clear();
+        // This keeps the value in the archive's own cluster, and lets every later version apply in another.
+        definitions.retirement_version = definitions.retirement_version.min(target_version);
+    }
     Ok(if definitions == previous { Bytes::copy_from_slice(encoded) } else { definitions.encode()?.into() })
 }
 
