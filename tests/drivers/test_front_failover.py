@@ -68,7 +68,10 @@ def test_driver_with_default_settings_leaves_a_cut_off_front(cluster: Cluster, p
     assert written_count >= write_count - (request_count - outcome_counts["ok"])
 
 
-def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster) -> None:
+@pytest.mark.cluster_settings(arguments=("--fronts", 2))
+def test_cut_off_front_does_not_report_a_new_password_as_wrong(small_cluster: Cluster) -> None:
+    """Its front has one thread, because each thread caches only the users that have logged in through it."""
+    cluster = small_cluster
     name, admin = cluster.create_database().name, cluster.connect_client(front_index=1).admin
     user = create_user(admin.client, "read", name)
     client = cluster.connect_client(front_index=0, username=user, password=PASSWORD)
@@ -80,8 +83,7 @@ def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster)
         return "cannot verify credentials" in client[name].command("count", "entries", check=False).get("errmsg", "")
 
     wait_until(lacks_proof, "the front's revocation proof has expired")
-    # The second message is that of a worker that has not cached the user.
-    with expect_error(HOST_UNREACHABLE, "cannot verify credentials|cannot resolve user"):
+    with expect_error(HOST_UNREACHABLE, "cannot verify credentials"):
         cluster.connect_client(front_index=0, username=user, password="new password")[name].entries.find_one()
 
 

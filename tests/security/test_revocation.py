@@ -22,9 +22,14 @@ REVOCATIONS: dict[str, Callable[[str], Document]] = {
 
 
 def connect_user(cluster: Cluster, user: str, database: Database, region: str | None = None) -> Database:
-    """Returns `database` on a client that has one connection to one front, and does not retry."""
+    """Returns `database` on a client that has one connection to one front, and does not retry.
+
+    It polls, because the end of a stream of `hello` at an isolated front would close that connection.
+    """
     options: Document = {"username": user, "password": PASSWORD, "retryReads": False, "retryWrites": False}
-    return cluster.connect_client(region, front_index=0, maxPoolSize=1, **options)[database.name]
+    return cluster.connect_client(region, front_index=0, maxPoolSize=1, serverMonitoringMode="poll", **options)[
+        database.name
+    ]
 
 
 def get_read_error_code(database: Database) -> int | None:
@@ -109,10 +114,8 @@ def test_front_that_missed_a_revocation_rejects_the_user(private_cluster: Cluste
 
     def is_user_rejected() -> bool:
         code = get_read_error_code(reader)
-        # An isolated front ends its streams of `hello`, so the driver clears its pool and logs in again.
-        rejections = (13,) if fault == "pause_front" else (13, 18)
-        assert code in (*rejections, 133)
-        return code in rejections
+        assert code in (13, 133)
+        return code == 13
 
     wait_until(is_user_rejected, "the front learns of the revocation")
     wait_until(lambda: get_read_error_code(database) is None, "the region serves")

@@ -7,7 +7,6 @@ import threading
 import time
 from collections.abc import Callable
 
-import pytest
 from pymongo import AsyncMongoClient, MongoClient
 from pymongo.errors import OperationFailure
 
@@ -68,7 +67,6 @@ def check_single_increment(
     assert_promise(counts == [1], f"one call increments once, but it has {status=} and {counts=}")
 
 
-@pytest.mark.known_issue("a stopping front reports a lost reply as delivered, so the retry runs again")
 @with_trigger
 def test_node_retry_after_a_reset_during_a_drain(small_cluster: Cluster, is_triggered: bool) -> None:
     """In the trigger the first front gets SIGTERM 100 ms before the reset."""
@@ -81,7 +79,6 @@ def test_node_retry_after_a_reset_during_a_drain(small_cluster: Cluster, is_trig
     check_single_increment(small_cluster, lambda uri: run_node_script("overlapping_writes.js", uri), stop_front)
 
 
-@pytest.mark.known_issue("an outdated heartbeat lets the retry of a lost reply run again")
 @with_trigger
 def test_python_retry_after_a_late_reset(small_cluster: Cluster, is_triggered: bool) -> None:
     """The reset comes about 1.2 s after the front's reply, or in the control after about 200 ms.

@@ -44,7 +44,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use session_checks::SessionWaiter;
 use shutdown::Shutdown;
-use std::sync::atomic::AtomicI32;
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -69,6 +69,8 @@ pub struct SharedState {
     pub(crate) cursors: CursorTable,
     pub(crate) connection_quota: Quota,
     pub(crate) created_connection_count: AtomicI32,
+    /// The workers that have not completed their shutdown.
+    serving_worker_count: AtomicUsize,
     /// The authenticated connections. Its limit depends on the driver, so the first worker creates it.
     logins: OnceLock<Arc<FairPool>>,
     pub(crate) cursor_pool: Arc<FairPool>,
@@ -96,6 +98,7 @@ impl SharedState {
             cursors: CursorTable::default(),
             connection_quota: Quota::new(settings.options.max_connections),
             created_connection_count: AtomicI32::new(0),
+            serving_worker_count: AtomicUsize::new(0),
             logins: OnceLock::new(),
             cursor_pool: FairPool::new(settings.options.max_cursors, COUNT_SHARE_FACTOR),
             request_memory: create_memory_pool(settings.options.max_request_memory_bytes),
@@ -161,6 +164,7 @@ pub struct FrontWorker {
 
 impl FrontWorker {
     pub fn new(shared: Arc<SharedState>, context: &mut dyn Context) -> Self {
+        shared.serving_worker_count.fetch_add(1, Ordering::AcqRel);
         let settings = &shared.settings;
         let now = context.get_time();
         let mut router = Router::new(settings.topology.clone());
@@ -417,7 +421,7 @@ impl Worker for FrontWorker {
             return WorkerStatus::Failed { reason: reason.into() };
         }
         match &self.shutdown {
-            Some(shutdown) if shutdown.is_complete => WorkerStatus::Stopped,
+            Some(_) if self.is_exiting() => WorkerStatus::Stopped,
             Some(_) => WorkerStatus::NotReady { reason: "the front is shutting down".into() },
             None if self.directory.has_revocation_proof(self.now) => WorkerStatus::Ready,
             None => WorkerStatus::NotReady { reason: MISSING_PROOF_CAUSE.into() },

@@ -115,10 +115,7 @@ impl WriteAttempts {
 
     /// Called when the latest request of `connection` receives an error, or the connection is closed.
     pub fn record_failure(&mut self, connection: &mut Connection, now: Instant) {
-        // A driver closes its idle connections when another worker of a stopping front has ended its stream of `hello`.
-        // That is no sign of a lost reply.
-        let has_delivered_reply = self.is_stopping && connection.request.is_none();
-        if let Some(time_us) = connection.last_write_time_us.take().filter(|_| !has_delivered_reply) {
+        if let Some(time_us) = connection.last_write_time_us.take() {
             let state = if connection.request.is_some() { AttemptState::Rejected } else { AttemptState::Disconnected };
             self.failures.insert(time_us, (state, now));
             if self.failures.len() > MAX_FAILURE_COUNT {

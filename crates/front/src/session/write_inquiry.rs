@@ -220,15 +220,17 @@ impl PendingInquiry {
 
     fn decide_repetition(&self, has_unique_number: bool, now: Instant) -> Option<bool> {
         let state = self.get_subject_state();
-        let is_safe = state == AttemptState::Replied
-            || (state == AttemptState::Open && !self.increments_for_each_write && !self.responding_workers.is_empty());
+        // A relay reports `Open` from a heartbeat, which may predate the close. Only the attempt's worker knows.
+        let is_open = state == AttemptState::Open && !self.increments_for_each_write;
+        let is_confirmed = self.responding_workers.contains(&self.inquiry.subject.worker);
+        let is_safe = state == AttemptState::Replied || (is_open && is_confirmed);
         if is_safe || self.follows_rejection {
             return Some(true);
         }
         let workers = self.broadcast_workers.as_ref();
         let is_complete =
             workers.is_some_and(|workers| workers.iter().all(|worker| self.responding_workers.contains(worker)));
-        let may_be_retry = state >= AttemptState::Disconnected || has_unique_number;
+        let may_be_retry = state >= AttemptState::Disconnected || is_open || has_unique_number;
         let is_retry = may_be_retry && (self.has_other_database || self.is_superseded);
         if may_be_retry && !is_retry && self.may_lack_switch() {
             return (now - self.start_time >= FRONT_TIMEOUT).then_some(false);

@@ -122,7 +122,9 @@ impl FrontWorker {
 
     /// Called when the latest request of `connection` receives an error, or the connection is closed.
     pub(crate) fn record_request_failure(&mut self, connection: ConnectionId) {
-        if let Some(connection) = self.connections.get_mut(&connection) {
+        if !self.is_exiting()
+            && let Some(connection) = self.connections.get_mut(&connection)
+        {
             self.coordinator.record_request_failure(connection, self.now);
         }
     }

@@ -11,6 +11,7 @@ use crate::failure::{Failure, RequestKind};
 use hearthdb_base::Instant;
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::worker::Context;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,7 +26,7 @@ pub struct Shutdown {
     /// The rejected statements whose replies await the registration of their transactions' aborts, which has a timeout.
     rejected_requests: Vec<ClientRequest>,
     has_drain_ended: bool,
-    pub is_complete: bool,
+    is_complete: bool,
 }
 
 impl Shutdown {
@@ -36,7 +37,6 @@ impl Shutdown {
 
 impl FrontWorker {
     pub(crate) fn start_shutdown(&mut self) {
-        self.coordinator.announce_stop();
         let deadline = self.now + DRAIN_TIMEOUT;
         self.shutdown.get_or_insert(Shutdown {
             deadline,
@@ -45,6 +45,12 @@ impl FrontWorker {
             has_drain_ended: false,
             is_complete: false,
         });
+    }
+
+    /// Returns whether all workers have completed their shutdown. None exits earlier, because the end of a stream of
+    /// `hello` makes a driver close its idle connections, which another worker would take for lost replies.
+    pub(crate) fn is_exiting(&self) -> bool {
+        self.shutdown.is_some() && self.shared.serving_worker_count.load(Ordering::Acquire) == 0
     }
 
     /// Returns whether `request` is new work that will be rejected, after `DRAIN_TIMEOUT` at the latest.
@@ -87,7 +93,12 @@ impl FrontWorker {
         }
         rejected_requests.retain(|request| self.find_connection(request).is_some());
         let Some(shutdown) = &mut self.shutdown else { return };
-        shutdown.is_complete = shutdown.has_drain_ended && rejected_requests.is_empty();
+        if shutdown.has_drain_ended
+            && rejected_requests.is_empty()
+            && !std::mem::replace(&mut shutdown.is_complete, true)
+        {
+            self.shared.serving_worker_count.fetch_sub(1, Ordering::AcqRel);
+        }
         shutdown.rejected_requests = rejected_requests;
     }
 }
