@@ -108,7 +108,10 @@ impl Outbox {
                         nodes.extend((!nodes.contains(&node)).then_some(node));
                     }
                 }
-                nodes.retain(|node| partition.is_none_or(|partition| !round.has_vote(*node, partition)));
+                // An older request also goes to the voters that have responded, which may be the only ones with a new map.
+                if age < BROADCAST_DELAY {
+                    nodes.retain(|node| partition.is_none_or(|partition| !round.has_vote(*node, partition)));
+                }
                 let worker = partition.map_or(0, |partition| partition.shard.worker);
                 self.requests.extend(nodes.into_iter().map(|node| (Address { node, worker }, region, request)));
             }

@@ -115,6 +115,17 @@ fn await_the_map_that_lists_a_new_voter_only_during_a_change() {
 }
 
 #[test]
+fn learn_the_new_voters_from_a_survivor_that_has_responded() {
+    let (mut front, connection) = start_open_transaction();
+    front.unreachable_nodes.extend(&STORE_NAMES[1..]);
+    front.send_command(connection, begin_transaction(build_insert(), 2));
+    front.respond_to_call(build_open(true));
+    front.advance_time(500);
+    set_voters(&front, 0, &STORE_NAMES[..1], &STORE_NAMES[1..]);
+    assert_success(&await_reply(&mut [&mut front], connection, build_open(true)));
+}
+
+#[test]
 fn await_the_slow_copy_of_a_new_shard() {
     let (mut front, connection) = start_open_transaction();
     // The session's key selects one of the two shards.
