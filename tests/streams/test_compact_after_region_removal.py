@@ -8,7 +8,6 @@ from markers import with_trigger
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("compact waits for a shard of a removed region")
 @pytest.mark.cluster_settings(region_count=3, arguments=["--rtt-ms", "10-20"])
 @with_trigger
 def test_compact_returns_after_the_removal_of_the_former_region(small_cluster: Cluster, is_triggered: bool) -> None:

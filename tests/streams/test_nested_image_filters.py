@@ -12,7 +12,6 @@ IMAGE_CONDITION: Document = {"fullDocument.count": {"$gt": 0}}
 FLAT_FILTER: Document = {**COLLECTION_CONDITION, **IMAGE_CONDITION}
 
 
-@pytest.mark.known_issue("Required images fail on events that a nested condition excludes")
 @pytest.mark.parametrize(
     "nested_filter",
     [{"$and": [COLLECTION_CONDITION, IMAGE_CONDITION]}, {"$or": [FLAT_FILTER, {"operationType": "drop"}]}],

@@ -435,7 +435,10 @@ impl StreamRequest {
                     return self.handle_batch(worker, context, Some(route), output);
                 }
                 Ok(Some(_)) => "a later database of the name has been dropped too",
-                Ok(None) => "the catalog has no record of its drop, so it cannot rule out a later one",
+                Ok(None) => {
+                    "the catalog has no record of its drop, so it cannot rule out a later one (it records no drop before \
+                     upgrade finalize)"
+                }
                 Err(error) => return self.retry_read(worker, context, &error.message),
             };
             let message = format!(

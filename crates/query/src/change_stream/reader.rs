@@ -402,7 +402,7 @@ impl Reader<'_, '_> {
         };
         let (index, has_lookup) = (usize::from(self.position.ordinal), pipeline.has_lookup(event));
         let fragments = if has_lookup && index > 0 {
-            pipeline.split_lookup_event(None, format_event(true)?, (start, end))?
+            pipeline.continue_lookup_event(self.position, format_event, (start, end))?
         } else {
             let document = format_event(false)?;
             self.examined_bytes += document.len().saturating_sub(event.document.len() + event.previous.len());
@@ -413,7 +413,7 @@ impl Reader<'_, '_> {
                 }
                 Some(result) if !pipeline.should_split(&result) => return self.try_append_document(&result, end),
                 Some(result) if has_lookup => {
-                    pipeline.split_lookup_event(Some(&result), format_event(true)?, (start, end))?
+                    pipeline.split_lookup_event(&result, format_event(true)?, (start, end))?
                 }
                 Some(result) => pipeline.split_event(&result, (start, end))?,
             }

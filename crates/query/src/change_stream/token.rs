@@ -7,10 +7,11 @@ use sha2::{Digest, Sha256};
 
 const FORMAT_VERSION: u8 = 1;
 const TOKEN_BYTES: usize = 32;
+const HASH_BYTES: usize = 8;
 const HEX_DIGITS: &[u8; 16] = b"0123456789ABCDEF";
 
 /// How far a stream has come toward its end. The order of the variants is part of the format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Phase {
     #[default]
     Active,
@@ -21,6 +22,24 @@ pub(super) enum Phase {
     DroppingDatabase,
     DatabaseDropped,
     DatabaseInvalidated,
+    /// Like `Active`, before fragments that depend on `updateLookup`, with their hash. Since cluster version 5.
+    AwaitingFragments(u64),
+}
+
+impl Phase {
+    /// Returns the index in `PHASES`, and the hash that follows the other fields of a token.
+    fn get_token_fields(self) -> (u8, Option<u64>) {
+        match self {
+            Self::AwaitingFragments(hash) => (0, Some(hash)),
+            _ => (PHASES.iter().position(|phase| *phase == self).expect("PHASES has the other variants") as u8, None),
+        }
+    }
+}
+
+impl PartialOrd for Phase {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        self.get_token_fields().partial_cmp(&other.get_token_fields())
+    }
 }
 
 const PHASES: [Phase; 6] = [
@@ -71,21 +90,24 @@ impl ResumeToken {
     }
 
     pub(super) fn encode_token(&self) -> OwnedValue {
-        let fields: [&[u8]; 8] = [
+        let (phase_index, hash) = self.phase.get_token_fields();
+        let fields: [&[u8]; 9] = [
             &[FORMAT_VERSION],
             &self.time.0.to_be_bytes(),
             &self.offset.to_be_bytes(),
-            &[self.phase as u8],
+            &[phase_index],
             &self.ordinal.to_be_bytes(),
             &self.nonce.to_be_bytes(),
             &self.database.to_be_bytes(),
             &self.name_hash.to_be_bytes(),
+            &hash.unwrap_or_default().to_be_bytes(),
         ];
-        let mut digits = [0; 2 * TOKEN_BYTES];
+        let mut digits = [0; 2 * (TOKEN_BYTES + HASH_BYTES)];
         for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(fields.into_iter().flatten()) {
             *pair = [byte >> 4, byte & 15].map(|digit| HEX_DIGITS[usize::from(digit)]);
         }
-        build_document! { "_data" => Value::String(&digits) }
+        let digit_count = if hash.is_some() { digits.len() } else { 2 * TOKEN_BYTES };
+        build_document! { "_data" => Value::String(&digits[..digit_count]) }
     }
 
     /// `option_name` names the token in errors.
@@ -95,7 +117,10 @@ impl ResumeToken {
     }
 
     fn decode_digits(digits: &[u8]) -> Option<Self> {
-        let digits: &[u8; 2 * TOKEN_BYTES] = digits.try_into().ok()?;
+        let has_hash = digits.len() == 2 * (TOKEN_BYTES + HASH_BYTES);
+        if !has_hash && digits.len() != 2 * TOKEN_BYTES {
+            return None;
+        }
         let mut digits = digits.iter().map(|digit| HEX_DIGITS.iter().position(|other| other == digit));
         let mut read_number = |size_bytes: usize| {
             digits.by_ref().take(2 * size_bytes).try_fold(0, |number, digit| Some(number << 4 | digit? as u64))
@@ -103,7 +128,7 @@ impl ResumeToken {
         if read_number(1)? != u64::from(FORMAT_VERSION) {
             return None;
         }
-        Some(Self {
+        let token = Self {
             time: CommitTime(read_number(8)?),
             offset: read_number(4)? as u32,
             phase: *PHASES.get(read_number(1)? as usize)?,
@@ -111,7 +136,14 @@ impl ResumeToken {
             nonce: read_number(4)? as u32,
             database: read_number(8)?,
             name_hash: read_number(4)? as u32,
-        })
+        };
+        match (has_hash, token.phase, token.ordinal) {
+            (false, ..) => Some(token),
+            (true, Phase::Active, 1..) => {
+                Some(Self { phase: Phase::AwaitingFragments(read_number(HASH_BYTES)?), ..token })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -125,8 +157,10 @@ mod tests {
             |token: ResumeToken| token.encode_token().as_document().get("_data").as_str().unwrap().to_owned();
         let first = ResumeToken::from_time(CommitTime::from_unix_ms(1_800_000_000_000), DatabaseId(7), "user_42");
         let second = ResumeToken { offset: 300, phase: Phase::DroppingDatabase, ordinal: 2, nonce: 9, ..first };
-        assert!(get_digits(first) < get_digits(second));
-        hearthdb_fuzz::run_target([first, second].map(|token| get_digits(token).into_bytes()), |digits| {
+        let third = ResumeToken { phase: Phase::AwaitingFragments(u64::MAX), ..second };
+        assert!(get_digits(first) < get_digits(third) && get_digits(third) < get_digits(second));
+        assert!(third.phase < Phase::CollectionRemoved);
+        hearthdb_fuzz::run_target([first, second, third].map(|token| get_digits(token).into_bytes()), |digits| {
             let token = ResumeToken::decode_digits(digits);
             token.inspect(|token| assert_eq!(get_digits(*token).as_bytes(), digits)).is_some()
         });

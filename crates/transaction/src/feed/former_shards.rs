@@ -88,7 +88,14 @@ impl RemoteErasures {
         self.0.values().flat_map(BTreeMap::values).any(|erasure| erasure.call == Some(call))
     }
 
+    /// Also stops awaiting the shards of removed regions, which serve no feed.
     pub fn send_requests(&mut self, context: &mut dyn LeaderContext) {
+        self.0.retain(|_, erasures| {
+            erasures.retain(|shard, erasure| {
+                erasure.call.is_some() || !context.get_topology().is_region_removed(shard.region)
+            });
+            !erasures.is_empty()
+        });
         for (database, erasures) in &mut self.0 {
             for (shard, erasure) in erasures.iter_mut().filter(|(_, erasure)| erasure.call.is_none()) {
                 let request = Request::Feed(FeedRequest::Erase(*database));
