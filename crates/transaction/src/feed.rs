@@ -11,6 +11,7 @@
 //! - A record's key is its time, which is at least every watermark that a read has reported before.
 //! - A read has no event of a database that has left the shard before the shard knew of the reader's grants. The read stores
 //!   their position first, so a replaced leader cannot serve it.
+//! - A read has no event from the staging of a copy that precedes the reader's grants.
 //! - A read fails if its position precedes `retained_time`. A subscription ends only once that has passed the positions of
 //!   its consumers.
 

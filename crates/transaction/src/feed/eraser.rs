@@ -72,7 +72,8 @@ fn scan_segment(
         let is_complete = snapshot.scan_batch(range, SCAN_BATCH_BYTES, ReadMode::Blocking, &mut rows)?;
         for (key, value) in &rows {
             let time = decode_key_time(key);
-            if let Some((record @ Record { kind: RecordKind::Commit { .. }, .. }, _)) = Record::decode_record(value)
+            if let Some((record, _)) = Record::decode_record(value)
+                && matches!(record.kind, RecordKind::Commit { .. } | RecordKind::StagedCommit { .. })
                 && databases.get(&record.database.0).is_some_and(|erasure_time| time <= *erasure_time)
             {
                 records.push((time, Record { kind: RecordKind::LostCommit, ..record }.encode_record(&[])));

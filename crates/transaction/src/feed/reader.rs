@@ -153,10 +153,17 @@ impl BatchReader<'_> {
         let find_region_name =
             |region: RegionId| Some(plan.region_names.get(usize::from(region.0).checked_sub(1)?)?.as_str());
         let notice = match kind {
-            RecordKind::Commit { .. } if self.withheld_databases.get(&database) >= Some(&time) => {
+            // A drop of the name does not reach the copy's shard, so the copy may hold an earlier owner's documents.
+            RecordKind::StagedCommit { .. } if plan.withheld_events.precedes_grants(database) => {
                 Some(FeedNotice::HistoryLost)
             }
-            RecordKind::Commit { transaction, has_attachment } => {
+            RecordKind::Commit { .. } | RecordKind::StagedCommit { .. }
+                if self.withheld_databases.get(&database) >= Some(&time) =>
+            {
+                Some(FeedNotice::HistoryLost)
+            }
+            RecordKind::Commit { transaction, has_attachment }
+            | RecordKind::StagedCommit { transaction, has_attachment } => {
                 let origin = FeedOrigin { transaction, ..origin };
                 return match has_attachment {
                     true => self.read_attachment(formatter, origin),

@@ -7,6 +7,7 @@ use super::stored::{
     STATE_KEYSPACE, Segment, build_erasure_key,
 };
 use super::subscriptions::{SubscriptionTime, Subscriptions};
+use crate::execution::DatabaseSettings;
 use crate::shard::{Shard, ShardState};
 use crate::state::record::{DatabaseRecord, OwnershipState, RECORD_KEYSPACE, decode_value, encode_value, scan_records};
 use crate::task::{Blocked, read_or_prefetch};
@@ -143,7 +144,7 @@ impl FeedRecorder {
     /// Records the commit that has the latest time of the shard's clock.
     pub fn record_commit(
         shard: &mut Shard<'_>,
-        database_name: &str,
+        DatabaseSettings { name: database_name, is_staged, .. }: &DatabaseSettings,
         events: &FeedEvents,
         event_parts: EventParts,
         transaction: Option<TransactionId>,
@@ -157,6 +158,7 @@ impl FeedRecorder {
         let transaction = transaction.map(|id| (id.session.0, id.number));
         let kind = match events.is_incomplete {
             true => RecordKind::LostCommit,
+            false if *is_staged => RecordKind::StagedCommit { transaction, has_attachment },
             false => RecordKind::Commit { transaction, has_attachment },
         };
         let inline_events = if has_attachment || events.is_incomplete { &[] } else { events.as_bytes() };

@@ -83,6 +83,11 @@ pub(super) enum RecordKind {
         target: ShardId,
     },
     Dropped,
+    /// Like `Commit`, of a staged copy. Since cluster version 5.
+    StagedCommit {
+        transaction: Option<([u8; 16], u64)>,
+        has_attachment: bool,
+    },
 }
 
 /// The removed regions that the shard knows of. Their part of a feed of all regions is gone.

@@ -27,6 +27,11 @@ impl WithheldEvents {
         Self { erasures: context.get_snapshot(STATE_KEYSPACE), grant_position, min_request_time_ms }
     }
 
+    /// Returns whether `database` was created or staged before the reader's grants.
+    pub fn precedes_grants(&self, database: DatabaseId) -> bool {
+        database.0 < self.grant_position.0
+    }
+
     /// Returns, by database, the time up to which its commits from `start_time` on are withheld.
     ///
     /// The grant positions and the request times of the erasures increase with their keys, so these are the first ones.
@@ -39,11 +44,9 @@ impl WithheldEvents {
             for (key, value) in &rows {
                 let (erasure, time) = (Erasure::decode_erasure(value)?, decode_key_time(key));
                 let is_overdue = erasure.request_time_ms < Some(self.min_request_time_ms);
-                // A database whose id follows the grants was created after them.
-                let is_earlier = erasure.database < self.grant_position.0;
                 match (is_overdue, erasure.grant_position < self.grant_position) {
                     (false, false) => return Ok(databases),
-                    (false, true) if !is_earlier => {}
+                    (false, true) if !self.precedes_grants(DatabaseId(erasure.database)) => {}
                     _ => _ = databases.insert(DatabaseId(erasure.database), time),
                 }
                 start = build_erasure_key(time.get_successor());

@@ -161,7 +161,8 @@ impl ServingCopy {
         assert!(!self.is_frozen, "write to a frozen copy: database={}", shard.database.0);
         let stamp = self.change_history.stamp_commit(shard, &mut writes, transaction);
         let (events, event_parts) = (std::mem::take(&mut writes.feed_events), self.write_priority.get_event_parts());
-        let feed_writes = FeedRecorder::record_commit(shard, self.get_name(), &events, event_parts, transaction);
+        let feed_writes =
+            FeedRecorder::record_commit(shard, &self.executor.settings, &events, event_parts, transaction);
         let (keyspace, appended_part_count) = (self.identity.keyspace, self.write_priority.finish_commit());
         self.should_resume |= appended_part_count.is_some();
         let appended_part_count = appended_part_count.unwrap_or(0);

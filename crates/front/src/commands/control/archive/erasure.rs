@@ -95,10 +95,9 @@ impl Erasure {
         let Self { client, name, archives, dropped_database, respond } = self;
         query_archives(worker, Query::ListFormerArchives, respond, move |worker, context, former_archives, respond| {
             let erasure = Self { client, name, archives, dropped_database, respond };
-            match (former_archives.is_empty(), erasure.archives.is_empty()) {
-                (true, true) => (erasure.respond)(worker, context, Ok(build_reply_fields(key_count))),
-                (true, false) => erasure.finish_erasure(worker, context, build_reply_fields(key_count)),
-                (false, _) => erasure.erase_former_archives(worker, context, former_archives, &current_logs, key_count),
+            match former_archives.is_empty() {
+                true => erasure.finish_erasure(worker, context, build_reply_fields(key_count)),
+                false => erasure.erase_former_archives(worker, context, former_archives, &current_logs, key_count),
             }
         });
     }
