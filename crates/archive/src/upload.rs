@@ -11,11 +11,11 @@ use crate::object_store::{Bucket, PutMode};
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
-    EMPTY_TAG, END_TAG, LARGE_CHANGE_PERIOD, Log, NAMED_TAG, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG,
+    EMPTY_TAG, END_TAG, LARGE_CHANGE_PERIOD, Log, NAMED_TAG, SCHEMA_TAG, STREAM_ID_BYTES, STREAM_TAG, UNPUBLISHED_TAG,
     build_queue_key, build_stream_key, decode_stream_id, decode_value, encode_value, get_key_stream, read_value,
     visit_rows,
 };
-use crate::undated::store_undated_period;
+use crate::undated::{ObservedLead, store_undated_period};
 use hearthdb_base::CommitTime;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
@@ -83,8 +83,8 @@ pub(crate) struct Upload {
     pub spools: Vec<Arc<dyn Snapshot>>,
     /// The later spools have no commit before this time.
     pub watermark: CommitTime,
-    /// The shard's time at the start of the upload, unless its voters' clocks disagree.
-    pub now_ms: Option<i64>,
+    /// The shard's undisputed time at the start of the upload, if a lead lasts or has been refuted.
+    pub lead: Option<(i64, ObservedLead)>,
     /// The streams whose names the directory has confirmed.
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
@@ -128,8 +128,8 @@ impl Upload {
         }
         bucket.store.put_objects(end_objects, PutMode::Create)?;
         let head = self.log.build_head(self.watermark, next_sequence, self.has_all_databases);
-        if let Some(now_ms) = self.now_ms {
-            store_undated_period(bucket, &mut self.nonces, (id, &head), now_ms)?;
+        if let Some(lead) = self.lead {
+            store_undated_period(bucket, &mut self.nonces, (id, &head), lead)?;
         }
         let head = bucket.seal_value(&mut self.nonces, build_log_path(id, "head"), &head);
         bucket.store.put_objects(vec![head], PutMode::Overwrite)?;
@@ -153,7 +153,7 @@ impl Upload {
                 return Ok(());
             }
             self.writes.extend(
-                [END_TAG, STREAM_TAG, UNPUBLISHED_TAG, EMPTY_TAG, NAMED_TAG]
+                [END_TAG, STREAM_TAG, UNPUBLISHED_TAG, EMPTY_TAG, NAMED_TAG, SCHEMA_TAG]
                     .map(|tag| (build_stream_key(tag, stream), None)),
             );
             let Some(descriptor) = descriptor else { return Ok(()) };
@@ -161,7 +161,8 @@ impl Upload {
                 || self.descriptors.iter().any(|(confirmed, _)| *confirmed == stream);
             // A former leader may have published the others, so they get an end too.
             if !is_published && let Some(start) = read_name_time(&*rows, stream)? {
-                self.descriptors.push((stream, Descriptor { start, ..descriptor.clone() }));
+                let schema = read_value(&*rows, &build_stream_key(SCHEMA_TAG, stream))?.or(descriptor.schema.clone());
+                self.descriptors.push((stream, Descriptor { start, schema, ..descriptor.clone() }));
             }
             ends.push((stream, descriptor.name, time, reason));
             Ok(())

@@ -13,7 +13,7 @@ use hearthdb_archive::{
     ShardRoot,
 };
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_protocol::archive::{RestorePlan, StreamId};
+use hearthdb_protocol::archive::{RestorePlan, RestoreSchemas, StreamId};
 use hearthdb_protocol::service::LeaderContext;
 use hearthdb_query::{METADATA_KEY, RESTORE_SOURCE_KEY, adapt_restored_definitions, list_new_ttls};
 use hearthdb_storage::{KeyspaceId, ReadError, ReadMode, ScanRange, Snapshot, WriteBatch};
@@ -25,9 +25,9 @@ const OUTCOME_RANGE: ScanRange<'_> = ScanRange { start: &[0, 1], end: &[0, 2], i
 
 impl ShardClock for CommitClock {
     fn allocate_watermark(&mut self, context: &mut dyn LeaderContext) -> CommitTime {
-        let unix_time_ms = context.get_unix_time_ms();
-        let (time, (proposal, batch)) = (self.allocate_commit_time(unix_time_ms), context.extend_proposal());
-        self.record_proposal(proposal, batch, unix_time_ms);
+        let now = context.get_shard_time();
+        let (time, (proposal, batch)) = (self.allocate_boundary_time(now), context.extend_proposal());
+        self.record_proposal(proposal, batch, now.unix_time_ms);
         time
     }
 
@@ -49,10 +49,15 @@ fn list_copies(records: &dyn Snapshot, first_database: DatabaseId, max_count: us
     Ok((page.records.iter().filter_map(|(id, record)| list_copy(*id, record)).collect(), page.next_database))
 }
 
-fn adapt_row(plan: &RestorePlan, key: &[u8], value: &mut Bytes) -> Result<(), String> {
+fn adapt_row(plan: &RestorePlan, schemas: &RestoreSchemas, key: &[u8], value: &mut Bytes) -> Result<(), String> {
     if key == METADATA_KEY {
-        *value = adapt_restored_definitions(value, plan.schema.is_some(), plan.master_key.is_some())
-            .map_err(|error| error.message)?;
+        *value = adapt_restored_definitions(
+            value,
+            plan.schema.is_some(),
+            plan.master_key.map(|_| schemas.target_version),
+            schemas.archived_definition.as_deref(),
+        )
+        .map_err(|error| error.message)?;
     }
     Ok(())
 }
@@ -75,7 +80,7 @@ fn find_new_ttl(rows: &dyn Snapshot, collections: &[u8]) -> Result<Option<String
 pub(crate) struct ChangeDetails {
     /// The copy that starts is staged. The record says so only since cluster version 5.
     pub is_staged: bool,
-    /// That of the copy that starts, unless it has arrived by a move.
+    /// That of the copy that is dropped, or that starts unless it has arrived by a move.
     pub schema: Option<String>,
     /// The staged database that replaces the dropped one.
     pub successor: Option<DatabaseId>,

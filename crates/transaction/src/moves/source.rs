@@ -3,6 +3,8 @@
 use super::attempt::{Attempt, AttemptFailure, AttemptStatus, ExportResult};
 use super::full_replication::{FullReplication, ReplicationStatus};
 use super::queue::QueuePosition;
+use crate::commit_clock::CEILING_LEAD_MS;
+use crate::serving::MAX_REVOCATION_COUNT;
 use crate::shard::{Shard, Validity};
 use crate::state::database::Database;
 use crate::state::record::DatabaseRecord;
@@ -53,6 +55,8 @@ pub(crate) struct OutgoingMove {
     backoff: Duration,
     started_at: Instant,
     lagging_attempt_count: u32,
+    /// The attempts that have lost their snapshot.
+    revocation_count: u8,
     last_failure: Option<String>,
     /// The error for a client that waits for the move, until it has been reported.
     blocking_error: Option<Rejection>,
@@ -81,6 +85,10 @@ impl OutgoingMove {
         let code = match failure {
             AttemptFailure::InUse | AttemptFailure::LaggingReplica => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::ClockLead { .. } => Some(ErrorCode::OperationFailed),
+            AttemptFailure::SnapshotRevoked => {
+                self.revocation_count = self.revocation_count.saturating_add(1);
+                (self.revocation_count >= MAX_REVOCATION_COUNT).then_some(ErrorCode::ConflictingOperationInProgress)
+            }
             // No client needs the move, and each further attempt may pause writes.
             _ if self.is_rebalancing => Some(ErrorCode::ConflictingOperationInProgress),
             AttemptFailure::Rejected => None,
@@ -148,6 +156,7 @@ impl Database {
                 backoff: MIN_BACKOFF,
                 started_at: shard.now,
                 lagging_attempt_count: 0,
+                revocation_count: 0,
                 last_failure: None,
                 blocking_error: None,
             })
@@ -219,12 +228,14 @@ impl Database {
                 return;
             }
             attempt @ None => {
-                let (commit_time, now_ms) =
-                    (shard.state.commit_clock.get_next_time(), shard.context.get_shard_time().get_date_ms());
-                if let Some(lead_ms) = now_ms.and_then(|now_ms| ShardTime::find_excessive_lead_ms(commit_time, now_ms))
-                {
+                // The target would inherit any lead. At a disputed time, the earlier clock may be the right one.
+                let lead_ms = shard.state.commit_clock.get_next_time().to_unix_ms() - shard.context.get_unix_time_ms();
+                if lead_ms > CEILING_LEAD_MS {
                     outgoing.queue_position = None;
-                    return outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now);
+                    return match lead_ms > ShardTime::MAX_COMMIT_LEAD_MS {
+                        true => outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now),
+                        false => outgoing.deadline = shard.now + QUEUE_POLL_INTERVAL,
+                    };
                 }
                 if outgoing.is_rebalancing {
                     let rebalancing_move = Some((outgoing.move_id, outgoing.target));
@@ -254,7 +265,14 @@ impl Database {
                 }
                 let id = allocate_attempt_id(shard, outgoing.move_id);
                 copy.is_rebalancing = outgoing.is_rebalancing;
-                attempt.insert(Attempt::start(shard, copy, id, outgoing.target, position))
+                attempt.insert(Attempt::start(
+                    shard,
+                    copy,
+                    id,
+                    outgoing.target,
+                    position,
+                    outgoing.revocation_count > 0,
+                ))
             }
         };
         let is_in_use = copy.prevents_rebalancing(shard.now);
