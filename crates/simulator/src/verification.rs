@@ -45,7 +45,12 @@ pub async fn wait_for_recovery(driver: &mut Driver) {
 /// No database leaves a shard whose commit times lead. Only a majority of wrong clocks may cause that, and the operator
 /// then cancels the move.
 async fn wait_for_moves(driver: &mut Driver) {
-    let may_have_lead = driver.simulation.history.borrow().exceeds_clock_model();
+    let may_have_lead = {
+        let history = driver.simulation.history.borrow();
+        // Right commit times also lead a majority that is behind.
+        history.may_have_wrong_clock_majority(10_000)
+            || (history.find_store_loss().is_some() && history.exceeds_clock_model())
+    };
     let is_blocked = |entry: &Document| {
         may_have_lead && entry.get_str("reason").is_ok_and(|reason| reason.contains("a wrong clock"))
     };
