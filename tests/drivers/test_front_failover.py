@@ -22,8 +22,12 @@ PAUSE_DURATION_S = 3
 
 
 @pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with run_cluster(["us-east"], ["--fronts", 2, "--set", "front.enable_test_commands=true"]) as running_cluster:
+def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    """The optional parameter is the number of each front's threads."""
+    thread_arguments = ["--front-threads", request.param] if hasattr(request, "param") else []
+    with run_cluster(
+        ["us-east"], ["--fronts", 2, *thread_arguments, "--set", "front.enable_test_commands=true"]
+    ) as running_cluster:
         yield running_cluster
 
 
@@ -68,10 +72,9 @@ def test_driver_with_default_settings_leaves_a_cut_off_front(cluster: Cluster, p
     assert written_count >= write_count - (request_count - outcome_counts["ok"])
 
 
-@pytest.mark.cluster_settings(arguments=("--fronts", 2))
-def test_cut_off_front_does_not_report_a_new_password_as_wrong(small_cluster: Cluster) -> None:
+@pytest.mark.parametrize("cluster", [1], indirect=True, ids=["one_thread"])
+def test_cut_off_front_does_not_report_a_new_password_as_wrong(cluster: Cluster) -> None:
     """Its front has one thread, because each thread caches only the users that have logged in through it."""
-    cluster = small_cluster
     name, admin = cluster.create_database().name, cluster.connect_client(front_index=1).admin
     user = create_user(admin.client, "read", name)
     client = cluster.connect_client(front_index=0, username=user, password=PASSWORD)
