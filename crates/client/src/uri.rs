@@ -7,10 +7,10 @@ use std::{path::PathBuf, str::FromStr, time::Duration};
 const DEFAULT_PORT: u16 = 27017;
 /// The drivers' options that select neither the encryption nor the login. Any other name may be a misspelled `tls`.
 const IGNORABLE_OPTIONS: &str = "appName compressors connectTimeoutMS directConnection enableOverloadRetargeting \
-    heartbeatFrequencyMS journal loadBalanced localThresholdMS maxAdaptiveRetries maxConnecting maxIdleTimeMS \
-    maxPoolSize maxStalenessSeconds minPoolSize readConcernLevel readPreference readPreferenceTags replicaSet \
-    retryReads retryWrites serverMonitoringMode serverSelectionTimeoutMS serverSelectionTryOnce socketTimeoutMS \
-    timeoutMS uuidRepresentation w waitQueueTimeoutMS wTimeoutMS zlibCompressionLevel";
+    heartbeatFrequencyMS j journal loadBalanced localThresholdMS maxAdaptiveRetries maxConnecting maxIdleTimeMS \
+    maxLifeTimeMS maxPoolSize maxStalenessSeconds minPoolSize readConcernLevel readPreference readPreferenceTags \
+    replicaSet retryReads retryWrites serverMonitoringMode serverSelectionTimeoutMS serverSelectionTryOnce socketTimeoutMS \
+    timeoutMS uuidRepresentation w waitQueueTimeoutMS wTimeout wTimeoutMS zlibCompressionLevel";
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -117,7 +117,8 @@ impl FromStr for ConnectionString {
                 // These values describe the only behavior that this client has.
                 ("authsource", "admin", _)
                 | ("authmechanism", "SCRAM-SHA-256", _)
-                | ("retrywrites" | "directconnection", "true", _) => {}
+                | ("retrywrites" | "directconnection", "true", _)
+                | ("tlsinsecure" | "tlsallowinvalidcertificates" | "tlsallowinvalidhostnames", "false", _) => {}
                 _ if IGNORABLE_OPTIONS.split(' ').any(|option| option.eq_ignore_ascii_case(name)) => {
                     check_separators(encoded_value, &format!("the value of option {name}"))?;
                     parsed.ignored_options.push(name.to_owned());
@@ -156,6 +157,15 @@ mod tests {
     }
 
     #[test]
+    fn accept_standard_options_that_weaken_nothing() {
+        let uri = "mongodb://a/?tls=true&tlsInsecure=false&tlsAllowInvalidCertificates=false&\
+            tlsAllowInvalidHostnames=false&wtimeout=5&j=true&maxLifeTimeMS=5";
+        let parsed: ConnectionString = uri.parse().unwrap();
+        assert_eq!(parsed.ignored_options, ["wtimeout", "j", "maxLifeTimeMS"]);
+        assert!(parsed.uses_tls);
+    }
+
+    #[test]
     fn name_the_cause_without_the_password() {
         for (uri, expected) in [
             ("http://app:secret@a", "mongodb://"),
@@ -169,6 +179,7 @@ mod tests {
             ("mongodb://app:secret@a/?tls=true&tlsCAFil=ca.pem", "tlsCAFil"),
             ("mongodb://app:secret@a/?w=1&amp;tls=true", "amp;tls"),
             ("mongodb://app:secret@a/?tlsAllowInvalidHostnames=true", "tlsAllowInvalidHostnames"),
+            ("mongodb://app:secret@a/?tlsInsecure=true", "tlsInsecure"),
             ("mongodb://app:secret@a/?w=1;tls=true", "option w contains '='"),
             ("mongodb://app:secret@a/?appName=tool?tls=true", "option appName contains '='"),
             ("mongodb://app:secret@a/admin&tls=true", "database name contains '='"),
