@@ -13,4 +13,5 @@ after a quorum override at the target, this copy is the last.
 
 **Test.** `test_erasure_at_source_during_catalog_outage`, `erase_a_retired_copy_without_the_catalog_once_the_target_has_served`.
 
-**Cost.** Record format 5, from cluster version 5 on. One more small row is written and deleted at each end of a move.
+**Cost.** Record format 5, from cluster version 5 on. One more small row is written and deleted at each end of a move. If the target is overridden from an
+old disk during a catalog outage, the database now fails with 96, where 0.4.0 still had the source's copy.

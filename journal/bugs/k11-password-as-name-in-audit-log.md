@@ -11,7 +11,7 @@ effect, or the sender lacked the right.
 
 **Remains.** If `createUser` succeeds with a password as its name, that string is a user's name, which `usersInfo` lists too. The server
 cannot tell it from any other name. In a command that is refused with 13 or has an unknown outcome, the name is what an audit needs, and the
-front has no answer that shows whether it is one.
+front has no answer that shows whether it is one. A failed `createUser`, or a failed item of `createUsers`, also logs the name.
 
 **Test.** `test_password_in_place_of_a_name_or_role_is_not_logged`.
 
