@@ -136,10 +136,9 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
         let is_new_version = |version| base_version > 0 && version > base_version as i64;
         let retired_ttls = retired_ttls.get(record.name.as_str()).into_iter().flatten();
         // An entry applies once, so that it leaves alone an index that the application creates after its removal.
-        let is_pending = |ttl: &&RetiredTtl<'_>| {
-            ttl.is_declared()
-                || (is_new_version(ttl.version) && ttl.version > statement.context.schema.ttl_version as i64)
-        };
+        let applied_version =
+            base_version.max(statement.context.schema.ttl_version).max(metadata.get_retirement_version());
+        let is_pending = |ttl: &&RetiredTtl<'_>| ttl.is_declared() || ttl.version > applied_version as i64;
         let retired_ttls: Vec<_> = retired_ttls.filter(is_pending).map(|ttl| ttl.index).collect();
         let indexes = IndexDeclaration {
             fields: declaration.unwrap_or_default(),
@@ -198,9 +197,33 @@ pub(crate) fn apply_schema(statement: &Statement<'_>, input: Document<'_>) -> Re
     if wrapped_schema.is_none() {
         records.iter().try_for_each(|record| statement.set_restored_version(record.id, None))?;
     }
+    let retirement_versions = schema.iter_retired_ttls().filter(|ttl| !ttl.is_declared()).map(|ttl| ttl.version as u64);
+    if let Some(version) = retirement_versions.max().filter(|version| *version != metadata.get_retirement_version()) {
+        statement.change_definitions(|definitions| definitions.retirement_version = version)?;
+    }
     statement.start_recording_for_records(&records)?;
     records.into_iter().try_for_each(|record| statement.define_collection(record))?;
     Ok(StatementOutput::from_reply(Writer::default()))
+}
+
+/// Applies `Step::LongerTtls` of the `StoredSchema` in `encoded_schema` to the `definitions` of an archived database.
+pub(crate) fn extend_archived_ttls(definitions: &mut Definitions, encoded_schema: &[u8]) -> Result<()> {
+    validate_bson(encoded_schema, MAX_COMMAND_DEPTH + 1)?;
+    let schema = StoredSchema::decode_bytes(encoded_schema);
+    for record in &mut definitions.collections {
+        let restored_version = definitions.restored_versions.iter().find(|(id, _)| *id == record.id);
+        let applied_version = restored_version.map_or(0, |(_, version)| *version).max(definitions.retirement_version);
+        let retired_ttls = schema
+            .iter_retired_ttls()
+            .filter(|ttl| ttl.collection_name == record.name && ttl.version > applied_version as i64);
+        let indexes = IndexDeclaration {
+            fields: Document::new(schema.collections).get(&record.name).as_document().unwrap_or_default(),
+            is_new_rule: &|_| false,
+            retired_ttls: &Vec::from_iter(retired_ttls.map(|ttl| ttl.index)),
+        };
+        *record = indexes.extend_ttls(record.clone())?;
+    }
+    Ok(())
 }
 
 fn is_build_required(build: &IndexBuild, records: &[CollectionRecord]) -> bool {

@@ -25,6 +25,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum RegistryError {
     /// No majority of a required region has responded.
     Unresponsive,
+    /// The same, but a majority of another partition has responded.
+    UnresponsivePartition,
     /// No majority has `Registration::required_history`, or the claim of a `Verify`.
     Incomplete,
     Conflict,
@@ -76,6 +78,11 @@ impl Round {
         self.responders.contains(&(node, Some(partition.shard.index)))
     }
 
+    /// Returns whether most voters of `partition` have responded, for any partition.
+    pub fn has_responsive_majority(&self, partition: &Partition) -> bool {
+        is_majority(&partition.voters, |node| self.responders.iter().any(|(responder, _)| *responder == node))
+    }
+
     pub fn has_incomplete_responder(&self) -> bool {
         !self.incomplete_responders.is_empty()
     }
@@ -83,6 +90,12 @@ impl Round {
     /// Returns the age at which a round with an incomplete responder fails.
     pub fn get_incomplete_timeout(&self) -> Duration {
         if self.recovering_voters.is_empty() { ROUND_TIMEOUT } else { RECOVERY_TIMEOUT }
+    }
+
+    /// Forgets the response of a store outside the partition while `is_changing` shows that the map may lack a new voter.
+    /// That lasts until placement, which may be electing a leader, has recorded the shard's membership.
+    pub fn defer_partition_outage(&mut self, now: Instant, is_changing: impl FnOnce() -> bool) {
+        self.non_voter_response_time.take_if(|_| now - self.start_time < RECOVERY_TIMEOUT && is_changing());
     }
 
     /// Returns whether the voters are unresponsive although other stores respond. During a stall or an outage of the whole
@@ -154,8 +167,11 @@ impl Registration {
         for round in &mut self.rounds {
             if round.region == home.region || round.region == own_region {
                 round.is_required = true;
-                if matches!(round.state, RoundState::Skipped | RoundState::Failed(RegistryError::Unresponsive))
-                    && previous_region != Some(home.region)
+                if matches!(
+                    round.state,
+                    RoundState::Skipped
+                        | RoundState::Failed(RegistryError::Unresponsive | RegistryError::UnresponsivePartition)
+                ) && previous_region != Some(home.region)
                 {
                     *round = Round::new(round.region, true, now);
                 }
