@@ -14,5 +14,4 @@ unreachable target. The last now shows in `storage_erasure_lag_seconds`, and the
 
 **Test.** `test_erasure_reaches_former_archives`.
 
-**Cost.** One catalog query per erasure, and up to 30 s for a former server that does not respond. A catalog that loses its commits forgets
-the former archives.
+**Cost.** One catalog query per erasure, and up to 30 s for a former server that does not respond.

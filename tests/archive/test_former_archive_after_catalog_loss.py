@@ -1,4 +1,4 @@
-"""`eraseDatabase` reaches a former archive, or reports it, after the catalog has lost its disks."""
+"""`eraseDatabase` reaches a former archive after the catalog has lost its disks."""
 
 from pathlib import Path
 
@@ -13,7 +13,6 @@ from scenarios.empty_restarts import restart_on_empty_disks
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A catalog that has lost its disks forgets the former archives")
 @with_trigger
 def test_erasure_of_former_archive_after_catalog_loss(
     small_cluster: Cluster, tmp_path: Path, is_triggered: bool
@@ -36,4 +35,5 @@ def test_erasure_of_former_archive_after_catalog_loss(
     reply = admin.command("eraseDatabase", database.name)
     run_region_restore(small_cluster, former_archive.url, small_cluster.directory / "archive.key")
     is_restored = database.name in small_cluster.client.list_database_names()
-    assert_promise(not is_restored or "unerasedFormerArchives" in reply, f"user_a was restored after the reply {reply}")
+    assert_promise(not is_restored, f"user_a was restored after the reply {reply}")
+    assert "unerasedFormerArchives" not in reply

@@ -39,7 +39,6 @@ def drain_region(cluster: Cluster, archive: ArchiveDirectory, should_remove: boo
         cluster.run_cli("remove-region", REMOVED_REGION)
 
 
-@pytest.mark.known_issue("The expiry of a removed region deletes the open logs of another cluster")
 @with_trigger
 def test_removed_region_keeps_objects_of_an_earlier_cluster(
     tmp_path: Path, key_arguments: list[str], is_triggered: bool
@@ -59,7 +58,6 @@ def test_removed_region_keeps_objects_of_an_earlier_cluster(
         assert_promise(cluster.client.list_database_names() == ["user_a"], f"user_a was not restored: {result}")
 
 
-@pytest.mark.known_issue("The expiry of a removed region deletes the open logs of another cluster")
 @with_trigger
 def test_removed_region_keeps_objects_of_its_successor(
     tmp_path: Path, key_arguments: list[str], is_triggered: bool
@@ -80,7 +78,6 @@ def test_removed_region_keeps_objects_of_its_successor(
         assert_promise(status == "ok", f"restoreDatabase: {status}; shards: {list_shard_states(successor.client)}")
 
 
-@pytest.mark.known_issue("eraseDatabase destroys the key of another cluster's live database at a former URL")
 @with_trigger
 def test_erasure_keeps_the_key_of_a_successor(tmp_path: Path, key_arguments: list[str], is_triggered: bool) -> None:
     """A cluster stops its archive, and erases a name that its successor archives there. The control drops the name."""
@@ -92,8 +89,15 @@ def test_erasure_keeps_the_key_of_a_successor(tmp_path: Path, key_arguments: lis
         archive.configure_region(successor)
         database = successor.create_named_database()
         wait_for_archive(database, mark_time())
-        cluster.run_cli("erase-database" if is_triggered else "drop-database", database.name)
+        command_name = "eraseDatabase" if is_triggered else "dropDatabase"
+        reply = cluster.client["admin" if is_triggered else database.name].command(
+            command_name, database.name if is_triggered else 1
+        )
         time.sleep(2 * UPLOAD_DELAY_S)
         key_sizes = {path.stat().st_size for path in list_objects(archive.objects, "*.key")}
         description = successor.client.admin.command("describeDatabase", database.name)
         assert_promise(key_sizes != {TOMBSTONE_BYTES}, f"the live database has no key: {description}")
+        if is_triggered:
+            assert TOMBSTONE_BYTES in key_sizes, "the cluster's own key remains"
+            [failure] = reply["unerasedFormerArchives"]
+            assert failure["url"] == archive.url and "another cluster" in failure["error"]

@@ -14,7 +14,6 @@ RECOVERY_TIMEOUT_S = 20
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A shard stays `failing` after an outage until the expiry's retry delay has ended")
 @with_trigger
 def test_archive_is_healthy_after_an_outage(small_cluster: Cluster, tmp_path: Path, is_triggered: bool) -> None:
     """The outage lasts 55 s, and 5 s in the control. With this retention, an expiry job is due every second."""

@@ -227,7 +227,11 @@ impl Archiver {
         output: JobOutput,
     ) {
         if self.rounds.owns_job(job) {
+            let was_failing = self.rounds.is_failing();
             if self.rounds.handle_job(context, clock, &mut self.spool, output) {
+                if was_failing {
+                    self.expiry.reset_retry_delays();
+                }
                 self.bases.request_queue_check(self.rounds.has_scanned_streams());
             }
         } else if self.bases.owns_job(job) {

@@ -7,6 +7,8 @@ use crate::layout::{
     build_log_path,
 };
 use crate::object_store::{ArchiveSettings, Bucket, PutMode};
+use crate::ownership::read_owned_logs;
+use crate::retention::list_logs;
 use crate::stream_order::sort_streams;
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::{CommitTime, DatabaseId};
@@ -135,9 +137,21 @@ pub(crate) fn read_streams(bucket: &Bucket, archive: &RegionArchive, name: &str)
 }
 
 /// Destroys the keys of the streams that are not open in one of `current_logs`, and returns their number.
-pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, current_logs: &[LogId]) -> Result<u64> {
+///
+/// With `history_nonces`, it spares the logs that this cluster does not own, and then fails if one has a key of `name`.
+pub(crate) fn erase_streams(
+    bucket: &Bucket,
+    nonces: &mut Nonces,
+    name: &str,
+    current_logs: &[LogId],
+    history_nonces: Option<&[u64]>,
+) -> Result<u64> {
     bucket.verify_manifest()?;
     let mut streams = list_streams(bucket, name)?;
+    let owned_logs = history_nonces.map(|nonces| read_owned_logs(bucket, &list_logs(bucket)?, nonces)).transpose()?;
+    let is_owned = |path: &StreamPath| owned_logs.as_ref().is_none_or(|logs| logs.contains_key(&path.log));
+    let foreign_streams = streams.extract_if(.., |path, _| !is_owned(path));
+    let foreign_key_paths = Vec::from_iter(foreign_streams.map(|(path, _)| path.build_path(StreamObject::Key)));
     let is_open = |path: &StreamPath, objects: &mut StreamObjects| {
         objects.find_end().is_none() && current_logs.contains(&path.log)
     };
@@ -146,7 +160,8 @@ pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, cu
     let tombstone_bytes = bucket.seal_value(nonces, String::new(), &None::<()>).1.len() as u64;
     bucket.store.delete_partial_uploads(&build_database_path(&bucket.master_key, name), &|upload| {
         upload.size_bytes > tombstone_bytes
-            && StreamPath::parse_path(&upload.path).is_none_or(|(path, _)| !open_streams.contains_key(&path))
+            && StreamPath::parse_path(&upload.path)
+                .map_or(owned_logs.is_none(), |(path, _)| is_owned(&path) && !open_streams.contains_key(&path))
     })?;
     // A tombstone, unlike a deletion, also stops a former leader that has yet to create the object.
     let tombstones =
@@ -160,7 +175,13 @@ pub(crate) fn erase_streams(bucket: &Bucket, nonces: &mut Nonces, name: &str, cu
             .map(|object| path.build_path(*object))
     });
     bucket.store.delete_objects(bases.collect())?;
-    Ok(streams.len() as u64)
+    let foreign_keys = bucket.read_values::<Option<Descriptor>>(foreign_key_paths)?;
+    match foreign_keys.into_iter().flatten().flatten().count() {
+        0 => Ok(streams.len() as u64),
+        key_count => Err(ArchiveError::Refused(format!(
+            "{key_count} keys of {name:?} remain, because another cluster may have written them"
+        ))),
+    }
 }
 
 pub(crate) struct History {

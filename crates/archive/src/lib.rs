@@ -23,6 +23,7 @@ mod history;
 mod layout;
 mod memory_store;
 mod object_store;
+mod ownership;
 mod record;
 mod region_reader;
 mod restore;

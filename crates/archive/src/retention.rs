@@ -3,14 +3,17 @@
 //!
 //! A log is *orphaned* if its region is removed, or if it is closed and its head is damaged. When it last served is then
 //! unknown, so its retention starts when a pass first finds it.
+//!
+//! Another cluster may use the URL of a removed region, so a job there changes only the logs that this cluster owns.
 
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
 use crate::layout::{
-    EXPIRED_DIRECTORY, LOGS_DIRECTORY, LogHead, PARTITION_COUNT, StreamObject, StreamObjects, build_expired_path,
-    build_log_path, build_partition_path, parse_expired_path, parse_log_id,
+    EXPIRED_DIRECTORY, LOGS_DIRECTORY, LogHead, OWNER_OBJECT, PARTITION_COUNT, StreamObject, StreamObjects, StreamPath,
+    build_expired_path, build_log_path, build_partition_path, parse_expired_path, parse_log_id,
 };
 use crate::object_store::{Bucket, PutMode};
+use crate::ownership::{read_owned_logs, store_owner};
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::{LogId, RegionArchive};
@@ -66,6 +69,7 @@ fn store_expired_time(bucket: &Bucket, time: CommitTime) -> Result {
 pub(crate) struct ExpiryJob {
     pub archive: RegionArchive,
     pub is_region_removed: bool,
+    pub history_nonces: Vec<u64>,
     pub partitions: Range<u64>,
     pub now_ms: i64,
     pub nonces: Nonces,
@@ -77,7 +81,21 @@ impl ExpiryJob {
     pub fn delete_expired_objects(mut self, bucket: &Bucket) -> Result {
         // With another master key, every object would count as damaged.
         bucket.verify_manifest()?;
-        let logs = list_logs(bucket)?;
+        let (mut logs, mut result) = (list_logs(bucket)?, Ok(()));
+        if self.is_region_removed {
+            let owners = read_owned_logs(bucket, &logs, &self.history_nonces)?;
+            for (log, _) in owners.iter().filter(|(_, owner)| **owner != self.history_nonces) {
+                result = result.and(store_owner(bucket, &mut self.nonces, *log, &self.history_nonces));
+            }
+            logs = owners.into_keys().collect();
+            if logs.is_empty() {
+                return Ok(());
+            }
+        }
+        let owned_logs = self.is_region_removed.then(|| BTreeSet::from_iter(logs.iter().copied()));
+        let is_deletable = |path: &str| {
+            owned_logs.as_ref().is_none_or(|logs| parse_log_of_path(path).is_some_and(|log| logs.contains(&log)))
+        };
         let mut closed_logs = BTreeSet::from_iter(read_log_objects::<()>(bucket, &logs, "closed")?.into_keys());
         let (heads, damaged_heads) = split_results(read_log_objects::<LogHead>(bucket, &logs, "head")?);
         let is_orphaned = |log: &LogId| match closed_logs.contains(log) {
@@ -86,7 +104,7 @@ impl ExpiryJob {
         };
         let orphaned_logs = Vec::from_iter(logs.into_iter().filter(is_orphaned));
         let (expired_orphans, mut result) = match self.close_expired_orphans(bucket, &orphaned_logs) {
-            Ok(logs) => (logs, Ok(())),
+            Ok(logs) => (logs, result),
             Err(error) => (Vec::new(), Err(error)),
         };
         closed_logs.retain(|log| {
@@ -95,11 +113,12 @@ impl ExpiryJob {
         let expired_logs = BTreeSet::from_iter(closed_logs.into_iter().chain(expired_orphans));
         for partition in self.partitions.clone() {
             // A failed listing indicates an outage.
-            let paths = bucket.store.list_objects(&build_partition_path(partition))?;
+            let mut paths = bucket.store.list_objects(&build_partition_path(partition))?;
+            paths.retain(|path| is_deletable(path));
             result = result.and(self.delete_stream_objects(bucket, &paths, &heads, &expired_logs));
-            result = result.and(self.delete_partial_uploads(bucket, &build_partition_path(partition)));
+            result = result.and(self.delete_partial_uploads(bucket, &build_partition_path(partition), is_deletable));
             if partition % PARTITION_COUNT == 0 {
-                result = result.and(self.delete_partial_uploads(bucket, LOGS_DIRECTORY));
+                result = result.and(self.delete_partial_uploads(bucket, LOGS_DIRECTORY, is_deletable));
             }
         }
         for log in expired_logs.into_iter().filter(|log| heads.contains_key(log) || damaged_heads.contains_key(log)) {
@@ -130,9 +149,9 @@ impl ExpiryJob {
         Ok(expired_logs)
     }
 
-    fn delete_partial_uploads(&self, bucket: &Bucket, directory: &str) -> Result {
+    fn delete_partial_uploads(&self, bucket: &Bucket, directory: &str, is_deletable: impl Fn(&str) -> bool) -> Result {
         let max_age = Duration::from_secs(self.archive.retention_seconds).min(MAX_PARTIAL_UPLOAD_AGE);
-        bucket.store.delete_partial_uploads(directory, &|upload| upload.age >= max_age)
+        bucket.store.delete_partial_uploads(directory, &|upload| upload.age >= max_age && is_deletable(&upload.path))
     }
 
     /// `paths` is the listing of one partition.
@@ -177,9 +196,17 @@ impl ExpiryJob {
     }
 }
 
-/// The marker `closed` stays, for the streams in the other partitions.
+/// Returns the log to which the object at `path` belongs.
+fn parse_log_of_path(path: &str) -> Option<LogId> {
+    match path.strip_prefix(LOGS_DIRECTORY) {
+        Some(suffix) => parse_log_id(suffix.split('/').nth(1)?),
+        None => StreamPath::parse_path(path).map(|(path, _)| path.log),
+    }
+}
+
+/// The marker `closed` and the owner stay, for the streams in the other partitions.
 fn delete_log(bucket: &Bucket, log: LogId) -> Result {
-    let kept_paths = ["closed", "head"].map(|name| build_log_path(log, name));
+    let kept_paths = ["closed", "head", OWNER_OBJECT].map(|name| build_log_path(log, name));
     let mut paths = bucket.store.list_objects(build_log_path(log, "").trim_end_matches('/'))?;
     paths.retain(|path| !kept_paths.contains(path));
     bucket.store.delete_objects(paths)?;

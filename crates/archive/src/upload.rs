@@ -8,6 +8,7 @@ use crate::crypto::Nonces;
 use crate::error::Result;
 use crate::layout::{Descriptor, EndReason, Origin, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
+use crate::ownership::store_owner;
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
@@ -89,6 +90,8 @@ pub(crate) struct Upload {
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
     pub should_prepare_manifest: bool,
+    /// The new value of the log's object `owner`.
+    pub owner_nonces: Option<Vec<u64>>,
     pub nonces: Nonces,
     pub tracker: ChangeTracker,
     pub writes: Vec<RowWrite>,
@@ -101,6 +104,9 @@ impl Upload {
             bucket.prepare_manifest(&mut self.nonces)?;
         }
         let id = self.log.id;
+        if let Some(history_nonces) = &self.owner_nonces {
+            store_owner(bucket, &mut self.nonces, id, history_nonces)?;
+        }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));
         bucket.store.put_objects(markers.collect(), PutMode::Create)?;

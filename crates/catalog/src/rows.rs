@@ -97,7 +97,11 @@ pub fn get_entry_feed(key: &EntryKey) -> Feed {
         EntryKey::Route(_) | EntryKey::User(_) | EntryKey::DeferredDropCount(_) | EntryKey::DeferredDrop(..) => {
             Feed::Names
         }
-        EntryKey::Schema(_) | EntryKey::Topology | EntryKey::FencedShards | EntryKey::Archives => Feed::Control,
+        EntryKey::Schema(_)
+        | EntryKey::Topology
+        | EntryKey::FencedShards
+        | EntryKey::Archives
+        | EntryKey::FormerArchives => Feed::Control,
     }
 }
 
@@ -115,6 +119,7 @@ pub fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
         EntryKey::Schema(name) => (b"s", name.as_str()),
         EntryKey::Topology => (b"t", ""),
         EntryKey::Archives => (b"a", ""),
+        EntryKey::FormerArchives => (b"b", ""),
         EntryKey::FencedShards => (b"f", ""),
         EntryKey::DeferredDropCount(shard) => return encode_shard_key(b'c', *shard),
         EntryKey::DeferredDrop(shard, index) => {

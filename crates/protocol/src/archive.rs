@@ -129,6 +129,9 @@ pub enum ArchiveRequest {
     LocateDrop(ArchiveQuery, DatabaseId),
     /// Since cluster version 5. Like `Locate`, but returns `IdentifiedPlan`.
     LocateAndIdentify(ArchiveQuery, RestorePoint),
+    /// Since cluster version 5. Like `Erase`, but only in the logs of the cluster with `history_nonces`. Fails after that
+    /// if another log has a key of the name.
+    EraseOwned { query: ArchiveQuery, current_logs: Vec<LogId>, history_nonces: Vec<u64> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

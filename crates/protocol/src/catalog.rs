@@ -93,6 +93,8 @@ pub enum EntryKey {
     /// The index is below the shard's `DeferredDropCount`.
     DeferredDrop(ShardId, u64),
     Archives,
+    /// Since cluster version 5. The `Entry::Archives` that have been stopped or replaced by another URL.
+    FormerArchives,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

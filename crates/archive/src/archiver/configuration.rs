@@ -57,6 +57,8 @@ impl ConfigurationWatch {
             return;
         }
         self.position = position;
+        let starts = history.history.iter().flat_map(|history| history.iterate_starts());
+        spool.history_nonces = starts.map(|start| start.nonce).filter(|nonce| *nonce != 0).collect();
         let Some(region) = context.get_topology().get_region(context.get_shard().region) else { return };
         self.archives = entries.pop().flatten().and_then(Entry::into_archives).unwrap_or_default();
         let archive = self.archives.iter().find(|archive| archive.region == region.name).cloned();

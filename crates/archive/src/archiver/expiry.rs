@@ -10,6 +10,7 @@ use crate::error::{ArchiveError, Result};
 use crate::layout::PARTITION_COUNT;
 use crate::object_store::Bucket;
 use crate::retention::ExpiryJob;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::RegionArchive;
 use hearthdb_protocol::service::LeaderContext;
@@ -50,8 +51,8 @@ impl Schedule {
             return;
         }
         let is_region_removed = is_region_removed(context, archive);
-        let nonces = Nonces::generate(context);
-        let job = ExpiryJob { archive: archive.clone(), is_region_removed, partitions, now_ms, nonces };
+        let (nonces, history_nonces) = (Nonces::generate(context), spool.history_nonces.clone());
+        let job = ExpiryJob { archive: archive.clone(), is_region_removed, history_nonces, partitions, now_ms, nonces };
         let settings = spool.settings.clone();
         let run_job = move || -> Result {
             let bucket = Bucket::open(settings.as_ref(), &job.archive, None)?;
@@ -77,7 +78,9 @@ pub(super) struct Expiry(BTreeMap<(String, String), Schedule>);
 impl Expiry {
     /// `archives` are those of all regions.
     pub fn handle_timer(&mut self, context: &mut dyn LeaderContext, spool: &Spool, archives: &[RegionArchive]) {
-        let removed_archives = archives.iter().filter(|archive| is_region_removed(context, archive));
+        // A rollback would not return what has expired.
+        let removed_archives =
+            archives.iter().filter(|archive| is_version_5_active() && is_region_removed(context, archive));
         let mut archives = Vec::from_iter(spool.get_log().map(|log| &log.archive).into_iter().chain(removed_archives));
         if !archives.is_empty() && context.find_older_shard().is_some() {
             archives.clear();
@@ -88,6 +91,13 @@ impl Expiry {
         for archive in archives {
             let schedule = self.0.entry((archive.region.clone(), archive.url.clone())).or_default();
             schedule.start_due_job(context, spool, archive);
+        }
+    }
+
+    /// Ends the retry delays, because the outage that has caused them is over.
+    pub fn reset_retry_delays(&mut self) {
+        for schedule in self.0.values_mut() {
+            (schedule.next_job_at, schedule.retry_delay) = Default::default();
         }
     }
 

@@ -6,7 +6,7 @@ use crate::error::{ArchiveError, Result};
 use crate::history::{History, erase_streams};
 use crate::object_store::{ArchiveSettings, Bucket};
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
-use hearthdb_protocol::archive::{ArchiveRequest, ArchiveResponse, RestorePlan};
+use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, LogId, RestorePlan};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use std::collections::BTreeMap;
@@ -45,15 +45,10 @@ fn run_request(
             ArchiveResponse::Plan(Box::new(plan))
         }
         ArchiveRequest::Erase { query, current_logs } => {
-            let key_counts = query.archives.iter().map(|archive| {
-                erase_streams(
-                    &Bucket::open(settings, archive, query.master_key)?,
-                    &mut nonces,
-                    &query.name,
-                    &current_logs,
-                )
-            });
-            ArchiveResponse::Erased { key_count: key_counts.sum::<Result<_>>()? }
+            erase_archives(settings, &mut nonces, &query, &current_logs, None)?
+        }
+        ArchiveRequest::EraseOwned { query, current_logs, history_nonces } => {
+            erase_archives(settings, &mut nonces, &query, &current_logs, Some(&history_nonces))?
         }
         ArchiveRequest::GetStatus
         | ArchiveRequest::Flush
@@ -62,6 +57,20 @@ fn run_request(
             unreachable!("{request:?} needs no job")
         }
     })
+}
+
+fn erase_archives(
+    settings: Option<&ArchiveSettings>,
+    nonces: &mut Nonces,
+    query: &ArchiveQuery,
+    current_logs: &[LogId],
+    history_nonces: Option<&[u64]>,
+) -> Result<ArchiveResponse> {
+    let key_counts = query.archives.iter().map(|archive| {
+        let bucket = Bucket::open(settings, archive, query.master_key)?;
+        erase_streams(&bucket, nonces, &query.name, current_logs, history_nonces)
+    });
+    Ok(ArchiveResponse::Erased { key_count: key_counts.sum::<Result<_>>()? })
 }
 
 #[derive(Default)]

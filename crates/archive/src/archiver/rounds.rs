@@ -16,6 +16,7 @@ use crate::state::{
 };
 use crate::undated::ObservedLead;
 use crate::upload::{ChangeTracker, RowWrite, Upload};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{CommitTime, DatabaseId, Instant, Job, JobClass, JobId, JobOutput};
 use hearthdb_protocol::archive::{ArchiveResponse, ArchiveStatus, LogId, StreamId};
 use hearthdb_protocol::catalog::{DirectoryResponse, Entry, EntryKey};
@@ -110,6 +111,8 @@ pub(super) struct Rounds {
     /// The log whose manifest and streams the next two fields describe.
     prepared_log: Option<LogId>,
     tracker: ChangeTracker,
+    /// Those in the object `owner` of `prepared_log`, or in the running upload.
+    owner_nonces: Vec<u64>,
     next_unpublished_key: Option<Vec<u8>>,
     /// The latest round has started streams, which the next one publishes.
     has_scanned_streams: bool,
@@ -340,6 +343,9 @@ impl Rounds {
         for DatabaseSize { stream, size_bytes, has_new_base } in self.database_sizes.drain(..) {
             tracker.record_size(stream, size_bytes, has_new_base);
         }
+        let owner_nonces = if is_version_5_active() { spool.history_nonces.clone() } else { Vec::new() };
+        let should_store_owner = !owner_nonces.is_empty() && (!is_prepared || self.owner_nonces != owner_nonces);
+        self.owner_nonces = owner_nonces;
         let spools = log.sealed_spools.iter().take(round.spool_count);
         let lead = context.get_shard_time().get_date_ms().and_then(|now_ms| {
             let previous = self.lead.filter(|(id, _)| *id == log.id).map(|(_, lead)| lead);
@@ -356,6 +362,7 @@ impl Rounds {
             descriptors,
             has_all_databases: has_routes && log.scan_position.is_none() && round.input.next_key.is_none(),
             should_prepare_manifest: !is_prepared,
+            owner_nonces: should_store_owner.then(|| self.owner_nonces.clone()),
             nonces: Nonces::generate(context),
             tracker,
             writes: Vec::new(),

@@ -48,6 +48,8 @@ pub(super) struct Spool {
     pub settings: Option<ArchiveSettings>,
     pub format: ShardFormat,
     pub root: ShardRoot,
+    /// They identify the cluster (`ownership`). Empty until the directory has responded in this term.
+    pub history_nonces: Vec<u64>,
     term: u64,
     keyspace_count: u64,
     record_count: u64,
@@ -68,6 +70,7 @@ impl Spool {
             settings,
             format,
             root,
+            history_nonces: Vec::new(),
             term,
             keyspace_count: 0,
             record_count: 0,

@@ -148,7 +148,10 @@ impl Catalog {
             Query::CheckOwnership { user, name, database } => {
                 self.serve_ownership_check(context, caller, (user, name, database))
             }
-            Query::ListFormerArchives => self.serve_former_archives(context, caller),
+            Query::ListFormerArchives => self.reader.serve_point_reads(context, caller, move |mode| {
+                let entry = read_entry(&*snapshots.control, &EntryKey::FormerArchives, mode)?;
+                Ok(build_response(Reply::Archives(entry.and_then(Entry::into_archives).unwrap_or_default())))
+            }),
             Query::ListArchives => self.reader.serve_point_reads(context, caller, move |mode| {
                 Ok(build_response(Reply::Archives(read_archives(&*snapshots.control, mode)?)))
             }),

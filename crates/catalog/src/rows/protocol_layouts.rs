@@ -110,6 +110,7 @@ define_enum_layout!(EntryKey {
     5 => DeferredDropCount(shard),
     6 => DeferredDrop(shard, index),
     7 => Archives,
+    8 => FormerArchives,
 });
 define_struct_layout!(hearthdb_protocol::archive::RegionArchive { region, url, retention_seconds });
 define_struct_layout!(Change { key, entry, names_sequence });

@@ -75,19 +75,14 @@ impl Erasure {
                 Err(error) => return (self.respond)(worker, context, Err(error)),
             };
             let (name, archives) = (self.name.clone(), self.archives.clone());
-            erase_archives(
-                worker,
-                context,
-                name,
-                archives,
-                current_logs.clone(),
-                |worker, context, result| match result {
+            erase_archives(worker, context, name, archives, current_logs.clone(), None, |worker, context, result| {
+                match result {
                     Ok(key_count) if is_version_5_active() => {
                         self.find_former_archives(worker, current_logs, key_count)
                     }
                     result => (self.respond)(worker, context, result.map(build_reply_fields)),
-                },
-            );
+                }
+            });
         });
     }
 
@@ -103,7 +98,8 @@ impl Erasure {
         });
     }
 
-    /// A former archive may be deleted, or have other keys or credentials, so the reply only lists those that fail.
+    /// A former archive may be deleted, have other keys or credentials, or serve another cluster, so the reply only lists
+    /// those that fail.
     fn erase_former_archives(
         self,
         worker: &mut FrontWorker,
@@ -127,9 +123,16 @@ impl Erasure {
             });
         for (receive, archive) in receivers.into_iter().zip(archives) {
             let (name, archives) = (name.clone(), vec![archive.clone()]);
-            erase_archives(worker, context, name, archives, current_logs.to_vec(), |worker, context, result| {
-                receive(worker, context, (archive, result))
-            });
+            let history_nonces = Some(worker.directory.iterate_history_nonces().collect());
+            erase_archives(
+                worker,
+                context,
+                name,
+                archives,
+                current_logs.to_vec(),
+                history_nonces,
+                |worker, context, result| receive(worker, context, (archive, result)),
+            );
         }
     }
 
@@ -144,20 +147,25 @@ fn build_reply_fields(key_count: u64) -> RawDocumentBuf {
     rawdoc! { "erasedKeyCount": key_count as i64 }
 }
 
-/// Passes the number of destroyed keys to `receive`.
+/// Passes the number of destroyed keys to `receive`. With `history_nonces`, it erases only in this cluster's logs.
 fn erase_archives(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
     name: String,
     archives: Vec<RegionArchive>,
     current_logs: Vec<LogId>,
+    history_nonces: Option<Vec<u64>>,
     receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<u64>) + 'static,
 ) {
     if archives.is_empty() {
         return receive(worker, context, Ok(0));
     }
     let region = select_region(worker, &archives);
-    let request = ArchiveRequest::Erase { query: ArchiveQuery { name, archives, master_key: None }, current_logs };
+    let query = ArchiveQuery { name, archives, master_key: None };
+    let request = match history_nonces {
+        Some(history_nonces) => ArchiveRequest::EraseOwned { query, current_logs, history_nonces },
+        None => ArchiveRequest::Erase { query, current_logs },
+    };
     call_any_shard(worker, context, region, request, |worker, context, result| match result {
         Ok(ArchiveResponse::Erased { key_count }) => receive(worker, context, Ok(key_count)),
         result => receive(worker, context, result.and(Err(build_unexpected_reply_error()))),
