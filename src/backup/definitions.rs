@@ -14,10 +14,20 @@ pub struct RestoredCollection<'a> {
     pub name: &'a str,
     pub options: &'a RawDocument,
     pub indexes: Vec<RawDocumentBuf>,
-    /// The backup's version of the schema, if a later one has shortened a TTL of the collection or removed an index's collation.
+    /// The backup's version of the schema, if a later one has shortened a TTL of the collection or removed an index's collation,
+    /// or if the collection has an own TTL that an earlier one has retired.
     pub schema_version: Option<i64>,
     /// The copy will adopt a schema, so its own TTLs must delete nothing before that.
     pub awaits_schema: bool,
+}
+
+/// An item of `retiredTtls` in `listSchemas`: a declaration that takes over own TTL indexes.
+#[derive(serde::Deserialize)]
+pub struct RetiredTtl {
+    collection: String,
+    index: RawDocumentBuf,
+    /// The first version without the declaration.
+    pub version: i64,
 }
 
 /// What a database would lose by following a definition of its schema.
@@ -123,16 +133,33 @@ impl CollectionView<'_> {
         }
     }
 
+    /// Returns whether an index of a declaration has the same entries as a listed one.
+    fn has_same_signature(&self, declared: Document<'_>, listed: Document<'_>) -> bool {
+        let collation =
+            listed.get("collation").as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
+        has_equal_fields(declared, listed, &["key", "unique", "sparse", "partialFilterExpression"])
+            && self.resolve_collation(declared) == collation
+    }
+
+    /// Returns whether `declared` has the signature of the own TTL index `index`, and at least its TTL or none.
+    fn takes_over_ttl(&self, declared: Document<'_>, index: Document<'_>) -> bool {
+        get_ttl_seconds(declared).is_none_or(|seconds| Some(seconds) >= get_ttl_seconds(index))
+            && self.has_same_signature(declared, index)
+    }
+
+    /// Returns whether one of `retired_ttls` takes over `index`.
+    fn is_retired_ttl(&self, index: Document<'_>, retired_ttls: &[&RetiredTtl]) -> bool {
+        let mut declarations = retired_ttls.iter().filter(|ttl| ttl.collection == self.effective.name);
+        get_ttl_seconds(index).is_some() && declarations.any(|ttl| self.takes_over_ttl(to_document(&ttl.index), index))
+    }
+
     /// Returns whether the declaration has the name of `index`, an index with the same entries, or a TTL that replaces it.
     fn declares_counterpart(&self, index: Document<'_>) -> bool {
-        let collation =
-            index.get("collation").as_document().and_then(|collation| Collation::parse_stored(collation).ok()?);
         let is_ttl_index = get_ttl_seconds(index).is_some() && !index.get("unique").is_truthy();
         (is_ttl_index && self.find_declared_ttl(index).is_some())
             || self.iter_declared_indexes().any(|declared| {
                 index.get("name").as_str() == Some(&get_declared_name(declared))
-                    || (has_equal_fields(declared, index, &["key", "unique", "sparse", "partialFilterExpression"])
-                        && self.resolve_collation(declared) == collation)
+                    || self.has_same_signature(declared, index)
             })
     }
 
@@ -144,9 +171,10 @@ impl CollectionView<'_> {
     /// Returns whether an adoption of the declaration takes over `index` and sets its TTL, also if it is an own one.
     fn declares_replacement(&self, index: Document<'_>) -> bool {
         self.iter_declared_indexes().any(|declared| {
-            index.get("name").as_str() == Some(&get_declared_name(declared))
-                && has_equal_fields(declared, index, &["key", "unique", "sparse"])
-                && self.has_same_expiry_scope(declared, index)
+            (get_ttl_seconds(declared).is_some() && self.takes_over_ttl(declared, index))
+                || (index.get("name").as_str() == Some(&get_declared_name(declared))
+                    && has_equal_fields(declared, index, &["key", "unique", "sparse"])
+                    && self.has_same_expiry_scope(declared, index))
         })
     }
 
@@ -278,9 +306,13 @@ pub fn attach_schema(header: &mut DatabaseHeader, name: &str, collections: &RawD
 }
 
 /// Makes the schema's definitions the database's own. A TTL of the schema may be outdated, and no adoption will correct it.
-/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`.
-/// Returns a description of each changed index.
-pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) -> Vec<String> {
+/// So it is lengthened or removed, as by an adoption of the entry's copy and of the definition `target`, with the
+/// `retired_ttls` that the database may not have applied. Returns a description of each changed index.
+pub fn detach_schema(
+    header: &mut DatabaseHeader,
+    target: Option<&RawDocument>,
+    retired_ttls: &[&RetiredTtl],
+) -> Vec<String> {
     let Some(copy) = header.schema.take() else { return Vec::new() };
     let [views, target_views] =
         [&*copy.collections, target.unwrap_or(&copy.collections)].map(|schema| list_collections(header, Some(schema)));
@@ -288,15 +320,21 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
     for (collection_position, (view, target_view)) in views.iter().zip(&target_views).enumerate() {
         for (position, index) in view.iter_indexes().enumerate() {
             let Some(seconds) = get_ttl_seconds(index) else { continue };
-            let new_seconds = [view, target_view].into_iter().try_fold(seconds, |longest_seconds, declaring_view| {
-                let declared_seconds = declaring_view.find_declared_ttl(index);
-                match view.find_own_index(index).is_none() || declaring_view.declares_replacement(index) {
-                    true => Some(longest_seconds.max(declared_seconds?)),
-                    // An index that `createIndexes` has made too outlasts its declaration.
-                    false if view.is_schema_index(index) => Some(longest_seconds).max(declared_seconds),
-                    false => Some(longest_seconds),
-                }
-            });
+            let is_retired = target_view.is_retired_ttl(index, retired_ttls);
+            let declaring_views = [(view, false), (target_view, is_retired)];
+            let new_seconds =
+                declaring_views.into_iter().try_fold(seconds, |longest_seconds, (declaring_view, is_retired)| {
+                    let declared_seconds = declaring_view.find_declared_ttl(index);
+                    match view.find_own_index(index).is_none()
+                        || is_retired
+                        || declaring_view.declares_replacement(index)
+                    {
+                        true => Some(longest_seconds.max(declared_seconds?)),
+                        // An index that `createIndexes` has made too outlasts its declaration.
+                        false if view.is_schema_index(index) => Some(longest_seconds).max(declared_seconds),
+                        false => Some(longest_seconds),
+                    }
+                });
             if new_seconds != Some(seconds) {
                 let new_ttl = new_seconds.map_or("no TTL".into(), |seconds| format!("a TTL of {seconds} s"));
                 let (name, collection_name) = (index.get("name").as_str().unwrap_or_default(), &view.effective.name);
@@ -314,11 +352,12 @@ pub fn detach_schema(header: &mut DatabaseHeader, target: Option<&RawDocument>) 
 
 /// Returns the database's own definitions and its schema's indexes. The first adoption replaces these indexes. It shortens a
 /// TTL only if the definition `target` `is_target_newer` than the entry's copy, in the same sequence of versions, and has
-/// changed that TTL.
+/// changed that TTL. It must not repeat `applied_ttls`, which the schema had retired before the backup.
 pub fn list_restored_collections<'a>(
     header: &'a DatabaseHeader,
     target: Option<&'a RawDocument>,
     is_target_newer: bool,
+    applied_ttls: &[&RetiredTtl],
     awaits_schema: bool,
 ) -> Vec<RestoredCollection<'a>> {
     let views = list_collections(header, header.schema.as_ref().map(|schema| &*schema.collections));
@@ -338,7 +377,10 @@ pub fn list_restored_collections<'a>(
             let (is_own, is_from_schema) = (view.find_own_index(index).is_some(), view.is_schema_index(index));
             rawdoc! {"specification": specification.clone(), "isFromSchema": is_from_schema, "isFromCommand": is_own}
         };
-        let schema = header.schema.as_ref().filter(|_| view.iter_indexes().any(has_changed_rule));
+        let follows_retirement =
+            |index| view.find_own_index(index).is_some() && target_view.is_retired_ttl(index, applied_ttls);
+        let needs_version = view.iter_indexes().any(|index| has_changed_rule(index) || follows_retirement(index));
+        let schema = header.schema.as_ref().filter(|_| needs_version);
         collections.push(RestoredCollection {
             name: &view.own.name,
             options: &view.own.options,

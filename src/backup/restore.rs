@@ -9,8 +9,8 @@
 
 use super::archive::{ArchiveReader, Corruption, Entry, EntryKind, EntryReader, Label};
 use super::definitions::{
-    SchemaMismatch, attach_schema, convert_suspended_ttls, detach_schema, find_schema_mismatch, find_shorter_ttl,
-    list_restored_collections,
+    RetiredTtl, SchemaMismatch, attach_schema, convert_suspended_ttls, detach_schema, find_schema_mismatch,
+    find_shorter_ttl, list_restored_collections,
 };
 use super::disk_space::{CopyScheduler, is_full_disk_error};
 use super::fill::{
@@ -23,7 +23,7 @@ use super::staging::{MissingRegionError, NameExistsError, StagedDatabase, Stagin
 use super::users::restore_users;
 use super::{DEFAULT_CONCURRENCY, DatabaseHeader, SchemaDefinition, list_histories};
 use crate::input::DatabaseNames;
-use crate::output::{create_progress_bar, print_failure, print_reply};
+use crate::output::{create_progress_bar, list_documents, print_failure, print_reply};
 use crate::remote::{Connection, has_cause, ignore_error};
 use anyhow::{Context, bail, ensure};
 use bson::{Document, RawDocumentBuf, doc};
@@ -110,18 +110,33 @@ struct TargetSchema {
     is_created: bool,
     /// A copy with one of these comes from this cluster, so that its version is comparable.
     histories: Vec<i64>,
+    retired_ttls: Vec<RetiredTtl>,
 }
 
 impl TargetSchema {
     fn from_listing(listing: &Document) -> anyhow::Result<Self> {
         let SchemaDefinition { collections, version, .. } = SchemaDefinition::from_listing(listing)?;
-        Ok(Self { collections, version, is_created: false, histories: list_histories(listing) })
+        let retired_ttls = list_documents(listing, "retiredTtls")
+            .map(|ttl| Ok(bson::deserialize_from_slice(&ttl.to_vec()?)?))
+            .collect::<anyhow::Result<_>>()?;
+        Ok(Self { collections, version, is_created: false, histories: list_histories(listing), retired_ttls })
+    }
+
+    /// Returns whether this cluster has assigned the version of `copy`.
+    fn has_history_of(&self, copy: &SchemaDefinition) -> bool {
+        copy.history.is_some_and(|history| self.histories.contains(&history))
+    }
+
+    /// Returns the retired TTLs that are known to precede the version of `copy`, and the others.
+    fn partition_retired_ttls(&self, copy: &SchemaDefinition) -> (Vec<&RetiredTtl>, Vec<&RetiredTtl>) {
+        let applied_version = copy.version.filter(|_| self.has_history_of(copy));
+        self.retired_ttls.iter().partition(|ttl| Some(ttl.version) <= applied_version)
     }
 
     /// Returns whether this definition is known to be at least as new as the one that a database had, given the copy in
     /// its entry. A copy without a version may be older than its database, and does not identify its cluster.
     fn is_current_for(&self, copy: &SchemaDefinition) -> bool {
-        let is_comparable = self.is_created || copy.history.is_some_and(|history| self.histories.contains(&history));
+        let is_comparable = self.is_created || self.has_history_of(copy);
         copy.version.is_some()
             && (self.collections == copy.collections || (is_comparable && self.version > copy.version))
     }
@@ -508,7 +523,9 @@ impl Restorer<'_> {
             |name: &String| self.args.without_schemas || self.args.schema.as_ref().is_some_and(|chosen| chosen != name);
         if let Some(copy) = header.schema.as_ref().filter(|copy| is_removed(&copy.name)) {
             let current = self.find_schema(&copy.name).await?;
-            for change in detach_schema(header, current.as_ref().map(|current| &*current.collections)) {
+            let retired_ttls =
+                current.as_ref().map(|current| current.partition_retired_ttls(copy).1).unwrap_or_default();
+            for change in detach_schema(header, current.as_ref().map(|current| &*current.collections), &retired_ttls) {
                 warnings.push(format!(
                     "{change}, because a version of its schema keeps documents longer; to shorten it, use collMod"
                 ));
@@ -547,7 +564,10 @@ impl Restorer<'_> {
         }
         let (target, adopts_schema) = (target.as_deref(), order == FillOrder::SchemaFirst);
         let definition = target.map(|target| &*target.collections);
-        let collections = list_restored_collections(header, definition, is_target_newer, !adopts_schema);
+        let applied_ttls =
+            target.zip(header.schema.as_ref()).map(|(target, copy)| target.partition_retired_ttls(copy).0);
+        let applied_ttls = applied_ttls.unwrap_or_default();
+        let collections = list_restored_collections(header, definition, is_target_newer, &applied_ttls, !adopts_schema);
         let expires_more = target.zip(header.schema.as_ref()).is_some_and(|(target, copy)| {
             (self.args.accept_ttl || target.is_current_for(copy)) && target.adds_ttl(header)
         }) || collections.iter().any(|collection| collection.schema_version.is_some());
@@ -678,7 +698,13 @@ impl Restorer<'_> {
             if ignore_error(result, ErrorCode::WriteConflict)?.is_some() {
                 self.summary.borrow_mut().schemas += 1;
                 let SchemaDefinition { collections, version, .. } = newest.clone();
-                break TargetSchema { collections, version, is_created: true, histories: Vec::new() };
+                break TargetSchema {
+                    collections,
+                    version,
+                    is_created: true,
+                    histories: Vec::new(),
+                    retired_ttls: Vec::new(),
+                };
             }
         };
         Ok(schemas.entry(name.clone()).or_insert(Rc::new(schema)).clone())

@@ -16,7 +16,6 @@ def wait_for_adoption(database: Database, version: int) -> None:
     wait_until(lambda: describe_after_use(database)["schemaVersion"] == version, f"version {version} is adopted", 20)
 
 
-@pytest.mark.known_issue("an interim TTL of the previous version's index removes a superseded own TTL index")
 @pytest.mark.parametrize("cause", ["long_build", "failure"])
 @with_trigger
 def test_own_ttl_outlasts_the_replacement_of_a_declared_index(
@@ -75,7 +74,6 @@ def check_restored_entry(
     assert_promise(copy.entries.count_documents({}) == 1, f"the copy keeps the entry too, but has {indexes=}")
 
 
-@pytest.mark.known_issue("a restore without the schema lengthens an own TTL only if the declaration has its name")
 @with_trigger
 def test_restore_without_the_schema_lengthens_an_own_ttl(
     small_cluster: Cluster, tmp_path: Path, is_triggered: bool
@@ -85,10 +83,39 @@ def test_restore_without_the_schema_lengthens_an_own_ttl(
     check_restored_entry(small_cluster, tmp_path / "backup", own_name, False, "--without-schemas")
 
 
-@pytest.mark.known_issue("the restore of a file ignores the TTLs that its schema has retired since the backup")
 @with_trigger
 def test_restore_of_a_file_removes_a_retired_own_ttl(
     small_cluster: Cluster, tmp_path: Path, is_triggered: bool
 ) -> None:
     """The control has no version 3."""
     check_restored_entry(small_cluster, tmp_path / "backup", "retention", is_triggered)
+
+
+def test_restore_without_the_schema_removes_a_retired_own_ttl(small_cluster: Cluster, tmp_path: Path) -> None:
+    check_restored_entry(small_cluster, tmp_path / "backup", "created_at_1", True, "--without-schemas")
+
+
+@pytest.mark.parametrize("restore_arguments", [[], ["--without-schemas"]], ids=["with_schema", "without_schema"])
+@pytest.mark.parametrize("is_created_later", [True, False], ids=["created_later", "idle_database"])
+def test_restore_applies_an_earlier_retirement_once(
+    small_cluster: Cluster, tmp_path: Path, is_created_later: bool, restore_arguments: list[str]
+) -> None:
+    """The own TTL stays only if it was created after version 3. Otherwise the backup is the first use of version 3."""
+    client, schema = small_cluster.client, generate_name("schema")
+    apply_indexes(client, schema)
+    database = small_cluster.create_database(schema=schema)
+    database.entries.insert_one(build_entry(0))
+    if not is_created_later:
+        database.entries.create_index("created_at", expireAfterSeconds=HOUR_S)
+    apply_indexes(client, schema, build_ttl_index(YEAR_S))
+    apply_indexes(client, schema)
+    if is_created_later:
+        wait_for_adoption(database, 3)
+        database.entries.create_index("created_at", expireAfterSeconds=HOUR_S)
+    small_cluster.run_cli("backup", database.name, "--output", tmp_path / "backup")
+
+    copy = client[generate_name("copy")]
+    small_cluster.run_cli("restore", "--input", tmp_path / "backup", "--as", copy.name, *restore_arguments)
+
+    ttl_seconds = copy.entries.index_information().get("created_at_1", {}).get("expireAfterSeconds")
+    assert ttl_seconds == (HOUR_S if is_created_later else None)

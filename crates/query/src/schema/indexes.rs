@@ -117,10 +117,19 @@ impl<'a> IndexDeclaration<'a> {
         record = record.remove_obsolete_ttls();
         let declared: Vec<_> = self.parse_indexes(&record)?.into_iter().flatten().collect();
         self.take_over_ttl_indexes(&mut record, &declared);
+        let own_ttls: Vec<_> = record
+            .indexes
+            .iter()
+            .filter(|own| !own.is_from_schema && own.get_ttl_seconds().is_some())
+            .cloned()
+            .collect();
         for index in record.indexes.iter_mut().filter(|index| index.is_from_schema && has_ttl(index)) {
             let seconds = index.find_scope_ttl(declared.iter().map(|(_, other)| other));
             if seconds.is_none() || seconds > index.get_ttl_seconds() {
-                index.set_ttl_seconds(seconds)?;
+                // No version has taken over `own_ttls`, but `remove_obsolete_ttls` would infer that from `seconds`.
+                let implies_takeover =
+                    own_ttls.iter().any(|own| own.has_same_signature(index) && own.get_ttl_seconds() <= seconds);
+                index.set_ttl_seconds(seconds.filter(|_| !implies_takeover))?;
             }
         }
         Ok(record)

@@ -43,6 +43,10 @@ pub struct MemoryKeyspace {
     pub excerpt_count: usize,
     /// The row at `UNRECORDED_DELETION_KEY`, which is kept apart so that `rows` has only definitions and data.
     pub unrecorded_deletion_row: Option<Bytes>,
+    /// The values of `unrecorded_deletion_row` that the latest statement has replaced.
+    pub unrecorded_deletion_undo_log: Vec<Option<Bytes>>,
+    /// The length of `unrecorded_deletion_undo_log` at the latest savepoint.
+    pub unrecorded_deletion_savepoint: usize,
 }
 
 const UNRECORDED_DELETION_KEY: &[u8] = &[0x00, 0x09];
@@ -107,7 +111,7 @@ impl KeyValueAccess for MemoryKeyspace {
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Interrupt> {
         if key == UNRECORDED_DELETION_KEY {
-            self.unrecorded_deletion_row = Some(value);
+            self.unrecorded_deletion_undo_log.push(self.unrecorded_deletion_row.replace(value));
             return Ok(());
         }
         self.undo_log.push((key.clone(), self.rows.insert(key, value)));
@@ -121,9 +125,13 @@ impl KeyValueAccess for MemoryKeyspace {
 
     fn set_savepoint(&mut self) {
         self.savepoint = self.undo_log.len();
+        self.unrecorded_deletion_savepoint = self.unrecorded_deletion_undo_log.len();
     }
 
     fn roll_back_to_savepoint(&mut self) {
+        if let Some(replaced) = self.unrecorded_deletion_undo_log.drain(self.unrecorded_deletion_savepoint..).next() {
+            self.unrecorded_deletion_row = replaced;
+        }
         for (key, replaced) in self.undo_log.drain(self.savepoint..).rev() {
             match replaced {
                 Some(value) => self.rows.insert(key, value),
@@ -146,6 +154,8 @@ impl MemoryKeyspace {
     pub fn begin_statement(&mut self) {
         (self.read_count, self.work_us) = (0, 0);
         self.undo_log.clear();
+        self.unrecorded_deletion_undo_log.clear();
+        self.unrecorded_deletion_savepoint = 0;
     }
 
     /// Returns whether the latest statement conflicts with one that has read `ranges`.
@@ -164,7 +174,7 @@ impl MemoryKeyspace {
     }
 
     pub fn roll_back_statement(&mut self) {
-        self.savepoint = 0;
+        (self.savepoint, self.unrecorded_deletion_savepoint) = (0, 0);
         self.roll_back_to_savepoint();
     }
 }

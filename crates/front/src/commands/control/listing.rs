@@ -10,7 +10,8 @@ use crate::commands::arguments::{Arguments, FromField, build_unsupported_error};
 use crate::connection::reply::ClientRequest;
 use bson::raw::{CStr, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use bson::rawdoc;
-use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope};
+use hearthdb_base::cluster_version::is_version_5_active;
+use hearthdb_document::{CommandError, Document, Environment, ErrorCode, Filter, Scope, StoredSchema};
 use hearthdb_protocol::catalog::{MAX_PAGE_ITEMS, MoveState, Page, PageRequest, Query, Reply, Role, User};
 use hearthdb_protocol::worker::Context;
 use std::cell::{Cell, RefCell};
@@ -85,6 +86,9 @@ pub fn list_schemas(worker: &mut FrontWorker, context: &mut dyn Context, request
         Listing::new(arguments, vec![NameRange::from_pattern("*")], Query::ListSchemas, cstr!("schemas"))?;
     if arguments.get_optional("showHistories")? == Some(true) {
         listing.histories = Some(worker.directory.iterate_history_nonces().map(|nonce| nonce as i64).collect());
+        if is_version_5_active() {
+            listing.build_query = Query::ListStoredSchemas;
+        }
     }
     listing.fetch_next_page(worker, context, request.client, request.respond);
     Ok(())
@@ -305,9 +309,16 @@ impl Listing {
             }
             Reply::Schemas(page) => convert_page(page, |(name, schema)| {
                 let mut description = rawdoc! { "name": name.as_str(), "version": schema.version as i64 };
-                let collections =
-                    RawDocument::from_bytes(&schema.collections).expect("applySchema validated the document");
-                description.append(cstr!("collections"), collections);
+                let stored = StoredSchema::decode_bytes(&schema.collections);
+                let to_raw = |bytes| RawDocument::from_bytes(bytes).expect("applySchema validated the document");
+                description.append(cstr!("collections"), to_raw(stored.collections));
+                let retired_ttls = RawArrayBuf::from_iter(stored.iter_retired_ttls().map(|ttl| {
+                    let index = to_raw(ttl.index.as_bytes()).to_owned();
+                    rawdoc! {"collection": ttl.collection_name, "index": index, "version": ttl.version}
+                }));
+                if !retired_ttls.is_empty() {
+                    description.append(cstr!("retiredTtls"), retired_ttls);
+                }
                 if let Some(histories) = self.histories.clone() {
                     description.append(cstr!("histories"), histories);
                 }
