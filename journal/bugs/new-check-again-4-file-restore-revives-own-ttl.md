@@ -13,3 +13,5 @@
 - **Cost:** One more field in that reply. A copy with such a later own TTL adopts its schema after its documents are inserted.
 - **Limits:** A file has no retired TTLs, so only the target cluster's apply. Its version is read just after the database's snapshot, so a
   removal between the two reads counts as applied.
+- **Changed test:** The case `other_name` of `test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index` expected the old TTL,
+  from before adoptions matched by signature. It now expects the declared one, and the new case `other_key` the old one.

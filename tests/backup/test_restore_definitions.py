@@ -347,9 +347,10 @@ def test_database_without_its_schema_gets_the_longer_ttl(cluster: Cluster, targe
     [
         ({"key": {"created_at": 1}, "expireAfterSeconds": YEAR_S}, YEAR_S),
         ({"key": {"created_at": 1}, "name": "created_at_1"}, None),
-        (build_ttl_index(YEAR_S), HOUR_S),
+        (build_ttl_index(YEAR_S), YEAR_S),
+        (build_ttl_index(YEAR_S) | {"key": {"created_at": -1}}, HOUR_S),
     ],
-    ids=["raised", "removed", "other_name"],
+    ids=["raised", "removed", "other_name", "other_key"],
 )
 def test_database_without_its_schema_gets_the_declared_ttl_of_an_own_index(
     cluster: Cluster, target: Cluster, tmp_path: Path, declared_index: Document, expected_seconds: int | None
