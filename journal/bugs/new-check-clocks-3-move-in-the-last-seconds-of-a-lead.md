@@ -10,5 +10,7 @@ above that. The proposed limit of 1.2 s would still have passed that much on, an
 
 **Test.** `test_inherited_leads.py::test_restore_beside_a_repeated_move`.
 
-**Cost.** After a wrong clock, a move can start up to 11 s later. It also waits while moves keep arriving from a shard whose time is over 100 ms
-ahead. Writes continue meanwhile.
+**Cost.** After a wrong clock, a move can start up to 11 s later. Writes continue meanwhile.
+
+**A regression.** Arrivals from a leader whose clock was 0.9 s ahead renewed the lead, and a model-run test saw a move wait 37.7 s, until the end of the wave. A move now
+waits only 1.2 s for a lead of at most that, and then passes it on (`tests/moves/test_moves_beside_arrivals.py`).

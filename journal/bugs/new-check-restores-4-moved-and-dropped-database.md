@@ -6,10 +6,11 @@
 
 **Cause.** An archive of 0.4.0 does not list the others, and a drop that had expired from the target's archive left no stream.
 
-**Fix.** A move counts as explained if another archive has expired streams that ended later, and every further one is complete beyond the move.
-`--other-archive` names an archive, because nothing in one of 0.4.0 can. `--omit-departed` accepts what no archive can explain.
+**Fix.** `--other-archive` names an archive, because nothing in one of 0.4.0 can. `--omit-departed` accepts what no archive can explain.
 
-**Test.** `test_region_restore_omits_a_moved_and_dropped_database`. For 0.4.0 it asserts the refusal without the option, and the success with it.
+**Test.** `test_region_restore_omits_a_moved_and_dropped_database`. It asserts the refusal without the option, and the success with it.
 
-**Cost.** The end of a stream does not name the move's target. So a database that moved to a region without an archive is no longer reported once the others
-have expired past its move.
+**Failed attempt.** A move counted as explained once another archive had expired past it. A model-run test showed that an unrelated expiry then hid a move to a
+region without an archive, so that was undone (`test_region_restore_reports_a_departed_database_after_an_unrelated_expiry`).
+
+**Cost.** The end of a stream does not name the move's target, so the operator must pass `--omit-departed` once the drop has expired.

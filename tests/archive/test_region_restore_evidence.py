@@ -69,7 +69,6 @@ def test_region_restore_keeps_documents_after_the_target_has_uploaded(
         assert_promise(document_count == DOCUMENT_COUNT, f"{document_count=} after {output}")
 
 
-@pytest.mark.known_issue("Any expired stream of a third region hides a move to a region without an archive")
 @with_trigger
 def test_region_restore_reports_a_departed_database_after_an_unrelated_expiry(
     tmp_path: Path, is_triggered: bool

@@ -180,6 +180,11 @@ def test_region_restore_omits_a_moved_and_dropped_database(tmp_path: Path, is_tr
             exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME)
             assert exit_status == 1 and "--other-archive" in output, output
             flags += ["--other-archive", f"{OTHER_REGION}={archives[OTHER_REGION].url}"]
+        elif is_triggered:
+            # An expired drop leaves the same objects as a move to a region without an archive.
+            exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME)
+            assert exit_status == 1 and "--omit-departed" in output, output
+            flags += ["--omit-departed"]
         exit_status, output = run_region_restore(target, archives[HOME].url, key_path, HOME, *flags)
         region = target.client.admin.command("usersInfo", "app")["users"][0].get("autoCreateRegion")
         assert_promise((exit_status, region) == (0, HOME), f"{exit_status=} autoCreateRegion={region}: {output}")

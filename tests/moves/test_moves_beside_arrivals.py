@@ -30,7 +30,6 @@ def request_moves(cluster: Cluster, names: list[str], stop_event: threading.Even
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Arrivals from a leader whose clock is ahead block all moves from their target shard")
 @with_trigger
 def test_move_completes_during_a_wave_of_arrivals(is_triggered: bool) -> None:
     """50 moves per second arrive from one store, whose clock is `CLOCK_OFFSET_S` ahead. In the control, it is right."""

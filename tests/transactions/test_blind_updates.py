@@ -109,9 +109,17 @@ def test_motor_upsert_with_current_date_commits(small_cluster: Cluster, is_trigg
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Mongoose's update with $currentDate fails at its commit")
-@with_trigger
-@pytest.mark.parametrize("variant", ["find_and_modify", "upsert"])
+@pytest.mark.parametrize(
+    ("variant", "is_triggered"),
+    [
+        ("find_and_modify", True),
+        ("find_and_modify", False),
+        pytest.param(
+            "upsert", True, marks=pytest.mark.known_issue("Mongoose's upsert with $currentDate fails at its commit")
+        ),
+        ("upsert", False),
+    ],
+)
 def test_mongoose_current_date_commits(small_cluster: Cluster, variant: str, is_triggered: bool) -> None:
     """Mongoose increments a counter, and then gets a reply that depends on `$currentDate`, except in the control."""
     database = small_cluster.create_database()

@@ -3,9 +3,7 @@
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
-use crate::layout::{
-    CATALOG_OBJECT, EndReason, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path,
-};
+use crate::layout::{CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path};
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
@@ -92,14 +90,13 @@ impl RegionReader {
         catalogs.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
         let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
         let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
-        locations.extend(listed_locations.iter().cloned());
+        locations.extend(listed_locations);
         let mut siblings = Siblings::default();
         for location in locations.iter().filter(|(_, other_region)| other_region != region) {
             match open_archive(&location.0, &location.1)
                 .and_then(|(archive, bucket)| siblings.add_archive(archive, bucket))
             {
                 Err(error) if other_locations.contains(location) => return Err(error),
-                Err(_) if listed_locations.contains(location) => siblings.add_unreadable_region(&location.1),
                 _ => {}
             }
         }
@@ -181,7 +178,6 @@ impl RegionReader {
         point: RestorePoint,
     ) -> Result<Option<ArchivedState>> {
         let head_error = streams.iter().find_map(|stream| self.damaged_heads.get(&stream.path.log));
-        let ends = Vec::from_iter(streams.iter().map(|stream| (stream.descriptor.database, stream.end)));
         let history = History::new(name.to_owned(), streams, &self.undated_periods);
         let iterate_copies = |database, epoch| {
             let is_copy =
@@ -200,12 +196,7 @@ impl RegionReader {
                 if iterate_copies(database, epoch).next().is_some() {
                     return Ok(Some(self.find_joint_state(name, sibling_streams, point)?.unwrap_or(departed)));
                 }
-                let is_departure = |(own, end): &&(_, Option<_>)| {
-                    *own == database || end.is_some_and(|(_, reason)| reason == EndReason::Replaced(database))
-                };
-                let end_time = ends.iter().filter(is_departure).filter_map(|(_, end)| Some(end.as_ref()?.0)).max();
-                let has_expired = end_time.is_some_and(|time| self.siblings.has_expired_arrival(time));
-                return Ok((!has_expired).then_some(departed));
+                return Ok(Some(departed));
             }
             (_, Some(error)) => return Err(error.clone()),
             (result, None) => result?,

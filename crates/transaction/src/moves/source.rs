@@ -22,6 +22,8 @@ use std::time::Duration;
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// No new attempt starts if the catalog has sent no request for this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Arrivals from a leader whose clock is ahead renew a lead of up to this, so a move waits for it only once.
+const MAX_RENEWED_LEAD_MS: i64 = 1200;
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Writes run at least this long between two attempts. The delay doubles up to `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
@@ -45,6 +47,8 @@ pub(crate) struct OutgoingMove {
     /// The catalog's outstanding request.
     caller: Option<Caller>,
     requested_at: Instant,
+    /// Since when the move has waited for a lead of at most `MAX_RENEWED_LEAD_MS`.
+    lead_wait_start_time: Option<Instant>,
     /// Present while the next attempt waits for other moves.
     queue_position: Option<QueuePosition>,
     attempt: Option<Attempt>,
@@ -149,6 +153,7 @@ impl Database {
                 record_replication: None,
                 caller: None,
                 requested_at: shard.now,
+                lead_wait_start_time: None,
                 queue_position: None,
                 attempt: None,
                 attempt_bound: allocate_attempt_id(shard, move_id),
@@ -230,7 +235,11 @@ impl Database {
             attempt @ None => {
                 // The target would inherit any lead. At a disputed time, the earlier clock may be the right one.
                 let lead_ms = shard.state.commit_clock.get_next_time().to_unix_ms() - shard.context.get_unix_time_ms();
-                if lead_ms > CEILING_LEAD_MS {
+                let wait_start_time = outgoing.lead_wait_start_time.unwrap_or(shard.now);
+                let is_renewed = lead_ms <= MAX_RENEWED_LEAD_MS
+                    && (shard.now - wait_start_time).as_millis() as i64 > MAX_RENEWED_LEAD_MS;
+                if lead_ms > CEILING_LEAD_MS && !is_renewed {
+                    outgoing.lead_wait_start_time = (lead_ms <= MAX_RENEWED_LEAD_MS).then_some(wait_start_time);
                     outgoing.queue_position = None;
                     return match lead_ms > ShardTime::MAX_COMMIT_LEAD_MS {
                         true => outgoing.record_failure(&AttemptFailure::ClockLead { lead_ms }, shard.now),
