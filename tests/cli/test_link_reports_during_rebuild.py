@@ -18,9 +18,6 @@ SAMPLE_COUNT = 10
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(
-    "a worker without replicas sends no link reports, so the intact followers are shown as blocked"
-)
 @pytest.mark.cluster_settings(
     region_count=1, arguments=("--store-threads", "2", "--set", "placement.shards_per_store_thread=1")
 )

@@ -8,7 +8,6 @@ from scenarios.driver_programs import run_node_scenario
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("a write before the recognition of Mongoose does not prevent the rerun that omits it")
 @pytest.mark.cluster_settings(region_count=1)
 @pytest.mark.parametrize("scenario", ["created", "projected"])
 @with_trigger

@@ -25,7 +25,7 @@ def is_readable(database: Database) -> bool:
 
 
 def run_transactions(database: Database) -> list[str | Failure]:
-    """Run each transaction in a new session object, as the message of error 133 advises."""
+    """Run each transaction in a new session object, which takes the session that ended last from the pool."""
     statuses = []
     for _ in range(TRANSACTION_COUNT):
         with database.client.start_session() as session:
@@ -38,6 +38,7 @@ def run_transactions(database: Database) -> list[str | Failure]:
 
 
 @pytest.mark.slow
+@pytest.mark.known_issue("a driver reuses the pooled session whose claims have no majority")
 @pytest.mark.cluster_settings(region_count=3, arguments=("--stores", "7", "--set", "placement.replica_count=3"))
 @with_trigger
 def test_new_session_objects_without_directory(small_cluster: Cluster, is_triggered: bool) -> None:

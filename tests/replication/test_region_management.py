@@ -123,13 +123,14 @@ def test_new_front_reaches_a_data_shard_while_the_placement_shard_is_down() -> N
         wait_until_ready(cluster, front)
         database = cluster.connect_client("eu-west")[name]
         database.others.insert_one({})
-        # The dead stores keep the claims of some sessions. The driver discards such a session after its first failure.
+        # The dead stores keep the claims of some sessions. An open session keeps its id out of the driver's pool.
         for _ in range(20):
             try:
                 check_entries(database, [write_entry(database)])
                 return
             except OperationFailure as error:
                 assert error.code == 133 and "this session's claims" in str(error)
+                assert cluster.cleanup.enter_context(database.client.start_session()).session_id
         pytest.fail("no session of 20 has committed")
 
 

@@ -52,8 +52,9 @@ pub(crate) fn create_shard_report(
 
 /// Returns a voter that the leader reaches, but whose messages do not reach `node`. The two could not replace the leader.
 fn find_silent_follower(host: &ReplicaHost, status: &GroupStatus, node: NodeId) -> Option<NodeId> {
-    let reachable_followers = status.followers.iter().filter(|follower| follower.state.is_some());
-    reachable_followers
+    // A follower without a copy sends no link reports, and could not vote.
+    let recovered_followers = status.followers.iter().filter(|follower| follower.state == Some(LogState::Recovered));
+    recovered_followers
         .map(|follower| follower.node)
         .find(|voter| status.membership.voters.contains(voter) && host.member_links.is_link_broken(*voter, node))
 }

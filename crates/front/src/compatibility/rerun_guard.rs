@@ -64,7 +64,7 @@ pub struct RerunGuard {
     mapper: ObjectMapper,
     transaction: SessionNumber,
     /// If false, the client may be a plain program, and no write counts. It has no name, and has sent nothing like a save.
-    pub is_mapper_confirmed: bool,
+    is_mapper_confirmed: bool,
     /// A reply of the transaction to a client without a name has had Mongoose's version key.
     pub has_returned_version_key: bool,
     /// At least the time that the session had at the transaction's start.
@@ -156,6 +156,10 @@ impl SessionRequest {
     /// Returns the request's `afterClusterTime` if it is ahead of `unix_time_ms`, as the time of a shard's commit can be.
     pub fn find_future_session_time(&self, unix_time_ms: i64) -> Option<Timestamp> {
         self.session_time.filter(|time| *time > convert_unix_time(unix_time_ms))
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.action == Action::Write
     }
 
     pub fn check_session(&self, role: TransactionRole, mapper: ObjectMapper) -> Result<(), Failure> {
@@ -264,6 +268,13 @@ impl RerunGuard {
             loaded_documents: matches!(mapper, ObjectMapper::Mongoose | ObjectMapper::Beanie)
                 .then(LoadedDocuments::default),
         }
+    }
+
+    /// With `has_earlier_write`, a write that preceded the mapper's recognition has been acknowledged, and may be a save.
+    pub fn confirm_mapper(&mut self, has_earlier_write: bool) {
+        self.is_mapper_confirmed = true;
+        self.has_acknowledged_write |= has_earlier_write;
+        self.has_changed_objects |= has_earlier_write;
     }
 
     /// Returns what the rerun of a rejected write with `changes` is compared with.

@@ -129,7 +129,9 @@ impl FrontWorker {
             let guard = attempt.rerun_guard.get_or_insert_with(|| {
                 Box::new(RerunGuard::new(mapper, number, request.role, &session_request, future_time, unix_time_ms))
             });
-            guard.is_mapper_confirmed |= !request.driver.may_hide_mongoose;
+            if !request.driver.may_hide_mongoose {
+                guard.confirm_mapper(attempt.has_unnamed_write);
+            }
         });
     }
 
@@ -194,7 +196,14 @@ impl FrontWorker {
             self.create_guard(context, request, ObjectMapper::Mongoose);
             self.update_guard(request, |guard| guard.has_returned_version_key = true);
         }
-        self.update_guard(request, |guard| guard.record_reply(session_request, reply, unix_time_ms)).or_else(|| {
+        let is_unnamed_write = request.driver.may_hide_mongoose && reply.is_some() && session_request.is_write();
+        let guarded_time = self.find_transaction(request).and_then(|(user, number)| {
+            self.sessions.update_attempt(user, number, |attempt| {
+                attempt.has_unnamed_write |= is_unnamed_write;
+                Some(attempt.rerun_guard.as_mut()?.record_reply(session_request, reply, unix_time_ms))
+            })?
+        });
+        guarded_time.or_else(|| {
             let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
             Some(session_request.get_unguarded_time(request.role, request.driver.mapper, reply.is_some(), times))
         })

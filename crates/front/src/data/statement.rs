@@ -256,12 +256,6 @@ impl FrontWorker {
             let message = format!("{} must be run within a transaction", command.name);
             return Err(Failure::new(ErrorCode::InvalidOptions, message));
         };
-        // A driver reuses a pooled session until it has had a network error. It ignores that of an abort.
-        if !is_commit && self.sessions.take_session_discard(user.id, number) {
-            self.finish_request(request.connection);
-            self.close_connection(context, request.connection, "unavailable_session");
-            return Ok(());
-        }
         let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
         let token_handle = token.as_ref().map(|token| token.handle);
         match self.sessions.end_transaction(

@@ -139,7 +139,7 @@ fn convert_error(error: RegistryError, registration: &Registration) -> SessionFa
         Failure::for_aborted_transaction(ErrorCode::NoSuchTransaction, format!("the transaction was aborted: {cause}"))
     };
     SessionFailure::Rejected(match error {
-        RegistryError::Unresponsive | RegistryError::UnresponsivePartition => return SessionFailure::Unavailable,
+        RegistryError::Unresponsive => return SessionFailure::Unavailable,
         RegistryError::Conflict if registration.split_count == 0 => abort("another of its statements has failed"),
         RegistryError::Conflict => build_split_failure(registration.split_count),
         RegistryError::Superseded => {
@@ -518,9 +518,6 @@ impl<T> SessionCoordinator<T> {
             None => return self.await_registration(id),
             Some(Ok(())) => {}
             Some(Err(error)) => {
-                if error == RegistryError::UnresponsivePartition {
-                    environment.table.update_attempt(user, number, |attempt| attempt.needs_other_session = true);
-                }
                 let failure = convert_error(error, registration);
                 self.registry.remove_registration(id);
                 return Decision::Fail(failure);

@@ -25,8 +25,6 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum RegistryError {
     /// No majority of a required region has responded.
     Unresponsive,
-    /// The same, but a majority of another partition has responded.
-    UnresponsivePartition,
     /// No majority has `Registration::required_history`, or the claim of a `Verify`.
     Incomplete,
     Conflict,
@@ -76,11 +74,6 @@ impl Round {
 
     pub fn has_vote(&self, node: NodeId, partition: &Partition) -> bool {
         self.responders.contains(&(node, Some(partition.shard.index)))
-    }
-
-    /// Returns whether most voters of `partition` have responded, for any partition.
-    pub fn has_responsive_majority(&self, partition: &Partition) -> bool {
-        is_majority(&partition.voters, |node| self.responders.iter().any(|(responder, _)| *responder == node))
     }
 
     pub fn has_incomplete_responder(&self) -> bool {
@@ -167,11 +160,8 @@ impl Registration {
         for round in &mut self.rounds {
             if round.region == home.region || round.region == own_region {
                 round.is_required = true;
-                if matches!(
-                    round.state,
-                    RoundState::Skipped
-                        | RoundState::Failed(RegistryError::Unresponsive | RegistryError::UnresponsivePartition)
-                ) && previous_region != Some(home.region)
+                if matches!(round.state, RoundState::Skipped | RoundState::Failed(RegistryError::Unresponsive))
+                    && previous_region != Some(home.region)
                 {
                     *round = Round::new(round.region, true, now);
                 }

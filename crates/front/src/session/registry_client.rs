@@ -126,10 +126,7 @@ impl Outbox {
             } else if round.has_incomplete_responder() && (age >= round.get_incomplete_timeout() || now >= deadline) {
                 RoundState::Failed(RegistryError::Incomplete)
             } else if is_unreachable || now >= deadline {
-                match self.maps[&region].iterate_partitions().any(|other| round.has_responsive_majority(other)) {
-                    true => RoundState::Failed(RegistryError::UnresponsivePartition),
-                    false => RoundState::Failed(RegistryError::Unresponsive),
-                }
+                RoundState::Failed(RegistryError::Unresponsive)
             } else {
                 RoundState::Running
             };

@@ -112,8 +112,8 @@ pub struct Attempt {
     pub rerun_guard: Option<Box<RerunGuard>>,
     /// The `afterClusterTime` of a first statement without a guard, if it was ahead of this front's clock.
     pub future_session_time: Option<bson::Timestamp>,
-    /// The claim has failed without the voters of the session's partition, while those of another one respond.
-    pub needs_other_session: bool,
+    /// A write of a client that may hide Mongoose has been acknowledged. It counts once the mapper is confirmed.
+    pub has_unnamed_write: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -136,8 +136,6 @@ pub struct Session {
     /// `None` if `id.number` belongs to a retryable write, or to a transaction that was shed.
     transaction: Option<Transaction>,
     attempt: Attempt,
-    /// `SessionTable::take_session_discard` has returned true.
-    is_discarded: bool,
     queue: StatementQueue,
 }
 
@@ -279,7 +277,6 @@ impl SessionTable {
             last_write: None,
             transaction: None,
             attempt: Attempt::default(),
-            is_discarded: false,
             queue: StatementQueue::default(),
         };
         map.update_partition(&key.1, |entries| {
@@ -420,14 +417,6 @@ impl SessionTable {
             session.transaction.is_some().then(|| update(&mut session.attempt))
         })
         .ok()?
-    }
-
-    /// Returns whether the driver should be made to discard the session. That is true at most once for a session.
-    pub fn take_session_discard(&mut self, user: UserId, request: SessionNumber) -> bool {
-        self.update_session(user, request, |session, _| {
-            Some(session.attempt.needs_other_session && !std::mem::replace(&mut session.is_discarded, true))
-        })
-        .is_ok_and(|result| result == Some(true))
     }
 
     pub fn record_claim(&mut self, user: UserId, request: SessionNumber, claim: HeldClaim) {

@@ -1,4 +1,4 @@
-"""Runs PyMongo's mixed `bulk_write` while the front closes connections to make the driver discard sessions."""
+"""Runs PyMongo's mixed `bulk_write` beside sessions whose claims have no majority, which must close no connection."""
 
 import threading
 import time
@@ -59,12 +59,11 @@ def run_client(database: Database, statuses: Counter[str | Failure]) -> list[Obj
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("the close that discards a session pauses PyMongo's pool", is_deterministic=False)
 @pytest.mark.cluster_settings(
     region_count=3, arguments=("--stores", "7", "--store-threads", "1", "--set", "placement.replica_count=3")
 )
 @with_trigger
-def test_mixed_bulk_write_beside_discarded_sessions(small_cluster: Cluster, is_triggered: bool) -> None:
+def test_mixed_bulk_write_beside_unavailable_sessions(small_cluster: Cluster, is_triggered: bool) -> None:
     """Two replicas of the directory are dead, and the database and the front are healthy. The control kills one."""
     small_cluster.client.admin.command("createDatabases", NAMES, region="us-east")
     databases = [small_cluster.client[name] for name in NAMES]
