@@ -218,27 +218,33 @@ async fn create_missing_schemas(
 ) -> anyhow::Result<(i64, BTreeMap<String, Binary>)> {
     let (mut created_count, mut archived_schemas, mut names) = (0, BTreeMap::new(), BTreeSet::new());
     for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(name, _)| names.insert(name)) {
-        let stored = StoredSchema::decode_bytes(&schema.collections);
-        let (collections, mut is_different) = (Document::from_reader(stored.collections)?, false);
-        match connection.find_schema(name).await? {
-            Some(existing) if existing.get_document("collections")? == &collections => {}
-            Some(_) => {
-                is_different = true;
-                eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow")
-            }
+        let collections = Document::from_reader(StoredSchema::decode_bytes(&schema.collections).collections)?;
+        let cluster_collections = match connection.find_schema(name).await? {
+            Some(existing) => existing.get_document("collections")?.clone(),
             None => {
                 let command =
-                    doc! {"applySchema": name, "collections": collections, "expectedVersion": 0, "isRestored": true};
+                    doc! {"applySchema": name, "collections": &collections, "expectedVersion": 0, "isRestored": true};
                 connection
                     .run_idempotent_command(command)
                     .await
                     .with_context(|| format!("cannot create schema {name:?}"))?;
                 created_count += 1;
+                collections.clone()
             }
+        };
+        if cluster_collections != collections {
+            eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow");
         }
-        if is_different || stored.iter_retired_ttls().next().is_some() {
-            let definition = Binary { subtype: BinarySubtype::Generic, bytes: schema.collections.to_vec() };
-            archived_schemas.insert(name.clone(), definition);
+        // The newest copy may be this cluster's own upload, which knows nothing of the source's TTLs.
+        for (_, copy) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(other, _)| other == name) {
+            let stored = StoredSchema::decode_bytes(&copy.collections);
+            if Document::from_reader(stored.collections)? != cluster_collections
+                || stored.iter_retired_ttls().next().is_some()
+            {
+                let definition = Binary { subtype: BinarySubtype::Generic, bytes: copy.collections.to_vec() };
+                archived_schemas.insert(name.clone(), definition);
+                break;
+            }
         }
     }
     Ok((created_count, archived_schemas))

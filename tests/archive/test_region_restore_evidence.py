@@ -26,7 +26,6 @@ THIRD_REGION = "ap-south"
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.known_issue("The schema that the target has uploaded to the same URL hides the source's TTL changes")
 @pytest.mark.parametrize("ttl_origin", ["command", "schema"])
 @with_trigger
 def test_region_restore_keeps_documents_after_the_target_has_uploaded(
