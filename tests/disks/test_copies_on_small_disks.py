@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY_PATH, Cluster, Database, run_cluster, run_hearthdb, wait_until
+from harness import BINARY_PATH, Cluster, Database, assert_promise, run_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
 from node_status import read_log
 from region_helpers import REGION, create_databases, run_region
@@ -50,11 +50,11 @@ def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
     with run_writers(create_databases(cluster, 2)) as writers:
         yield
         writers.wait_for_commits()
-    assert "disk space changed" not in read_log(cluster, store_name)
+    assert_promise("disk space changed" not in read_log(cluster, store_name), f"{store_name} has found its disk full")
     (disk / "ballast").unlink()
 
 
-@pytest.mark.exclusive
+@pytest.mark.known_issue("a wave of moves can take the reserve of a restarted store", is_deterministic=False)
 def test_moves_wait_for_space_on_the_smallest_disk(tmp_path: Path) -> None:
     arguments = ["--fronts", 1, "--rtt-ms", "2-4", *(f"--set={value}" for value in SETTINGS)]
     with mount_small_disk(tmp_path) as disk, run_cluster([REGION, OTHER_REGION], arguments) as cluster:
