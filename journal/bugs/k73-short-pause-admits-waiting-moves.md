@@ -9,6 +9,5 @@
 - **Test:** `stop_moves_before_they_use_the_measured_space_of_any_replica`. On real processes, the test with the pause passed once and
   failed once with the fix, at a load of 60 on 32 cores. A new leader does not know the report either. `test_moves_onto_paused_follower`
   stays an expected failure.
-- **Still flaky on saturated CPUs:** the test without a pause found the disk full once on 0.4.0 and once with the fix, the second time 1.3 s after
-  three leader transfers to that store. Whether the restarted attempts or a late report filled it is not known. It now runs alone (`exclusive`).
+- The test without a pause [still fails](k73-wave-after-restart.md), for another reason.
 - **Cost:** Moves and restores wait up to 6 s longer after the failure of a nearly full store.
