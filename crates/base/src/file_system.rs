@@ -45,6 +45,8 @@ pub trait File: Send + Sync {
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool>;
     /// Hints that the range will be read soon. It starts the disk read, but does not wait for it.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
+    /// Hints that a read through this handle should fetch only its own pages from the disk.
+    fn disable_readahead(&self) {}
     /// Fails with `ErrorKind::StorageFull` on a full disk.
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
     /// Waits for the device to finish what the previous call started, and starts to write what was written since. It makes

@@ -155,6 +155,11 @@ impl File for DiskFile {
         }
     }
 
+    fn disable_readahead(&self) {
+        // A failure only makes later reads larger.
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.reserve.0.run_write(buffer.len() as u64, || self.file.write_all_at(buffer, offset))
     }

@@ -74,6 +74,15 @@ pub(crate) enum LayerCursor<'a> {
 }
 
 impl LayerCursor<'_> {
+    /// Precedes every use of the current row other than `get_key`.
+    #[inline]
+    pub fn load_row(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<()> {
+        match self {
+            Self::Rows(..) => Ok(()),
+            Self::Run(cursor) => cursor.load_row(reader, range),
+        }
+    }
+
     #[inline]
     pub fn get_key(&self) -> &[u8] {
         match self {

@@ -39,7 +39,7 @@ impl LayeredSnapshot {
         self
     }
 
-    /// Like `scan_batch`, but keeps the rows that precede a failure.
+    /// Like `scan_batch`, for rows that the caller can do without: it stops at the first failure, and keeps the rows before it.
     pub fn scan_prefix(
         &self,
         range: ScanRange<'_>,
@@ -47,8 +47,19 @@ impl LayeredSnapshot {
         mode: ReadMode,
         rows: &mut Vec<(Bytes, Bytes)>,
     ) -> Result<bool, ReadError> {
+        self.collect_rows(range, max_bytes, mode, false, rows)
+    }
+
+    fn collect_rows(
+        &self,
+        range: ScanRange<'_>,
+        max_bytes: usize,
+        mode: ReadMode,
+        is_retried: bool,
+        rows: &mut Vec<(Bytes, Bytes)>,
+    ) -> Result<bool, ReadError> {
         let mut remaining_bytes = max_bytes;
-        self.merge_rows(range, mode, |cursor| {
+        self.merge_rows(range, mode, is_retried, |cursor| {
             let row = cursor.share_row().expect("a merge visits no tombstone");
             remaining_bytes = remaining_bytes.saturating_sub(row.0.len() + row.1.len());
             rows.push(row);
@@ -62,6 +73,7 @@ impl LayeredSnapshot {
         &self,
         range: ScanRange<'_>,
         mode: ReadMode,
+        is_retried: bool,
         mut visit: impl FnMut(&LayerCursor<'_>) -> bool,
     ) -> Result<bool, ReadError> {
         if range.limit == 0 || range.start >= range.end {
@@ -75,6 +87,7 @@ impl LayeredSnapshot {
         let mut layers = Layers::new();
         self.report_failure(self.open_layers(mode, &mut layers))?;
         let mut merge = ScanMerge::new(self.directory.resources.get_reader(mode), range);
+        merge.is_retried = is_retried;
         let result = merge.add_layers(&layers).and_then(|()| match &self.stored {
             Some(stored) => stored.scan(&mut merge, visit_row),
             None => merge.visit_rows(visit_row),
@@ -138,7 +151,7 @@ impl Snapshot for LayeredSnapshot {
         rows: &mut Vec<(Bytes, Bytes)>,
     ) -> Result<bool, ReadError> {
         let initial_row_count = rows.len();
-        self.scan_prefix(range, max_bytes, mode, rows).inspect_err(|_| rows.truncate(initial_row_count))
+        self.collect_rows(range, max_bytes, mode, true, rows).inspect_err(|_| rows.truncate(initial_row_count))
     }
 
     fn visit_rows(&self, range: ScanRange<'_>, mode: ReadMode, visit: &mut RowVisitor<'_>) -> Result<(), ReadError> {
@@ -146,7 +159,7 @@ impl Snapshot for LayeredSnapshot {
             visit(cursor.get_key(), cursor.get_value().expect("a merge visits no tombstone"));
             true
         };
-        self.merge_rows(range, mode, visit_row).map(drop)
+        self.merge_rows(range, mode, true, visit_row).map(drop)
     }
 
     fn estimate_size_bytes(&self, mode: ReadMode) -> Result<u64, ReadError> {

@@ -19,7 +19,7 @@ use crate::image::lazy_image::LazyImage;
 use crate::resources::Sizes;
 use crate::row_map::Row;
 use crate::scan_merge::ScanMerge;
-use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
+use crate::table::builder::{RunBuilder, TableBuffers, TableLimits, TableOutput};
 use crate::table::merge::{MergeInput, MergeOutput, merge_inputs, visit_merged_rows};
 use crate::table::{MAX_TABLE_BYTES, Table, TableSource, TableSummary};
 use crate::{FormatError, KeyspaceId, ReadMode, ScanRange};
@@ -42,10 +42,12 @@ pub fn needs_multipart_commit(row_count: usize, size_bytes: usize) -> bool {
 }
 
 fn create_part_builder(buffers: &mut TableBuffers) -> RunBuilder<'_, PartWriter> {
+    let sizes = Sizes::for_standard_tables();
     RunBuilder {
         buffers,
         output: PartWriter::default(),
-        sizes: Sizes::for_standard_tables(),
+        sizes,
+        limits: TableLimits::for_full_tables(&sizes),
         is_oldest: false,
         should_compress: true,
         remaining_bytes: usize::MAX,

@@ -3,7 +3,8 @@
 //! # Invariants
 //! - `cursors` is newest first, and the newest row of a key hides the others.
 //! - `queue` has each cursor that is not exhausted, ordered by key in the direction of the scan and then by age, from its end.
-//! - A cursor advances only after its row was visited or skipped, so no block beyond the last visited row is read.
+//! - A cursor advances only after its row was visited or skipped, and loads it only when it is the next, so a
+//!   block that lies wholly beyond the last visited row is not read.
 
 use crate::error::{Result, StorageError};
 use crate::layer::{Layer, LayerCursor};
@@ -27,6 +28,8 @@ struct QueueEntry {
 pub(crate) struct ScanMerge<'a> {
     pub reader: Reader<'a>,
     pub range: ScanRange<'a>,
+    /// The caller repeats the scan after `Pending`, so that each run should start its disk read in this attempt.
+    pub is_retried: bool,
     cursors: SmallVec<[LayerCursor<'a>; 6]>,
     /// The number of `cursors` that belong to layers.
     layer_count: usize,
@@ -37,7 +40,7 @@ impl<'a> ScanMerge<'a> {
     /// The caller applies `range.limit`.
     #[inline]
     pub fn new(reader: Reader<'a>, range: ScanRange<'a>) -> Self {
-        Self { reader, range, cursors: SmallVec::new(), layer_count: 0, queue: SmallVec::new() }
+        Self { reader, range, is_retried: false, cursors: SmallVec::new(), layer_count: 0, queue: SmallVec::new() }
     }
 
     /// Precedes `add_runs`. `layers` is newest first.
@@ -56,12 +59,21 @@ impl<'a> ScanMerge<'a> {
 
     /// `runs` is newest first, and older than everything added so far.
     pub fn add_runs(&mut self, runs: impl IntoIterator<Item = &'a [Table]>) -> Result<()> {
+        let mut result = Ok(());
         for run in runs.into_iter().filter(|run| !run.is_empty()) {
-            if let Some(cursor) = RunCursor::open(self.reader, run, &self.range)? {
-                self.add_cursor(LayerCursor::Run(cursor));
+            match RunCursor::open(self.reader, run, &self.range) {
+                Ok(Some(cursor)) => self.add_cursor(LayerCursor::Run(cursor)),
+                Ok(None) => {}
+                Err(error @ (StorageError::Pending | StorageError::WouldBlock)) if self.is_retried => {
+                    // Only a job ends `WouldBlock`, so it takes precedence.
+                    if !matches!(result, Err(StorageError::WouldBlock)) {
+                        result = Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
             }
         }
-        Ok(())
+        result
     }
 
     #[inline]
@@ -108,6 +120,7 @@ impl<'a> ScanMerge<'a> {
         let mut tombstone_count = 0;
         while let Some(QueueEntry { cursor_index, is_hidden }) = self.queue.pop() {
             let cursor = &mut self.cursors[cursor_index];
+            cursor.load_row(self.reader, &self.range)?;
             match (is_hidden, cursor.get_value().is_none()) {
                 (true, _) => {}
                 (false, false) if visit(cursor).is_break() => return Ok(ControlFlow::Break(())),

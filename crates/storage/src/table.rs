@@ -14,6 +14,7 @@ mod fuzz_tests;
 #[cfg(test)]
 mod large_row_tests;
 pub mod merge;
+mod readahead;
 pub mod reader;
 mod requested_blocks;
 
@@ -137,12 +138,6 @@ impl Table {
     fn decode_index(&self, contents: &Bytes) -> Result<Block> {
         let index = slice_checked(contents, self.get_index_range()).and_then(|stored| Block::decode(&stored));
         index.map_err(|error| self.describe_corruption(error))
-    }
-
-    /// Starts to read the whole table if it has at most `max_bytes`, and otherwise its index.
-    pub fn prefetch(&self, max_bytes: u64) {
-        let start = if self.summary.stored_bytes <= max_bytes { 0 } else { self.summary.index_offset };
-        self.source.prefetch_range(self.offset + start..self.offset + self.summary.stored_bytes);
     }
 
     fn get_index_range(&self) -> Range<u64> {

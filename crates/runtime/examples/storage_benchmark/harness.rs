@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const SHARD_COUNT: u64 = 3;
+pub const SHARD_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Operation {
@@ -26,13 +26,17 @@ pub enum Operation {
 pub struct Harness {
     engine: Box<dyn Engine>,
     options: EngineOptions,
-    /// The directory to evict from the page cache after every job.
-    evicted_path: Option<PathBuf>,
+    path: PathBuf,
+    /// Evicts `path` from the page cache after every job.
+    pub is_cold: bool,
     log_index: u64,
     /// The count and the total time of each operation in the current phase.
     totals: BTreeMap<Operation, (u64, Duration)>,
     applied_bytes: u64,
     initial_written_bytes: u64,
+    /// From the disk, by all operations before the current phase, and by the jobs of that phase.
+    initial_read_bytes: u64,
+    job_read_bytes: u64,
 }
 
 fn get_shard(database: u64) -> ShardId {
@@ -57,19 +61,22 @@ fn evict_page_cache(path: &Path) -> std::io::Result<()> {
 }
 
 impl Harness {
-    pub fn open(path: &Path, settings: StorageSettings, is_cold: bool) -> anyhow::Result<Self> {
-        let (file_system, evicted_path) = (Arc::new(DataDirectory::open(path)?), is_cold.then(|| path.into()));
+    pub fn open(path: &Path, settings: StorageSettings) -> anyhow::Result<Self> {
+        let file_system = Arc::new(DataDirectory::open(path)?);
         let options = EngineOptions { settings, worker_count: 1, file_system, directory: "engine".into() };
         let mut engine = open_engine(options.clone())?;
         (0..SHARD_COUNT).for_each(|number| engine.create_shard(get_shard(number)));
         Ok(Self {
             engine,
             options,
-            evicted_path,
+            path: path.into(),
+            is_cold: false,
             log_index: 0,
             totals: BTreeMap::new(),
             applied_bytes: 0,
             initial_written_bytes: 0,
+            initial_read_bytes: read_process_counter("io", "read_bytes:"),
+            job_read_bytes: 0,
         })
     }
 
@@ -108,15 +115,21 @@ impl Harness {
     /// Time stands still for the engine, so that only memory triggers its checkpoints.
     pub fn run_jobs(&mut self) {
         while let Some(job) = self.engine.poll_job(hearthdb_base::Instant::default()) {
+            let initial_read_bytes = read_process_counter("io", "read_bytes:");
             let (start, initial_cpu_time) = (Instant::now(), get_cpu_time());
             self.engine.handle_job(job.run());
             let cpu_time = get_cpu_time() - initial_cpu_time;
             self.record_time(Operation::Job, cpu_time);
             self.record_time(Operation::JobWait, start.elapsed().saturating_sub(cpu_time));
-            if let Some(path) = &self.evicted_path {
-                evict_page_cache(path).expect("the directory is readable");
+            self.job_read_bytes += read_process_counter("io", "read_bytes:") - initial_read_bytes;
+            if self.is_cold {
+                evict_page_cache(&self.path).expect("the directory is readable");
             }
         }
+    }
+
+    pub fn purge_database(&mut self, database: u64) {
+        self.apply_batch(database, WriteBatch::purge_keyspace);
     }
 
     /// Writes all changes, and prints the costs of the phase per call and per unit of its work.
@@ -131,6 +144,12 @@ impl Harness {
             (written_bytes - std::mem::replace(&mut self.initial_written_bytes, written_bytes)) / 1_000_000,
             disk_bytes / 1_000_000,
             read_process_counter("status", "VmHWM:") * 1024 / 1_000_000,
+        );
+        let read_bytes = read_process_counter("io", "read_bytes:");
+        println!(
+            "  disk reads, bytes/unit: all={} jobs={}",
+            (read_bytes - std::mem::replace(&mut self.initial_read_bytes, read_bytes)) / unit_count,
+            std::mem::take(&mut self.job_read_bytes) / unit_count,
         );
         for (operation, (call_count, total)) in std::mem::take(&mut self.totals) {
             let [call_us, unit_us] = [call_count, unit_count].map(|count| total.as_secs_f64() * 1e6 / count as f64);

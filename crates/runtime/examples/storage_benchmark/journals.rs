@@ -1,17 +1,19 @@
 //! The key-value accesses of the Pulsewell workload.
 
-use crate::harness::{Harness, Operation};
+use crate::harness::{Harness, Operation, SHARD_COUNT};
 use crate::{Arguments, Workload};
-use hearthdb_storage::{KeyspaceId, ScanRange, Snapshot, WriteBatch};
+use hearthdb_storage::{ExcerptRequest, KeyspaceId, ScanRange, Snapshot, WriteBatch};
 use rand::prelude::*;
 use rand_distr::{LogNormal, Zipf};
 
 const HABIT_COUNT: u64 = 12;
+const EXCERPT_BYTES: usize = 160;
 const WAKE_COUNT: u64 = 500;
 const MOVE_COUNT: u64 = 100;
 
 #[derive(Clone, Copy)]
 enum Table {
+    Definitions = 1,
     Profile,
     Habits,
     Checkins,
@@ -21,7 +23,7 @@ enum Table {
 }
 
 fn encode_key(table: Table, fields: &[u64]) -> Vec<u8> {
-    let mut key = vec![2, table as u8];
+    let mut key = vec![table as u8];
     for field in fields {
         key.push(0x20);
         key.extend(field.to_be_bytes());
@@ -64,7 +66,7 @@ impl Generator {
     fn put_checkin(&mut self, batch: &mut WriteBatch, keyspace: KeyspaceId, habit: u64, day: u64) {
         let key = encode_key(Table::Checkins, &[day * HABIT_COUNT + habit]);
         batch.put(keyspace, &key, &self.generate_document(86));
-        batch.put(keyspace, &encode_key(Table::CheckinsByDay, &[habit, day]), &key[2..]);
+        batch.put(keyspace, &encode_key(Table::CheckinsByDay, &[habit, day]), &key[1..]);
     }
 
     fn put_habit(&mut self, batch: &mut WriteBatch, keyspace: KeyspaceId, habit: u64) {
@@ -74,6 +76,10 @@ impl Generator {
     fn put_profile(&mut self, batch: &mut WriteBatch, keyspace: KeyspaceId) {
         batch.put(keyspace, &encode_key(Table::Profile, &[0]), &self.generate_document(436));
     }
+}
+
+fn build_excerpt(key: &[u8], value: &[u8]) -> Option<Vec<u8>> {
+    value.get(..EXCERPT_BYTES).filter(|_| key[0] == Table::Entries as u8).map(<[u8]>::to_vec)
 }
 
 fn read_row(harness: &mut Harness, snapshot: &dyn Snapshot, key: Vec<u8>, should_exist: bool) {
@@ -102,6 +108,9 @@ fn run_transaction(
     is_leader: bool,
 ) {
     let snapshot = is_leader.then(|| harness.get_snapshot(database));
+    if let Some(snapshot) = &snapshot {
+        read_row(harness, &**snapshot, encode_key(Table::Definitions, &[]), true);
+    }
     match generator.random.random_range(0..100) {
         0..45 => {
             let habit = generator.random.random_range(0..HABIT_COUNT);
@@ -146,7 +155,9 @@ fn run_transaction(
             let entry_count = journal.entry_count.min(10);
             read_last_rows(harness, &*snapshot, encode_key(Table::EntriesByTime, &[]), entry_count as usize);
             for age in 1..=entry_count {
-                read_row(harness, &*snapshot, encode_key(Table::Entries, &[journal.entry_count - age]), true);
+                let key = encode_key(Table::Entries, &[journal.entry_count - age]);
+                let request = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| true };
+                assert!(harness.read(Operation::Get, |mode| snapshot.get_excerpt(&key, request, mode)).is_some());
             }
         }
     }
@@ -169,6 +180,7 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
     let (day_count, entry_count) = (arguments.database_kb / 8, arguments.database_kb * 3 / 8);
     for database in 0..database_count {
         harness.apply_batch(database, |batch, keyspace| {
+            batch.put(keyspace, &encode_key(Table::Definitions, &[]), &generator.generate_document(400));
             generator.put_profile(batch, keyspace);
             for habit in 0..HABIT_COUNT {
                 generator.put_habit(batch, keyspace, habit);
@@ -180,13 +192,21 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
     harness.report_phase("load", database_count);
 
     let journal = Journal { day_counts: [day_count; _], entry_count };
-    let (mut journals, is_leader) = (vec![journal; database_count as usize], arguments.workload == Workload::Leader);
-    let ranks = Zipf::new(database_count as f64, 0.8).expect("there are databases");
-    for _ in 0..arguments.transactions {
-        let database = ranks.sample(&mut generator.random) as u64 - 1;
-        run_transaction(harness, &mut generator, database, &mut journals[database as usize], is_leader);
-    }
-    harness.report_phase("transactions", arguments.transactions);
+    let mut journals = vec![journal; database_count as usize];
+    let ranks = Zipf::new(database_count as f64, arguments.zipf_exponent).expect("there are databases");
+    let mut run_phase = |harness: &mut Harness, name: &str, transaction_count: u64| {
+        for _ in 0..transaction_count {
+            let database = ranks.sample(&mut generator.random) as u64 - 1;
+            let is_leader = arguments.workload == Workload::Leader
+                || (arguments.workload == Workload::Store && database.is_multiple_of(SHARD_COUNT));
+            run_transaction(harness, &mut generator, database, &mut journals[database as usize], is_leader);
+        }
+        harness.report_phase(name, transaction_count.max(1));
+    };
+    harness.is_cold = false;
+    run_phase(harness, "aging", arguments.aging_transactions);
+    harness.is_cold = arguments.cold;
+    run_phase(harness, "transactions", arguments.transactions);
 
     harness.restart_engine();
     let wake_count = WAKE_COUNT.min(database_count);
@@ -194,6 +214,9 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
         run_transaction(harness, &mut generator, database, &mut journals[database as usize], true);
     }
     harness.report_phase("first transactions", wake_count);
+
+    (0..database_count).for_each(|database| harness.purge_database(database));
+    harness.report_phase("purges", database_count);
 
     let move_count = MOVE_COUNT.min(database_count);
     (database_count - move_count..database_count)

@@ -19,6 +19,8 @@ enum Workload {
     Leader,
     /// The same without the reads.
     Follower,
+    /// The same, with the reads of one shard in three.
+    Store,
     /// Databases of 1 KB, read at random after all are written.
     Tiny,
     /// One keyspace of small rows with random keys, each looked up before it is inserted.
@@ -39,6 +41,12 @@ struct Arguments {
     transactions: u64,
     #[arg(long, default_value_t = 1024)]
     memory_mib: usize,
+    /// Of the choice of a database. 0 is uniform.
+    #[arg(long, default_value_t = 0.8)]
+    zipf_exponent: f64,
+    /// Runs this many transactions before the measured ones.
+    #[arg(long, default_value_t = 0)]
+    aging_transactions: u64,
 }
 
 fn run_tiny_databases(harness: &mut Harness, arguments: &Arguments) {
@@ -76,9 +84,10 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let settings = StorageSettings { memory_budget_bytes: arguments.memory_mib << 20, ..Default::default() };
     let directory = tempfile::tempdir()?;
-    let mut harness = Harness::open(directory.path(), settings, arguments.cold)?;
+    let mut harness = Harness::open(directory.path(), settings)?;
+    harness.is_cold = arguments.cold;
     match arguments.workload {
-        Workload::Leader | Workload::Follower => journals::run_journals(&mut harness, &arguments),
+        Workload::Leader | Workload::Follower | Workload::Store => journals::run_journals(&mut harness, &arguments),
         Workload::Tiny => run_tiny_databases(&mut harness, &arguments),
         Workload::Directory => run_directory(&mut harness, &arguments),
     }

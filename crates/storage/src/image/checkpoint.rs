@@ -18,7 +18,7 @@ use crate::error::{Result, StorageError};
 use crate::layer::NewRows;
 use crate::resources::Sizes;
 use crate::shard_directory::ObsoletePath;
-use crate::table::builder::{RunBuilder, TableBuffers, TableOutput};
+use crate::table::builder::{RunBuilder, TableBuffers, TableLimits, TableOutput};
 use crate::table::merge::{MergeInput, RowSlice, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
@@ -396,7 +396,7 @@ impl CheckpointWriter<'_> {
                 },
             );
         }
-        let tables = self.write_run(inputs, is_oldest, is_delta)?;
+        let tables = self.write_run(inputs, self.get_table_limits(raw_bytes, image.live_bytes), is_oldest, is_delta)?;
         let is_purging = image.runs[..run_count].iter().any(|run| run.is_purging);
         image.runs.splice(..run_count, [Run { tables, is_merging: false, is_purging }]);
         image.normalize();
@@ -416,7 +416,8 @@ impl CheckpointWriter<'_> {
         if older.is_purging {
             self.charge_purge(newer.tables[..newer_count].iter().chain(&older.tables[older_range.clone()]));
         }
-        let tables = self.write_run(inputs, is_oldest, false)?;
+        let limits = self.get_table_limits(newer.get_raw_bytes() + older.get_raw_bytes(), image.live_bytes);
+        let tables = self.write_run(inputs, limits, is_oldest, false)?;
         older.tables.splice(older_range, tables);
         newer.tables.drain(..newer_count);
         newer.is_merging = true;
@@ -431,7 +432,9 @@ impl CheckpointWriter<'_> {
         self.prepare_reads(image)?;
         let run = image.runs.last_mut().expect("the image is being purged");
         self.charge_purge(&run.tables[range.clone()]);
-        let tables = self.write_run(vec![MergeInput::from_tables(&run.tables[range.clone()], &[])?], true, false)?;
+        let inputs = vec![MergeInput::from_tables(&run.tables[range.clone()], &[])?];
+        let tables =
+            self.write_run(inputs, self.get_table_limits(run.get_raw_bytes(), image.live_bytes), true, false)?;
         run.tables.splice(range, tables);
         image.normalize();
         Ok(())
@@ -443,7 +446,20 @@ impl CheckpointWriter<'_> {
         self.remaining_purge_bytes = self.remaining_purge_bytes.saturating_sub(stored_bytes);
     }
 
-    fn write_run(&mut self, inputs: Vec<MergeInput<'_>>, is_oldest: bool, is_delta: bool) -> Result<Vec<Table>> {
+    fn get_table_limits(&self, run_bytes: u64, keyspace_bytes: u64) -> TableLimits {
+        match self.keyspace {
+            Some(_) => TableLimits::for_run(run_bytes, keyspace_bytes, &self.sizes),
+            None => TableLimits::for_full_tables(&self.sizes),
+        }
+    }
+
+    fn write_run(
+        &mut self,
+        inputs: Vec<MergeInput<'_>>,
+        limits: TableLimits,
+        is_oldest: bool,
+        is_delta: bool,
+    ) -> Result<Vec<Table>> {
         // Every checkpoint rewrites much of the keyspace table.
         let should_compress = !is_delta && self.keyspace.is_some();
         let lifetime = match (should_compress, is_oldest) {
@@ -454,7 +470,8 @@ impl CheckpointWriter<'_> {
         let Self { segments, buffers, keyspace, sizes, .. } = self;
         let output = RunOutput { segments, keyspace: *keyspace, lifetime, tables: Vec::new() };
         let remaining_bytes = usize::MAX;
-        let mut builder = RunBuilder { buffers, output, sizes: *sizes, is_oldest, should_compress, remaining_bytes };
+        let mut builder =
+            RunBuilder { buffers, output, sizes: *sizes, limits, is_oldest, should_compress, remaining_bytes };
         merge_inputs(inputs, &mut builder)?;
         let tables = builder.finish()?.tables;
         self.keyspace_ranges.extend(tables.iter().map(SegmentRange::of_table));

@@ -6,16 +6,13 @@ use crate::error::Result;
 use crate::layer::LayerCursor;
 use crate::resources::Resources;
 use crate::scan_merge::ScanMerge;
+use crate::table::TableSource;
 use crate::table::merge::MergeInput;
-use crate::table::{TableSource, find_table};
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-
-/// A table up to this size costs less in one read than its index and two blocks do in three.
-const MAX_PREFETCH_BYTES: u64 = 64 << 10;
 
 pub(crate) struct LazyImage {
     image: OnceLock<Image>,
@@ -71,11 +68,7 @@ impl LazyImage {
     }
 
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>> {
-        let image = self.load_image(mode)?;
-        self.resources
-            .get_reader(mode)
-            .get(image.get_runs(), key)
-            .inspect_err(|_| prefetch_tables(image, key..=key, false))
+        self.resources.get_reader(mode).get(self.load_image(mode)?.get_runs(), key)
     }
 
     /// Adds the stored rows below those of `merge`, and runs it.
@@ -85,9 +78,8 @@ impl LazyImage {
         merge: &mut ScanMerge<'a>,
         visit: impl FnMut(&LayerCursor<'a>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>> {
-        let (image, range) = (self.load_image(merge.reader.mode)?, merge.range);
-        let result = merge.add_runs(image.get_runs()).and_then(|()| merge.visit_rows(visit));
-        result.inspect_err(|_| prefetch_tables(image, range.start..=range.end, range.is_reverse))
+        merge.add_runs(self.load_image(merge.reader.mode)?.get_runs())?;
+        merge.visit_rows(visit)
     }
 
     /// Returns the compressed size of the tables. Blocks.
@@ -103,15 +95,4 @@ impl LazyImage {
     pub fn open_merge_inputs(&self, start: &[u8]) -> Result<Vec<MergeInput<'_>>> {
         self.load_image(ReadMode::Blocking)?.get_runs().map(|run| MergeInput::from_tables(run, start)).collect()
     }
-}
-
-/// A read that needs the disk for one run probably needs it for the others too, so this starts those reads at once.
-fn prefetch_tables(image: &Image, keys: RangeInclusive<&[u8]>, is_reverse: bool) {
-    let tables = image.get_runs().filter_map(|run| {
-        let run = &run[find_table(run, keys.start())..];
-        let run = &run[..run.partition_point(|table| table.summary.first_key[..] <= **keys.end())];
-        if is_reverse { run.last() } else { run.first() }
-    });
-    let unread_tables = tables.filter(|table| !table.root_block.is_set() && table.source.is_open());
-    unread_tables.for_each(|table| table.prefetch(MAX_PREFETCH_BYTES));
 }

@@ -176,7 +176,8 @@ impl Segment {
         let open_files = &self.directory.resources.open_files;
         let open_file = || {
             open_files.get_or_insert_with(&self.cache_id, || {
-                self.open_path(OpenOptions::default()).or_else(|error| self.pinned_file.get().cloned().ok_or(error))
+                let file = self.open_path(OpenOptions::default()).inspect(|file| file.disable_readahead());
+                file.or_else(|error| self.pinned_file.get().cloned().ok_or(error))
             })
         };
         open_file().or_else(|error| {

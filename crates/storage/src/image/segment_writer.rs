@@ -59,6 +59,7 @@ impl<'a> SegmentWriter<'a> {
                     Segment::new(self.directory, self.directory.next_file_number.fetch_add(1, Ordering::Relaxed));
                 self.created_paths.push(segment.path.clone());
                 let file = self.directory.create_file(&segment.path)?;
+                file.disable_readahead();
                 self.directory.resources.open_files.insert(segment.cache_id, file.clone());
                 slot.insert(OpenSegment {
                     segment,

@@ -35,7 +35,7 @@ const MAX_UNWRITTEN_TICK_COUNT: u32 = 30;
 /// Each multipart commit adds a layer that reads of its keyspace must search, until a checkpoint merges them.
 const MAX_LAYER_COUNT: usize = 16;
 /// Decoding a shorter descriptor for each snapshot that needs it costs less than keeping it in memory.
-const MIN_RESIDENT_TABLE_COUNT: usize = 16;
+const MIN_RESIDENT_TABLE_COUNT: usize = 32;
 /// How much a checkpoint on a full disk may grow in order to include a drop, which comes with a few other rows.
 const MAX_DROP_OVERHEAD_BYTES: u64 = 256 << 10;
 

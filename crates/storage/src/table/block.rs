@@ -82,6 +82,7 @@ impl BlockBuilder {
         self.values.clear();
         self.keys.clear();
         self.lengths.clear();
+        self.last_key_offset = 0;
     }
 }
 

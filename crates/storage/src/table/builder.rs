@@ -1,4 +1,8 @@
 //! Builds the tables of a run from the output of a merge.
+//!
+//! Keys with the same first byte form a *key group*, such as a collection or an index. Reads and appends concentrate at
+//! the ends of groups. Where a block or a table ends with its group, its key range shows that a read beyond that end does
+//! not need it, and that a merge can leave it untouched.
 
 use super::block::BlockBuilder;
 use super::merge::MergeOutput;
@@ -12,6 +16,37 @@ use bytes::Bytes;
 const MIN_BYTES_PER_BOUNDARY_BYTE: u64 = 16;
 /// Building this many blocks takes 0.1 to 0.2 ms. The kernel would let a job keep a worker's CPU for several milliseconds.
 const BLOCKS_PER_YIELD: usize = 6;
+/// A block ends with a key group once it has this fraction of its full size.
+const MIN_BLOCK_DIVISOR: usize = 8;
+/// Each table adds to the descriptor, so one merge ends at most this many tables with their key group.
+const MAX_SPLIT_COUNT: usize = 8;
+/// A purge rewrites each table that has a dead row, so a table has about this fraction of its keyspace's raw bytes.
+const TABLE_SIZE_DIVISOR: u64 = 16;
+
+/// Where the tables of one run end.
+#[derive(Clone, Copy)]
+pub(crate) struct TableLimits {
+    /// After compression.
+    table_bytes: usize,
+    /// How many more tables may end with a key group before they are full.
+    max_split_count: usize,
+}
+
+impl TableLimits {
+    pub fn for_full_tables(sizes: &Sizes) -> Self {
+        Self { table_bytes: sizes.table_bytes, max_split_count: 0 }
+    }
+
+    /// Both sizes are raw bytes. A small run stays one table, because one small index then serves all of its reads.
+    pub fn for_run(run_bytes: u64, keyspace_bytes: u64, sizes: &Sizes) -> Self {
+        // The lower bound keeps full tables reusable even if they do not compress.
+        let (min_bytes, max_bytes) = (sizes.table_bytes as u64 / 3, sizes.table_bytes as u64);
+        Self {
+            table_bytes: (keyspace_bytes / TABLE_SIZE_DIVISOR).clamp(min_bytes, max_bytes) as usize,
+            max_split_count: if run_bytes >= 32 * sizes.block_bytes as u64 { MAX_SPLIT_COUNT } else { 0 },
+        }
+    }
+}
 
 /// Receives the tables of a run in order.
 pub(crate) trait TableOutput {
@@ -58,6 +93,7 @@ pub(crate) struct RunBuilder<'a, O> {
     pub buffers: &'a mut TableBuffers,
     pub output: O,
     pub sizes: Sizes,
+    pub limits: TableLimits,
     /// Nothing is older than the run, so it needs no tombstones.
     pub is_oldest: bool,
     pub should_compress: bool,
@@ -101,6 +137,26 @@ impl<O: TableOutput> RunBuilder<'_, O> {
         self.count_block();
     }
 
+    /// Ends the block or the table if `next_key` starts another key group.
+    #[inline]
+    fn split_at_key_group(&mut self, next_key: &[u8]) -> Result<()> {
+        let TableBuffers { block, index, .. } = &self.buffers;
+        let last_key = if block.is_empty() { index.block.get_last_key() } else { block.get_last_key() };
+        if !self.should_compress || last_key.first() == next_key.first() {
+            return Ok(());
+        }
+        let (block_bytes, min_bytes) = (block.get_raw_bytes(), self.sizes.block_bytes / MIN_BLOCK_DIVISOR);
+        if self.limits.max_split_count > 0 && index.summary.raw_bytes as usize + block_bytes >= 2 * min_bytes {
+            self.limits.max_split_count -= 1;
+            self.finish_table()
+        } else if block_bytes >= min_bytes {
+            self.finish_block();
+            self.finish_table_if_full()
+        } else {
+            Ok(())
+        }
+    }
+
     fn count_block(&mut self) {
         self.buffers.block_count += 1;
         if self.buffers.block_count.is_multiple_of(BLOCKS_PER_YIELD) {
@@ -132,7 +188,7 @@ impl<O: TableOutput> RunBuilder<'_, O> {
         let IndexBuilder { block: index, summary, .. } = &self.buffers.index;
         let is_index_full = index.get_raw_bytes() >= 2 * self.sizes.block_bytes;
         let has_min_size = summary.raw_bytes >= get_min_raw_bytes(&summary.first_key, index.get_last_key());
-        if has_min_size && (is_index_full || self.buffers.contents.len() >= self.sizes.table_bytes) {
+        if has_min_size && (is_index_full || self.buffers.contents.len() >= self.limits.table_bytes) {
             self.finish_table()
         } else {
             Ok(())
@@ -142,8 +198,11 @@ impl<O: TableOutput> RunBuilder<'_, O> {
 
 impl<O: TableOutput> MergeOutput for RunBuilder<'_, O> {
     fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if value.is_none() && self.is_oldest {
+            return Ok(());
+        }
+        self.split_at_key_group(key)?;
         match value {
-            None if self.is_oldest => return Ok(()),
             None => self.buffers.block_has_tombstones = true,
             // Reading a small row must not require decompressing a large neighbour.
             Some(value) if value.len() >= self.sizes.block_bytes => self.finish_block(),
@@ -162,6 +221,7 @@ impl<O: TableOutput> MergeOutput for RunBuilder<'_, O> {
         if entry.raw_bytes < self.sizes.block_bytes as u64 / 2 || (self.is_oldest && entry.has_tombstones) {
             return Ok(false);
         }
+        self.split_at_key_group(entry.first_key)?;
         self.finish_block();
         let TableBuffers { contents, index, .. } = self.buffers;
         let offset = contents.len() as u64;

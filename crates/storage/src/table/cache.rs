@@ -49,12 +49,6 @@ impl Weighter<BlockKey, Arc<Block>> for BlockWeighter {
 #[derive(Default)]
 pub(crate) struct PinnedBlock(OnceLock<(Arc<Block>, Arc<AtomicUsize>)>);
 
-impl PinnedBlock {
-    pub fn is_set(&self) -> bool {
-        self.0.get().is_some()
-    }
-}
-
 impl Clone for PinnedBlock {
     fn clone(&self) -> Self {
         Self::default()

@@ -2,7 +2,7 @@
 //!
 //! A chunk is a version byte, then each table's `TableSummary` and contents, then a CRC-32C.
 
-use super::builder::{RunBuilder, TableBuffers, TableOutput};
+use super::builder::{RunBuilder, TableBuffers, TableLimits, TableOutput};
 use super::merge::{MergeInput, MergeOutput, merge_inputs};
 use super::{Table, TableSource, TableSummary, slice_checked};
 use crate::codec::{Decoder, append_checksum, verify_checksum};
@@ -66,6 +66,7 @@ pub(crate) fn encode_chunk(inputs: Vec<MergeInput<'_>>, sizes: Sizes, target_byt
         buffers: &mut TableBuffers::default(),
         output: ChunkOutput(vec![FORMAT_VERSION]),
         sizes,
+        limits: TableLimits::for_full_tables(&sizes),
         is_oldest: true,
         should_compress: true,
         remaining_bytes: target_bytes.max(1),
@@ -78,10 +79,12 @@ pub(crate) fn encode_chunk(inputs: Vec<MergeInput<'_>>, sizes: Sizes, target_byt
 
 /// Returns arguments of `WriteBatch::ingest_chunk`. Keys must be ascending and distinct. Call it from a job.
 pub fn encode_row_chunks<'a>(rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Vec<Bytes> {
+    let sizes = Sizes::for_standard_tables();
     let mut builder = RunBuilder {
         buffers: &mut TableBuffers::default(),
         output: TableChunks(Vec::new()),
-        sizes: Sizes::for_standard_tables(),
+        sizes,
+        limits: TableLimits::for_full_tables(&sizes),
         is_oldest: true,
         should_compress: true,
         remaining_bytes: usize::MAX,

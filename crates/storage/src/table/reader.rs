@@ -2,8 +2,9 @@
 
 use super::block::Block;
 use super::cache::{BlockCache, BlockReference, DecodeBudget};
-use super::{IndexEntry, Table, filter, find_table};
-use crate::error::Result;
+use super::readahead::Readahead;
+use super::{IndexEntry, Table, TableSummary, filter, find_table};
+use crate::error::{Result, StorageError};
 use crate::{ReadMode, ScanRange};
 use bytes::Bytes;
 use std::borrow::Cow;
@@ -74,39 +75,73 @@ impl<'t> BlockPosition<'t> {
     }
 }
 
-/// The blocks of a run that a scan has not reached yet.
+/// The next row of a run.
+enum RunPosition<'t> {
+    Loaded(BlockPosition<'t>),
+    /// The key with which the scan enters the next of the `RemainingBlocks`. An index or a table summary has supplied it.
+    Deferred(Bytes),
+}
+
+/// The blocks of a run that a scan has not read yet.
 struct RemainingBlocks<'t> {
     /// The current table, its index and the rows of that index.
     open_table: Option<(&'t Table, BlockReference<'t>, Range<usize>)>,
     tables: std::slice::Iter<'t, Table>,
     budget: DecodeBudget,
+    readahead: Readahead,
+}
+
+/// Returns the first key that the scan reaches in a table or block, if no key of that precedes `range`.
+fn find_entry_key<'k>(first_key: &'k [u8], last_key: &'k [u8], range: &ScanRange<'_>) -> Option<&'k [u8]> {
+    if range.is_reverse {
+        (last_key < range.end).then_some(last_key)
+    } else {
+        (first_key >= range.start).then_some(first_key)
+    }
 }
 
 impl<'t> RemainingBlocks<'t> {
     /// Returns the first row in `range` of the next block that overlaps it. If that has none, no later one has.
-    fn open_next(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<Option<BlockPosition<'t>>> {
+    /// If it `can_defer`, it reads no table or block whose key range already tells the key of that row.
+    fn open_next(
+        &mut self,
+        reader: Reader<'_>,
+        range: &ScanRange<'_>,
+        can_defer: bool,
+    ) -> Result<Option<RunPosition<'t>>> {
         loop {
             if let Some((table, index, block_indexes)) = &mut self.open_table {
-                while let Some(block_index) = range.take_next(block_indexes) {
+                while let Some(block_index) = range.take_next(&mut block_indexes.clone()) {
                     let entry = IndexEntry::decode(index, block_index)?;
                     if range.ends_before(if range.is_reverse { entry.last_key } else { entry.first_key }) {
                         return Ok(None);
                     }
+                    if can_defer && let Some(key) = find_entry_key(entry.first_key, entry.last_key, range) {
+                        return Ok(Some(RunPosition::Deferred(index.share_bytes(key))));
+                    }
+                    range.take_next(block_indexes);
                     if range.is_reverse && entry.first_key >= range.end {
                         continue;
                     }
+                    self.readahead.record_block(table, &entry.stored_range, range.is_reverse);
                     let block = reader.get_block(table, entry, &mut self.budget)?;
-                    return Ok(BlockPosition::find_first_row(Cow::Owned(block), range));
+                    return Ok(BlockPosition::find_first_row(Cow::Owned(block), range).map(RunPosition::Loaded));
                 }
             }
-            let Some(table) = range.take_next(&mut self.tables) else { return Ok(None) };
+            let Some(table) = range.take_next(&mut self.tables.clone()) else { return Ok(None) };
+            let TableSummary { first_key, last_key, .. } = &table.summary;
+            if can_defer && find_entry_key(first_key, last_key, range).is_some() {
+                return Ok(Some(RunPosition::Deferred(if range.is_reverse { last_key } else { first_key }.clone())));
+            }
+            range.take_next(&mut self.tables);
             let root_block = reader.cache.get_root_block(table, reader.mode)?;
             if table.summary.is_single_block {
-                return Ok(BlockPosition::find_first_row(root_block, range));
+                return Ok(BlockPosition::find_first_row(root_block, range).map(RunPosition::Loaded));
             }
             // The first block that ends beyond the range may start within it.
             let block_indexes = find_scanned_rows(&root_block, range, 1);
             self.open_table = Some((table, root_block, block_indexes));
+            self.readahead.start_table();
         }
     }
 }
@@ -120,9 +155,10 @@ fn find_scanned_rows(block: &Block, range: &ScanRange<'_>, extra_row_count: usiz
     }
 }
 
-/// A row of one run that lies in the range of the scan.
+/// A row of one run that lies in the range of the scan. Only its key is available before `load_row`, so a merge that ends
+/// before that key reads nothing for it.
 pub(crate) struct RunCursor<'t> {
-    position: BlockPosition<'t>,
+    position: RunPosition<'t>,
     blocks: RemainingBlocks<'t>,
 }
 
@@ -130,35 +166,64 @@ impl<'t> RunCursor<'t> {
     pub fn open(reader: Reader<'_>, run: &'t [Table], range: &ScanRange<'_>) -> Result<Option<Self>> {
         let run = &run[find_table(run, range.start)..];
         let run = &run[..run.partition_point(|table| &table.summary.first_key[..] < range.end)];
-        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter(), budget: DecodeBudget::default() };
-        Ok(blocks.open_next(reader, range)?.map(|position| Self { position, blocks }))
+        let (budget, readahead) = Default::default();
+        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter(), budget, readahead };
+        Ok(blocks.open_next(reader, range, true)?.map(|position| Self { position, blocks }))
+    }
+
+    #[inline]
+    pub fn load_row(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<()> {
+        let RunPosition::Deferred(expected_key) = &self.position else { return Ok(()) };
+        match self.blocks.open_next(reader, range, false)? {
+            Some(RunPosition::Loaded(position)) if position.block.get_key(position.row_index) == expected_key => {
+                self.position = RunPosition::Loaded(position);
+                Ok(())
+            }
+            _ => Err(StorageError::Corrupt(format!(
+                "a block lacks the boundary key that its index or table summary names: key_length={}",
+                expected_key.len()
+            ))),
+        }
+    }
+
+    #[inline]
+    fn get_loaded_position(&self) -> &BlockPosition<'t> {
+        match &self.position {
+            RunPosition::Loaded(position) => position,
+            RunPosition::Deferred(_) => unreachable!("load_row precedes every use of a row other than get_key"),
+        }
     }
 
     /// Returns `None` for a tombstone.
     #[inline]
     pub fn share_row(&self) -> Option<(Bytes, Bytes)> {
-        let BlockPosition { block, row_index, .. } = &self.position;
+        let BlockPosition { block, row_index, .. } = self.get_loaded_position();
         block.share_value(*row_index).map(|value| (block.share_key(*row_index), value))
     }
 
     #[inline]
     pub fn get_key(&self) -> &[u8] {
-        self.position.block.get_key(self.position.row_index)
+        match &self.position {
+            RunPosition::Loaded(position) => position.block.get_key(position.row_index),
+            RunPosition::Deferred(key) => key,
+        }
     }
 
     /// Returns `None` for a tombstone.
     #[inline]
     pub fn get_value(&self) -> Option<&[u8]> {
-        self.position.block.get_value(self.position.row_index)
+        let BlockPosition { block, row_index, .. } = self.get_loaded_position();
+        block.get_value(*row_index)
     }
 
-    /// Returns `false` if the run has no further row in `range`.
+    /// Follows `load_row`. Returns `false` if the run has no further row in `range`.
     #[inline]
     pub fn advance(&mut self, reader: Reader<'_>, range: &ScanRange<'_>) -> Result<bool> {
-        if let Some(row_index) = range.take_next(&mut self.position.remaining_rows) {
-            self.position.row_index = row_index;
-            return Ok(!self.position.has_range_end || !range.ends_before(self.get_key()));
+        let RunPosition::Loaded(position) = &mut self.position else { unreachable!("load_row precedes advance") };
+        if let Some(row_index) = range.take_next(&mut position.remaining_rows) {
+            position.row_index = row_index;
+            return Ok(!position.has_range_end || !range.ends_before(position.block.get_key(row_index)));
         }
-        Ok(self.blocks.open_next(reader, range)?.map(|position| self.position = position).is_some())
+        Ok(self.blocks.open_next(reader, range, true)?.map(|position| self.position = position).is_some())
     }
 }
