@@ -11,7 +11,7 @@ from pymongo.errors import PyMongoError
 
 from harness import BINARY_PATH, Cluster, Database, Node, run_hearthdb, wait_until
 from node_status import UNAVAILABLE, get_unreadiness, read_log, wait_until_serving
-from region_helpers import REGION, list_stores, run_region, wait_for_members, wait_until_ready
+from region_helpers import REGION, list_replica_nodes, list_stores, run_region, wait_for_members, wait_until_ready
 from scenarios.lost_disks import restore_disk
 
 pytestmark = pytest.mark.real_disk
@@ -57,6 +57,17 @@ def accept_disk(cluster: Cluster, store: Node) -> None:
     run_hearthdb("cluster", "restart", store.name, "--dir", cluster.directory, "--lost-nodes", lost_nodes)
     wait_until_ready(cluster, store.name)
     wait_until_serving(cluster)
+
+
+def wait_for_learners(cluster: Cluster, stores: list[str]) -> None:
+    """Until a shard has added the removed `stores` again, they delete their replicas of it when they return."""
+    admin = cluster.connect_client().admin
+
+    def has_learners() -> bool:
+        shards = admin.command("describeRegion", REGION)["shards"]
+        return all(set(stores) <= set(list_replica_nodes(shard)) for shard in shards)
+
+    wait_until(has_learners, f"every shard has {stores} as learners")
 
 
 def test_sole_voter_without_its_newest_log_segment_serves_no_old_data() -> None:
@@ -186,6 +197,7 @@ def test_replica_with_an_earlier_log_does_not_override_in_place_of_a_sole_voter(
         database.entries.insert_one({"_id": "two_replicas"})
         cluster.kill_nodes(second_peer.name)
         accept_disk(cluster, store)
+        wait_for_learners(cluster, [first_peer.name, second_peer.name])
         database.entries.insert_one({"_id": "one_replica"})
 
         cluster.kill_nodes(store.name)

@@ -9,7 +9,7 @@ from pymongo.errors import OperationFailure
 
 from control import PASSWORD, create_user, expect_error
 from harness import Cluster, Document, generate_name, run_cluster, run_hearthdb, wait_until
-from node_status import UNAVAILABLE, read_log
+from node_status import UNAVAILABLE, read_log, wait_until_serving
 from region_helpers import (
     REGION,
     add_store,
@@ -176,6 +176,18 @@ def choose_survivor_without_directory(cluster: Cluster) -> str:
     if nodes[PLACEMENT] == nodes[DIRECTORY]:
         pytest.skip("the placement shard would have no survivor either")
     return min(nodes[PLACEMENT] - nodes[DIRECTORY])
+
+
+def test_creations_after_an_election_of_placement_avoid_the_shards_without_a_survivor() -> None:
+    with run_cluster([REGION], ARGUMENTS) as cluster:
+        survivor, _ = create_database_without_survivor(cluster)
+        declare_other_stores_lost(cluster, survivor)
+        wait_until_ready(cluster, survivor)
+        wait_until_serving(cluster)
+        # The catalog has asked the new leader for the open shards by now, and keeps the answer for 2 s.
+        time.sleep(0.5)
+        for _ in range(20):
+            assert cluster.create_database(REGION).entries.insert_one({}).acknowledged
 
 
 def test_directory_is_created_again_after_a_second_start_with_the_same_lost_nodes() -> None:

@@ -40,4 +40,7 @@ def wait_until_serving(cluster: Cluster) -> None:
             return False
         return all(directory["isReachable"] for directory in catalog["regions"])
 
-    wait_until(is_serving, "the front serves")
+    wait_until(is_serving, "the catalog reaches every directory")
+    # Each thread of the front obtains its own revocation proof.
+    front = cluster.list_nodes("front")[0]
+    wait_until(lambda: get_unreadiness(cluster, front.name) is None, "the front serves")

@@ -130,10 +130,6 @@ impl Liveness {
         self.get_uptime() >= REPORT_LIFETIME
     }
 
-    pub fn is_leaderless(&self, shard: ShardId) -> bool {
-        self.is_complete() && self.get_leader_report(shard).is_none()
-    }
-
     pub fn get_shard_size_bytes(&self, shard: ShardId) -> u64 {
         self.shards.get(&shard).map_or(0, |known| known.report.size_bytes)
     }

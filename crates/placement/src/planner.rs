@@ -253,7 +253,7 @@ impl Planner<'_> {
     }
 
     /// Returns the data shards that should take new databases, in round-robin order. `is_formed` says whether a shard
-    /// durably exists.
+    /// durably exists. Returns none while a shard without a report may still send one: it may also have no survivor.
     pub fn list_open_shards(&self, is_formed: impl Fn(ShardId) -> bool) -> Vec<ShardId> {
         let data_shards = self.state.iterate_shards().filter(|(shard, _)| shard.is_data());
         // The first shard of a generation to form would otherwise take all databases until the catalog retries.
@@ -263,8 +263,12 @@ impl Planner<'_> {
             .filter(|(_, entry)| !incomplete_generations.contains(&entry.generation))
             .map(|(shard, _)| shard)
             .collect();
-        if !shards.iter().all(|shard| self.liveness.is_leaderless(*shard)) {
-            shards.retain(|shard| !self.liveness.is_leaderless(*shard));
+        let has_leader = |shard: &ShardId| self.liveness.get_leader_report(*shard).is_some();
+        if !self.liveness.is_complete() && !shards.iter().all(has_leader) {
+            return Vec::new();
+        }
+        if shards.iter().any(has_leader) {
+            shards.retain(has_leader);
         }
         weight_shards(&list_shard_usage(self.state, self.liveness, &shards), self.settings)
     }

@@ -283,6 +283,14 @@ fn add_and_open_new_shards_as_data_grows() {
 }
 
 #[test]
+fn open_no_shard_that_has_not_reported_to_a_new_leader() {
+    let mut model = Model::new(3, 3, 1);
+    assert!(!model.get_planner().list_open_shards(|_| true).is_empty());
+    model.liveness = Liveness::new(Instant::default(), 5000);
+    assert_eq!(model.get_planner().list_open_shards(|_| true), []);
+}
+
+#[test]
 fn replace_shards_whose_initial_member_failed() {
     let mut model = Model::new(4, 3, 1);
     model.config.min_shard_count = 30;
