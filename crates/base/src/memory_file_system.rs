@@ -39,6 +39,7 @@ struct Disk {
     unremovable_path: Option<String>,
     full_disk_error: ErrorKind,
     written_bytes: u64,
+    read_count: u64,
 }
 
 /// Clones share one disk.
@@ -68,6 +69,7 @@ impl MemoryFileSystem {
             unremovable_path: None,
             full_disk_error: ErrorKind::StorageFull,
             written_bytes: 0,
+            read_count: 0,
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
     }
@@ -138,6 +140,11 @@ impl MemoryFileSystem {
     /// Returns the total length of all writes so far.
     pub fn get_written_bytes(&self) -> u64 {
         self.lock_disk().written_bytes
+    }
+
+    /// Returns the number of reads so far, including those that missed the page cache.
+    pub fn get_read_count(&self) -> u64 {
+        self.lock_disk().read_count
     }
 
     /// With `false`, `punch_hole` fails with `Unsupported`.
@@ -427,6 +434,7 @@ impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.check_alignment(buffer, offset)?;
         let mut disk = self.lock_disk()?;
+        disk.read_count += 1;
         let contents = &disk.get_inode(self.inode).visible;
         if offset.saturating_add(buffer.len() as u64) > contents.length {
             return Err(ErrorKind::UnexpectedEof.into());
@@ -439,6 +447,7 @@ impl File for MemoryFile {
         let mut disk = self.lock_disk()?;
         let probability = disk.cache_miss_probability;
         if disk.random.random_bool(probability) {
+            disk.read_count += 1;
             return Ok(false);
         }
         drop(disk);

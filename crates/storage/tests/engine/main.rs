@@ -4,6 +4,7 @@ mod corruption;
 mod driver;
 mod erasure;
 mod fuzz;
+mod io_counts;
 mod long_keys;
 mod model;
 mod multipart;
