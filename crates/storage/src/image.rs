@@ -33,7 +33,7 @@ use bytes::Bytes;
 use delta_rotation::DeltaRotation;
 use erasure::{Clock, ErasureState, PassUrgency};
 use keyspace::Image;
-use segment::{FIRST_RECEIVED_NUMBER, Segment, SegmentMap, SegmentUsage};
+use segment::{FIRST_RECEIVED_NUMBER, Segment, SegmentMap, SegmentUsage, lock_revoked_numbers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -52,10 +52,19 @@ struct Root {
     merging_keyspaces: BTreeSet<KeyspaceId>,
 }
 
+/// What takes a pass over all segments of a shard. A job computes it, because a shard may have tens of thousands.
+#[derive(Clone, Copy, Default)]
+struct SegmentTotals {
+    live_bytes: u64,
+    disk_bytes: u64,
+    needs_collection: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct ImageShard {
     directory: Arc<ShardDirectory>,
     segments: SegmentMap,
+    totals: SegmentTotals,
     keyspace_table: Image,
     /// The keyspaces that have a merge left to do.
     merging_keyspaces: BTreeSet<KeyspaceId>,
@@ -72,6 +81,7 @@ impl ImageShard {
         Self {
             directory,
             segments: SegmentMap::new(),
+            totals: SegmentTotals::default(),
             keyspace_table: Image::default(),
             merging_keyspaces: BTreeSet::new(),
             erasure: ErasureState::default(),
@@ -117,14 +127,31 @@ impl ImageShard {
         obsolete_paths.extend(unlisted_segments.map(|segment| segment.get_obsolete_path(&SegmentUsage::default())));
         let mut erasure = extension.map_or_else(|| ErasureState::for_version_1(&segments), |(_, erasure)| erasure);
         erasure.retain_segments(&segments);
-        Ok(Self {
+        let mut shard = Self {
             segments,
             keyspace_table,
             merging_keyspaces: root.merging_keyspaces,
             erasure,
             obsolete_received_numbers,
             ..Self::new(directory)
-        })
+        };
+        shard.update_totals();
+        Ok(shard)
+    }
+
+    /// Must follow the last change to `segments`.
+    fn update_totals(&mut self) {
+        let usages = || self.segments.values().map(|(_, usage)| usage);
+        let collected_segments = policy::select_segments_to_collect(&self.segments, &self.directory.resources.sizes);
+        self.totals = SegmentTotals {
+            live_bytes: usages().map(|usage| usage.live_bytes).sum(),
+            disk_bytes: usages().map(|usage| usage.data_bytes + usage.footer_bytes).sum(),
+            needs_collection: !collected_segments.is_empty(),
+        };
+    }
+
+    fn has_revoked_segment(&self) -> bool {
+        lock_revoked_numbers(&self.directory).iter().any(|number| self.contains_segment(*number))
     }
 
     fn load_image(&self, keyspace: KeyspaceId, mode: ReadMode) -> Result<Image> {
@@ -162,7 +189,7 @@ impl ImageShard {
     }
 
     pub fn get_live_bytes(&self) -> u64 {
-        self.segments.values().map(|(_, usage)| usage.live_bytes).sum()
+        self.totals.live_bytes
     }
 
     pub fn contains_segment(&self, number: u64) -> bool {
@@ -170,7 +197,7 @@ impl ImageShard {
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.segments.values().map(|(_, usage)| usage.data_bytes + usage.footer_bytes).sum()
+        self.totals.disk_bytes
     }
 
     /// Returns whether a checkpoint has work to do even without changes.
@@ -178,7 +205,7 @@ impl ImageShard {
         let sizes = &self.directory.resources.sizes;
         !self.merging_keyspaces.is_empty()
             || policy::find_run_to_merge(&self.keyspace_table, sizes).is_some()
-            || !policy::select_segments_to_collect(&self.segments, sizes).is_empty()
+            || self.totals.needs_collection
     }
 
     /// Returns whether a checkpoint must run, even without changes, to meet the erasure deadline.

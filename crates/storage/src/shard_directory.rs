@@ -14,6 +14,7 @@ use bytes::Bytes;
 use hearthdb_base::file_system::{File, FileSystem, OpenOptions};
 use hearthdb_base::{RegionId, ShardId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -56,6 +57,8 @@ pub(crate) struct ShardDirectory {
     /// What the running write job has added to the disk, or 0 without one.
     pub checkpoint_progress_bytes: AtomicU64,
     pub readers: ReaderRegistry,
+    /// The revoked segments that still have readers.
+    pub revoked_numbers: Mutex<BTreeSet<u64>>,
     /// The files of the manifests whose rename a full disk has left unsynced. A restart may find such a manifest.
     unconfirmed_paths: Mutex<Vec<String>>,
     corruption: OnceLock<String>,
@@ -71,6 +74,7 @@ impl ShardDirectory {
             next_file_number: AtomicU64::new(0),
             checkpoint_progress_bytes: AtomicU64::new(0),
             readers: ReaderRegistry::default(),
+            revoked_numbers: Mutex::default(),
             unconfirmed_paths: Mutex::default(),
             corruption: OnceLock::new(),
         })

@@ -207,6 +207,11 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
     run_phase(harness, "aging", arguments.aging_transactions);
     harness.is_cold = arguments.cold;
     run_phase(harness, "transactions", arguments.transactions);
+    for _ in 0..arguments.purge_rounds {
+        (0..database_count).for_each(|database| harness.purge_database(database));
+        harness.report_phase("purges", database_count);
+        run_phase(harness, "transactions", arguments.transactions);
+    }
 
     harness.restart_engine();
     let wake_count = WAKE_COUNT.min(database_count);
@@ -214,9 +219,6 @@ pub fn run_journals(harness: &mut Harness, arguments: &Arguments) {
         run_transaction(harness, &mut generator, database, &mut journals[database as usize], true);
     }
     harness.report_phase("first transactions", wake_count);
-
-    (0..database_count).for_each(|database| harness.purge_database(database));
-    harness.report_phase("purges", database_count);
 
     let move_count = MOVE_COUNT.min(database_count);
     (database_count - move_count..database_count)

@@ -47,6 +47,9 @@ struct Arguments {
     /// Runs this many transactions before the measured ones.
     #[arg(long, default_value_t = 0)]
     aging_transactions: u64,
+    /// How often the measured transactions are repeated, each time after a purge of all databases.
+    #[arg(long, default_value_t = 0)]
+    purge_rounds: u64,
 }
 
 fn run_tiny_databases(harness: &mut Harness, arguments: &Arguments) {

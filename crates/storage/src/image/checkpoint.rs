@@ -195,6 +195,7 @@ impl CheckpointWriter<'_> {
             }
             is_live
         });
+        shard.update_totals();
         shard.version += 1;
         shard.erasure = std::mem::take(&mut self.erasure);
         shard.erasure.retain_segments(&shard.segments);

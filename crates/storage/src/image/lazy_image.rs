@@ -6,7 +6,6 @@ use crate::error::Result;
 use crate::layer::LayerCursor;
 use crate::resources::Resources;
 use crate::scan_merge::ScanMerge;
-use crate::table::TableSource;
 use crate::table::merge::MergeInput;
 use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
@@ -50,7 +49,7 @@ impl LazyImage {
         match self.image.get() {
             Some(image) => image.get_runs().flatten().any(|table| table.source.is_revoked()),
             None => (self.shard.lock().unwrap_or_else(PoisonError::into_inner).iter())
-                .any(|shard| shard.segments.values().any(|(segment, _)| segment.is_revoked())),
+                .any(|shard| shard.has_revoked_segment()),
         }
     }
 

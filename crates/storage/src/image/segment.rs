@@ -13,11 +13,11 @@ use crate::{KeyspaceId, ReadMode};
 use bytes::Bytes;
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File, OpenOptions, is_transient_error};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, MutexGuard, OnceLock, PoisonError};
 
 /// The bytes that one checksum of the footer covers.
 pub(crate) const EXTENT_BYTES: usize = 1 << 20;
@@ -52,7 +52,7 @@ pub(crate) struct Segment {
     pub path: String,
     pub cache_id: u64,
     /// It is obsolete, and its readers retain too much disk space.
-    pub is_revoked: AtomicBool,
+    is_revoked: AtomicBool,
     directory: Arc<ShardDirectory>,
     /// Set before the file loses its name.
     pinned_file: OnceLock<Arc<dyn File>>,
@@ -92,6 +92,12 @@ impl Segment {
     pub(super) fn get_obsolete_path(self: &Arc<Self>, usage: &SegmentUsage) -> ObsoletePath {
         let size_bytes = usage.data_bytes + usage.footer_bytes;
         ObsoletePath::Segment { path: self.path.clone(), readers: Arc::downgrade(self), size_bytes }
+    }
+
+    /// Returns `false` if it was revoked before.
+    pub fn revoke_readers(&self) -> bool {
+        lock_revoked_numbers(&self.directory).insert(self.number);
+        !self.is_revoked.swap(true, Ordering::Relaxed)
     }
 
     /// Keeps the file open for the remaining readers, so that its name can be removed. Blocks.
@@ -210,6 +216,10 @@ impl Segment {
     }
 }
 
+pub(super) fn lock_revoked_numbers(directory: &ShardDirectory) -> MutexGuard<'_, BTreeSet<u64>> {
+    directory.revoked_numbers.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 fn write_zeros(file: &dyn File, range: Range<u64>) -> io::Result<()> {
     let zeros = vec![0; EXTENT_BYTES.min((range.end - range.start) as usize)];
     let write_part = |offset: u64| file.write_all_at(&zeros[..zeros.len().min((range.end - offset) as usize)], offset);
@@ -249,5 +259,8 @@ impl TableSource for Segment {
 impl Drop for Segment {
     fn drop(&mut self) {
         self.directory.resources.open_files.remove(&self.cache_id);
+        if self.is_revoked() {
+            lock_revoked_numbers(&self.directory).remove(&self.number);
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 use crate::image::segment::Segment;
 use crate::resources::Resources;
+use crate::table::TableSource;
 use hearthdb_base::Instant;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -33,11 +34,11 @@ pub(super) fn revoke_oldest_segments(resources: &Resources, mut segments: Vec<Re
     let (mut total_bytes, mut revoked_bytes) = (0, 0);
     for RetainedSegment { segment, size_bytes, .. } in &segments {
         total_bytes += size_bytes;
-        if total_bytes > limit_bytes && !segment.is_revoked.swap(true, Ordering::Relaxed) {
+        if total_bytes > limit_bytes && segment.revoke_readers() {
             revoked_bytes += size_bytes;
         }
     }
-    let has_revoked_segment = segments.iter().any(|retained| retained.segment.is_revoked.load(Ordering::Relaxed));
+    let has_revoked_segment = segments.iter().any(|retained| retained.segment.is_revoked());
     if !resources.has_revoked_segment.swap(has_revoked_segment, Ordering::Relaxed) && revoked_bytes > 0 {
         tracing::warn!(total_bytes, limit_bytes, "ending the oldest snapshots, which retain too much disk space");
     }
