@@ -2,10 +2,12 @@
 
 use super::segment::{EXTENT_BYTES, Footer, Segment, SegmentMap, SegmentUsage};
 use crate::KeyspaceId;
-use crate::codec::{append_checksum, append_record, compute_checksum};
+use crate::codec::{append_checksum, append_record};
 use crate::error::Result;
+use crate::resources::Sizes;
 use crate::shard_directory::ShardDirectory;
 use crate::table::{Table, TableSummary};
+use crc_fast::{CrcAlgorithm, Digest};
 use hearthdb_base::file_system::{DIRECT_IO_ALIGNMENT, File};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -61,13 +63,7 @@ impl<'a> SegmentWriter<'a> {
                 let file = self.directory.create_file(&segment.path)?;
                 file.disable_readahead();
                 self.directory.resources.open_files.insert(segment.cache_id, file.clone());
-                slot.insert(OpenSegment {
-                    segment,
-                    file,
-                    footer: Footer::default(),
-                    extent: Vec::new(),
-                    written_length: 0,
-                })
+                slot.insert(OpenSegment::new(segment, file, &self.directory.resources.sizes))
             }
         };
         let table = open_segment.segment.get_table(open_segment.get_length(), summary);
@@ -101,51 +97,55 @@ struct OpenSegment {
     segment: Arc<Segment>,
     file: Arc<dyn File>,
     footer: Footer,
-    /// The contents of the last, incomplete extent.
-    extent: Vec<u8>,
-    /// How much of `extent` the file has.
-    written_length: usize,
+    /// What the file has.
+    written_bytes: u64,
+    /// Follows `written_bytes`, and ends at the next multiple of `WRITE_BYTES` at the latest.
+    buffer: Vec<u8>,
+    /// Covers the written part of the last extent.
+    extent_digest: Digest,
 }
 
 impl OpenSegment {
+    fn new(segment: Arc<Segment>, file: Arc<dyn File>, sizes: &Sizes) -> Self {
+        let (footer, buffer) = (Footer::default(), Vec::with_capacity(WRITE_BYTES.min(4 * sizes.table_bytes)));
+        Self { segment, file, footer, written_bytes: 0, buffer, extent_digest: Digest::new(CrcAlgorithm::Crc32Iscsi) }
+    }
+
     fn get_length(&self) -> u64 {
-        (self.footer.extent_checksums.len() * EXTENT_BYTES + self.extent.len()) as u64
+        self.written_bytes + self.buffer.len() as u64
     }
 
     fn append(&mut self, mut contents: &[u8]) -> Result<()> {
-        while let Some(part) = contents.split_off(..WRITE_BYTES - self.extent.len() % WRITE_BYTES) {
-            self.extent.extend_from_slice(part);
-            if self.extent.len() == EXTENT_BYTES {
-                self.finish_extent()?
-            } else {
-                self.write_buffer()?
+        while let Some(part) = contents.split_off(..WRITE_BYTES - self.get_length() as usize % WRITE_BYTES) {
+            self.buffer.extend_from_slice(part);
+            self.write_buffer()?;
+            if self.written_bytes.is_multiple_of(EXTENT_BYTES as u64) {
+                self.finish_extent();
             }
             self.file.start_writeback()?;
             hearthdb_base::yield_cpu();
         }
-        self.extent.extend_from_slice(contents);
+        self.buffer.extend_from_slice(contents);
         Ok(())
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        let unwritten = &self.extent[self.written_length..];
-        self.file.write_all_at(unwritten, self.get_length() - unwritten.len() as u64)?;
-        self.written_length = self.extent.len();
+        self.file.write_all_at(&self.buffer, self.written_bytes)?;
+        self.extent_digest.update(&self.buffer);
+        self.written_bytes = self.get_length();
+        self.buffer.clear();
         Ok(())
     }
 
-    fn finish_extent(&mut self) -> Result<()> {
-        self.write_buffer()?;
-        self.footer.extent_checksums.push(compute_checksum(&self.extent));
-        self.extent.clear();
-        self.written_length = 0;
-        Ok(())
+    fn finish_extent(&mut self) {
+        self.footer.extent_checksums.push(self.extent_digest.finalize_reset() as u32);
     }
 
     fn finish(mut self, segments: &mut SegmentMap) -> Result<()> {
-        self.extent.resize(self.extent.len().next_multiple_of(DIRECT_IO_ALIGNMENT), 0);
-        let data_bytes = self.get_length();
-        self.finish_extent()?;
+        let data_bytes = self.get_length().next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
+        self.buffer.resize((data_bytes - self.written_bytes) as usize, 0);
+        self.write_buffer()?;
+        self.finish_extent();
         let mut footer = append_record(Vec::new(), &self.footer);
         append_checksum(&mut footer, 0);
         self.file.write_all_at(&footer, data_bytes)?;
