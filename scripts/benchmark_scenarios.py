@@ -97,19 +97,31 @@ class Benchmark:
 
 
 @contextlib.contextmanager
+def run_cluster_in(
+    directory: str, arguments: argparse.Namespace, regions: str = "us-east", options: str = ""
+) -> Iterator[None]:
+    """Starts a new cluster in `directory`, or restarts the one that it holds."""
+    command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", regions]
+    command += ["--cpus", arguments.server_cpus, *options.split(), *arguments.cluster_arguments.split()]
+    Path(directory, "cluster.json").unlink(missing_ok=True)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
+        try:
+            while not Path(directory, "cluster.json").exists():
+                if launcher.poll() is not None:
+                    raise SystemExit(f"`hearthdb cluster start` exited with status {launcher.returncode}")
+                time.sleep(0.1)
+            yield
+        finally:
+            launcher.terminate()
+
+
+@contextlib.contextmanager
 def run_cluster(arguments: argparse.Namespace, regions: str = "us-east", options: str = "") -> Iterator[str]:
-    with tempfile.TemporaryDirectory(prefix="hearthdb-scenarios-") as directory:
-        command = [arguments.binary, "cluster", "start", "--dir", directory, "--regions", regions]
-        command += ["--cpus", arguments.server_cpus, *options.split(), *arguments.cluster_arguments.split()]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
-            try:
-                while not Path(directory, "cluster.json").exists():
-                    if launcher.poll() is not None:
-                        raise SystemExit(f"`hearthdb cluster start` exited with status {launcher.returncode}")
-                    time.sleep(0.1)
-                yield directory
-            finally:
-                launcher.terminate()
+    with (
+        tempfile.TemporaryDirectory(prefix="hearthdb-scenarios-") as directory,
+        run_cluster_in(directory, arguments, regions, options),
+    ):
+        yield directory
 
 
 def format_ms(latency_ms: float | None) -> str:

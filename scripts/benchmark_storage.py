@@ -77,11 +77,12 @@ def report_usage(store: dict[str, Any]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def evict_page_cache(stores: list[dict[str, Any]]) -> Iterator[None]:
+def evict_page_cache(stores: list[dict[str, Any]], name_suffix: str = "") -> Iterator[None]:
     def evict_until_stopped() -> None:
         while not stop_event.wait(EVICTION_INTERVAL_S):
+            listings = (listing for store in stores for listing in os.walk(store["data_dir"]))
             for path in (
-                Path(root, name) for store in stores for root, _, names in os.walk(store["data_dir"]) for name in names
+                Path(root, name) for root, _, names in listings for name in names if name.endswith(name_suffix)
             ):
                 with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

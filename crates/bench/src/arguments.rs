@@ -136,7 +136,7 @@ pub struct RunArguments {
     /// Duration of the unmeasured load before it
     #[arg(long, default_value_t = 2)]
     pub warmup_seconds: u32,
-    /// Connections of the steady load [default: 30 ms of arrivals, or 1024; at most 80% of the databases]
+    /// Connections of the steady load [default: 30 ms of arrivals, or 1024; at most 80% of the active databases]
     #[arg(long, value_parser = parse_count(1_000_000))]
     pub connections: Option<usize>,
     /// Return the connection to a pool during think time, so that one transaction uses several connections
@@ -151,6 +151,12 @@ pub struct RunArguments {
     /// Exponent of the Zipf distribution of databases; 0 is uniform
     #[arg(long, default_value_t = 0.8)]
     pub zipf_exponent: f64,
+    /// Draw from a window of this many databases, which slides so that users arrive and leave [default: all, fixed]
+    #[arg(long, value_parser = parse_count(100_000_000))]
+    pub active_databases: Option<usize>,
+    /// The window advances by one database per this many transactions, which is the mean number of a user's visit
+    #[arg(long, requires = "active_databases", default_value_t = 50, value_parser = parse_count(1_000_000_000))]
+    pub transactions_per_visit: usize,
     /// An arrival that waits this long for a connection counts as failed
     #[arg(long, default_value_t = 1000)]
     pub queue_timeout_ms: u32,

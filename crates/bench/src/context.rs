@@ -1,6 +1,7 @@
 //! What the client tasks of a run share: the schedule, the models, and each thread's timer and measurement.
 
 use crate::RunArguments;
+use crate::distribution::DatabaseDistribution;
 use crate::error::{Error, Result};
 use crate::histogram::add_counts;
 use crate::measurement::{Measurement, Name};
@@ -9,7 +10,7 @@ use crate::target::Target;
 use crate::timer::Timer;
 use hearthdb_client::{Client, RetryDelay, Session};
 use rand::Rng;
-use rand_distr::{Exp1, Zipf};
+use rand_distr::Exp1;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -21,8 +22,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// After this many draws of busy databases, a task sleeps before it draws again.
 const MAX_CONSECUTIVE_DRAWS: usize = 256;
 pub const LEASE_RETRY_INTERVAL: Duration = Duration::from_millis(1);
-/// A prime above any database count, so that multiplication permutes the Zipf ranks.
-const RANK_MULTIPLIER: u64 = 2_654_435_761;
 
 pub type Task<'a> = futures_util::future::LocalBoxFuture<'a, Result<()>>;
 
@@ -37,7 +36,7 @@ pub struct RunContext<'a> {
     pub table: &'a ModelTable,
     /// The steady load and the slow clients use the databases below this index, and other scenarios the rest.
     pub steady_database_count: usize,
-    pub ranks: Zipf<f64>,
+    pub distribution: DatabaseDistribution,
     /// The start of the warmup. It is set once all connections are open, before any task is polled.
     pub start: OnceLock<Instant>,
 }
@@ -102,12 +101,10 @@ impl ThreadContext<'_> {
         self.record_duration("think_time", start.elapsed());
     }
 
-    /// Draws from the Zipf distribution until it finds a database without a transaction in flight.
+    /// Draws from the distribution until it finds a database without a transaction in flight.
     pub async fn draw_database(&self) -> Lease<'_> {
-        let try_draw = |_| {
-            let rank = rand::rng().sample(self.run.ranks) as u64;
-            self.run.table.try_lease((rank * RANK_MULTIPLIER % self.run.steady_database_count as u64) as usize)
-        };
+        let window_start = self.run.distribution.advance_window();
+        let try_draw = |_| self.run.table.try_lease(self.run.distribution.sample_index(window_start, &mut rand::rng()));
         loop {
             if let Some(lease) = (0..MAX_CONSECUTIVE_DRAWS).find_map(try_draw) {
                 return lease;

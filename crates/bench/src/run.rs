@@ -3,6 +3,7 @@
 use crate::arguments::{CommonArguments, RunArguments};
 use crate::context::{RunContext, ThreadContext};
 use crate::cpu::{GENERATOR_ROLE, ProcessUsage, sample_process, subtract_samples};
+use crate::distribution::DatabaseDistribution;
 use crate::measurement::Measurement;
 use crate::model_table::ModelTable;
 use crate::scenario::{abuse, expensive, failover::Failover, family, migration, slow, steady};
@@ -12,7 +13,6 @@ use crate::timer::Timer;
 use crate::verify::{open_model_table, reconcile_databases};
 use anyhow::{Context, Result, ensure};
 use futures_util::{TryStreamExt, stream::FuturesUnordered};
-use rand_distr::Zipf;
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::Barrier;
@@ -55,9 +55,8 @@ pub fn measure_run(target: &Target, table: &ModelTable, arguments: &RunArguments
         "the scenarios use {reserved_count} of {database_count} databases; load more"
     );
     let steady_database_count = database_count - reserved_count;
-    let ranks = Zipf::new(steady_database_count as f64, arguments.zipf_exponent);
-    let ranks = ranks.with_context(|| format!("invalid --zipf-exponent {}", arguments.zipf_exponent))?;
-    let run = &RunContext { target, arguments, table, steady_database_count, ranks, start: OnceLock::new() };
+    let distribution = DatabaseDistribution::new(arguments, steady_database_count)?;
+    let run = &RunContext { target, arguments, table, steady_database_count, distribution, start: OnceLock::new() };
 
     LazyLock::force(&crate::documents::CORPUS);
     let failover = arguments.event.failover.map(|fault| Failover::new(run, fault)).transpose()?;

@@ -30,7 +30,7 @@ pub fn count_connections(run: &RunContext) -> usize {
         Some(rate) => (rate as usize * 30 / 1000 + 4 * run.target.thread_count).max(MIN_CONNECTION_COUNT),
         None => SATURATION_CONNECTION_COUNT,
     };
-    run.arguments.connections.unwrap_or(default_count.min((run.steady_database_count * 4).div_ceil(5)))
+    run.arguments.connections.unwrap_or(default_count.min((run.distribution.active_count * 4).div_ceil(5)))
 }
 
 struct Schedule {
