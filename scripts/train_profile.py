@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import io
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -18,7 +19,7 @@ from pathlib import Path
 
 from training_statements import run_statements
 
-from harness import REGIONS, Cluster, run_cluster
+from harness import REGIONS, Cluster, run_cluster, wait_until
 
 # The clients' profiles are merged too, so that `hearthdb bench` stays fast, but the nodes decide what is hot.
 NODE_PROFILE_WEIGHT = 10
@@ -86,6 +87,14 @@ WORKLOADS = [
 ]
 
 
+def stop_nodes_gracefully(cluster: Cluster) -> None:
+    """The launcher would kill a node after 1 s, and a killed process writes no profile."""
+    cluster.close_clients()
+    for node in cluster.list_nodes():
+        os.kill(node.pid, signal.SIGTERM)
+    wait_until(lambda: all(node.state == "exited" for node in cluster.list_nodes()), "all nodes have exited")
+
+
 def record_workload(workload: Workload, binary: Path, directory: Path) -> list[Path]:
     """Returns the profiles of the nodes."""
     start_time, log_tails = time.monotonic(), io.StringIO()
@@ -94,6 +103,7 @@ def record_workload(workload: Workload, binary: Path, directory: Path) -> list[P
         with contextlib.redirect_stdout(log_tails), run_cluster(regions, arguments, binary=binary) as cluster:
             workload.run_clients(cluster)
             paths = {directory / f"{node.pid}.profraw": node.name for node in cluster.list_nodes()}
+            stop_nodes_gracefully(cluster)
     except Exception:
         print(log_tails.getvalue())
         raise
