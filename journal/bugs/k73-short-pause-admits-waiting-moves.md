@@ -9,5 +9,5 @@
 - **Test:** `stop_moves_before_they_use_the_measured_space_of_any_replica`. On real processes, the test with the pause passed once and
   failed once with the fix, at a load of 60 on 32 cores. A new leader does not know the report either. `test_moves_onto_paused_follower`
   stays an expected failure.
-- The test without a pause [still fails](k73-wave-after-restart.md), for another reason.
+- A [later fix](k73-wave-after-restart.md) closed those cases.
 - **Cost:** Moves and restores wait up to 6 s longer after the failure of a nearly full store.

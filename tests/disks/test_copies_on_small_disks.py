@@ -8,8 +8,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from harness import BINARY_PATH, Cluster, Database, assert_promise, run_cluster, run_hearthdb, wait_until
 from journal_writers import run_writers
 from node_status import read_log
@@ -54,7 +52,6 @@ def check_writes_beside_ballast(cluster: Cluster, disk: Path) -> Iterator[None]:
     (disk / "ballast").unlink()
 
 
-@pytest.mark.known_issue("a wave of moves can take the reserve of a restarted store", is_deterministic=False)
 def test_moves_wait_for_space_on_the_smallest_disk(tmp_path: Path) -> None:
     arguments = ["--fronts", 1, "--rtt-ms", "2-4", *(f"--set={value}" for value in SETTINGS)]
     with mount_small_disk(tmp_path) as disk, run_cluster([REGION, OTHER_REGION], arguments) as cluster:

@@ -43,17 +43,7 @@ def count_moved_databases(client: Client, names: list[str]) -> int:
 
 @pytest.mark.slow
 @pytest.mark.cluster_settings(region_count=2, arguments=SMALL_MARGIN_ARGUMENTS)
-@pytest.mark.parametrize(
-    "pauses_follower",
-    [
-        pytest.param(
-            True,
-            id="trigger",
-            marks=pytest.mark.known_issue("Moves fill the disk of a paused follower", is_deterministic=False),
-        ),
-        pytest.param(False, id="control"),
-    ],
-)
+@pytest.mark.parametrize("pauses_follower", [True, False], ids=["trigger", "control"])
 def test_moves_onto_paused_follower(small_cluster: Cluster, pauses_follower: bool) -> None:
     """Moves do not fill the disk of a follower that is paused while they run.
 

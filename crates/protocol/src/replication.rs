@@ -295,6 +295,10 @@ pub enum MessageBody {
     ConfirmedTime {
         unix_time_ms: i64,
     },
+    /// The data that moves may still add to the sender's worker. Since cluster version 5.
+    MoveCapacity {
+        capacity_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

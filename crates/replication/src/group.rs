@@ -14,6 +14,7 @@ mod follower;
 mod leader;
 mod lifecycle;
 mod membership;
+mod move_capacity;
 mod outage;
 mod progress;
 mod quorum_override;
@@ -24,6 +25,7 @@ mod status;
 mod suspension;
 
 pub use entry_log::EntryLog;
+pub use move_capacity::MoveCapacities;
 pub use quorum_override::is_separated_by_override;
 pub use sender::CatchUpState;
 
@@ -166,6 +168,7 @@ impl Group {
             }
             MessageBody::StaleTerm => self.observe_term(shared, term),
             MessageBody::ConfirmedTime { .. } => {}
+            MessageBody::MoveCapacity { capacity_bytes } => shared.record_move_capacity(from, capacity_bytes),
             MessageBody::LinkProbe { id, .. } => self.send_message(shared, from, MessageBody::LinkProbeReply { id }),
             MessageBody::LinkProbeReply { id } => {
                 shared.config.link_meter.handle_probe_reply(from, id, shared.get_node_time())

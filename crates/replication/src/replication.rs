@@ -72,6 +72,9 @@ impl Replication {
         if !batch.is_bulk {
             self.peer_clocks.add_reading(from, batch.unix_time_ms, self.shared.get_node_time(), self.shared.now);
         }
+        if let Some(message) = batch.messages.first() {
+            self.shared.report_move_capacity_if_due(from, message);
+        }
         for message in batch.messages {
             match message.body {
                 MessageBody::ConfirmedTime { unix_time_ms } => self.peer_clocks.add_relayed_time(
@@ -140,8 +143,8 @@ impl Replication {
         let shared = &mut self.shared;
         shared.log.start_jobs(context, &shared.config, shared.now, shared.is_space_low || shared.move_limit_bytes == 0);
         let space = shared.get_disk_health().space;
-        if std::mem::replace(&mut self.previous_space, space) > space.max(DiskSpace::Low) {
-            // A leader that rejects writes for lack of space sends no append, whose reply would correct it.
+        if std::mem::replace(&mut self.previous_space, space) != space {
+            // A leader that has sent no append gets no reply, and would admit or reject data by an outdated one.
             self.groups.values().for_each(|group| group.report_disk_health(shared));
         }
         while let Some(shard) = shared.sending_shards.pop() {
@@ -228,13 +231,6 @@ impl Replication {
         let margin_bytes = margin_bytes.max(self.shared.config.max_segment_bytes.saturating_mul(2 * worker_count));
         self.shared.move_limit_bytes = (spare_bytes.checked_sub(margin_bytes))
             .map_or(0, |usable_bytes| appended_bytes + usable_bytes / (MAX_SPACE_AMPLIFICATION * worker_count));
-    }
-
-    /// Returns whether a move into the led `shard` would fill no replica's disk. A follower whose disk is already full
-    /// counts as failed, like a suspended one.
-    pub fn has_capacity_for_moves(&self, shard: ShardId) -> bool {
-        self.shared.get_disk_health().space == DiskSpace::Available
-            && self.groups.get(&shard).is_some_and(|group| !group.has_follower_with_low_space(&self.shared))
     }
 
     /// Returns for how long this worker has been receiving entries that were committed without it, if it still is.

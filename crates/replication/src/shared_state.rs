@@ -1,5 +1,6 @@
 //! The state that all groups of a worker share.
 
+use crate::group::MoveCapacities;
 use crate::log::{FrameNumber, SharedLog};
 use crate::outage_pacer::OutagePacer;
 use crate::outbox::Outbox;
@@ -55,6 +56,7 @@ pub struct SharedGroupState {
     pub is_space_low: bool,
     /// Moves wait while the log's appended bytes are at least this. It is 0 while the disk has no space for them.
     pub move_limit_bytes: u64,
+    pub move_capacities: MoveCapacities,
     pub last_stall_time: Option<Instant>,
     /// Each group's share of `max_cached_bytes`.
     pub group_cache_bytes: u64,
@@ -94,6 +96,7 @@ impl SharedGroupState {
             is_superseded: false,
             is_space_low: false,
             move_limit_bytes: u64::MAX,
+            move_capacities: MoveCapacities::default(),
             last_stall_time: None,
             outage_pacer: OutagePacer::default(),
             slow_write_count: 0,

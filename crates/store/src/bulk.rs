@@ -113,7 +113,9 @@ impl SegmentReplication {
         output: JobOutput,
     ) {
         match owner {
-            BulkJob::Encode { service, chunk_bytes } => self.uploads.queue_upload(service, job, chunk_bytes, output),
+            BulkJob::Encode { service, chunk_bytes } => {
+                self.uploads.queue_upload(service, job, chunk_bytes, output, context.get_time())
+            }
             BulkJob::Read(request) => self.server.handle_job(context, host, request, output),
         }
     }
@@ -172,6 +174,7 @@ fn review_segments(host: &mut ReplicaHost) {
 
 fn write_segment(host: &mut ReplicaHost, shard: ShardId, id: SegmentId, pieces: Vec<Bytes>) {
     host.replication.record_segment(shard, id.size_bytes);
+    host.bulk_window.unwritten_segments.push((shard, id));
     host.engine.write_segment(shard, id, pieces);
 }
 

@@ -314,7 +314,8 @@ impl ReplicaHost {
         }
         self.are_checkpoints_stalled = now - self.checkpoint_progress_time >= CHECKPOINT_STALL_TIMEOUT;
         self.replication.set_space_low(self.engine.get_pressure() == Pressure::DiskFull);
-        self.engine.set_appended_log_bytes(self.replication.get_appended_bytes());
+        let unwritten_segment_bytes = self.count_unwritten_segment_bytes();
+        self.engine.set_appended_log_bytes(self.replication.get_appended_bytes() - unwritten_segment_bytes);
         let SpaceMeasurement { spare_bytes, appended_log_bytes } = self.engine.get_space_measurement();
         self.replication.limit_moves(spare_bytes, appended_log_bytes, self.settings.storage.min_free_disk_bytes);
     }

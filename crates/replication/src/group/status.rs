@@ -69,15 +69,6 @@ impl Group {
             && self.iterate_other_voters().filter(is_usable).count() < self.entries.get_membership().voters.len() / 2
     }
 
-    /// A silent voter counts until its suspension, because a short pause would otherwise admit all waiting moves.
-    pub fn has_follower_with_low_space(&self, shared: &SharedGroupState) -> bool {
-        let membership = self.entries.get_membership();
-        self.get_followers().iter().any(|progress| {
-            progress.disk.space == DiskSpace::Low
-                && (progress.is_reachable(shared) || membership.is_active_voter(progress.node))
-        })
-    }
-
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
     /// wait for it.
     fn has_lagging_voter(&self, shared: &SharedGroupState) -> bool {

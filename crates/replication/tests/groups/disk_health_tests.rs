@@ -2,7 +2,8 @@
 
 use crate::cluster::{A, B, C, Cluster, SHARD, get_shard};
 use hearthdb_base::NodeId;
-use hearthdb_protocol::service::WritePressure;
+use hearthdb_base::cluster_version::{ClusterVersion, set_thread_version};
+use hearthdb_protocol::service::{BulkBudget, WritePressure};
 use hearthdb_replication::LeaderError;
 
 /// Blocks the node's log with a write that holds no record of `SHARD`.
@@ -111,10 +112,12 @@ fn accept_writes_as_soon_as_a_follower_has_disk_space() {
 #[test]
 fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
     const MARGIN_BYTES: u64 = 1 << 30;
+    set_thread_version(ClusterVersion(5));
     for node in [A, B] {
         let mut cluster = Cluster::with_group(3);
-        let has_capacity =
-            |cluster: &Cluster| cluster.get_process(A).unwrap().replication.has_capacity_for_moves(SHARD);
+        let has_capacity = |cluster: &Cluster| {
+            cluster.get_process(A).unwrap().replication.get_move_capacity(SHARD) == BulkBudget::Available
+        };
         for _measurement in 0..2 {
             let replication = &mut cluster.get_node(node).process.as_mut().unwrap().replication;
             replication.limit_moves(MARGIN_BYTES + 10_000, replication.get_appended_bytes(), MARGIN_BYTES);
@@ -128,7 +131,37 @@ fn stop_moves_before_they_use_the_measured_space_of_any_replica() {
         cluster.advance_time(2000);
         assert!(!has_capacity(&cluster), "a short pause admits no move");
         cluster.advance_time(6000);
-        assert_eq!(has_capacity(&cluster), node == B, "a suspended follower stops no move");
+        assert!(!has_capacity(&cluster), "a suspended follower must store the moves when it returns");
+        cluster.advance_time(60_000);
+        assert_eq!(has_capacity(&cluster), node == B, "a follower that stays silent stops no move");
+    }
+}
+
+#[test]
+fn count_the_data_that_a_silent_follower_misses_against_its_reported_space() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    set_thread_version(ClusterVersion(5));
+    let mut cluster = Cluster::with_group(3);
+    cluster.update_replication(C, |replication| {
+        replication.limit_moves(MARGIN_BYTES + 10_000, replication.get_appended_bytes(), MARGIN_BYTES);
+    });
+    cluster.advance_time(2000);
+    cluster.get_node(C).is_paused = true;
+    cluster.advance_time(8000);
+    for expected in [BulkBudget::Available, BulkBudget::Available, BulkBudget::NoDiskSpace] {
+        cluster.update_replication(A, |replication| replication.record_segment(SHARD, 1000));
+        assert_eq!(cluster.get_process(A).unwrap().replication.get_move_capacity(SHARD), expected);
+    }
+}
+
+#[test]
+fn report_low_space_to_a_leader_that_has_sent_no_append() {
+    const MARGIN_BYTES: u64 = 1 << 30;
+    let mut cluster = Cluster::with_group(3);
+    for (spare_bytes, expected) in [(0, BulkBudget::NoDiskSpace), (2 * MARGIN_BYTES, BulkBudget::Available)].repeat(3) {
+        cluster.update_replication(B, |replication| replication.limit_moves(spare_bytes, 0, MARGIN_BYTES));
+        cluster.advance_time(10);
+        assert_eq!(cluster.get_process(A).unwrap().replication.get_move_capacity(SHARD), expected);
     }
 }
 
@@ -143,7 +176,10 @@ fn count_segments_toward_the_measured_space() {
         cluster.update_replication(B, |replication| replication.record_segment(SHARD, 1000));
         cluster.propose_entry(A, SHARD, 10).unwrap();
         cluster.advance_time(50);
-        assert_eq!(cluster.get_process(A).unwrap().replication.has_capacity_for_moves(SHARD), expected);
+        assert_eq!(
+            cluster.get_process(A).unwrap().replication.get_move_capacity(SHARD) == BulkBudget::Available,
+            expected
+        );
     }
 }
 

@@ -5,10 +5,11 @@
 use crate::host::ReplicaHost;
 use hearthdb_base::ShardId;
 use hearthdb_protocol::service::{BulkBudget, WritePressure};
+use hearthdb_storage::SegmentId;
 
 /// At 15 ms for a sync on all replicas, this carries 500 MB/s.
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
-/// A follower reports low space only with an acknowledgement, so its margin must hold all that is in flight by then,
+/// A follower reports low space only when it has received the data, so its margin must hold all that is in flight by then,
 /// from the workers of several stores.
 const MARGIN_DIVISOR: u64 = 16;
 
@@ -19,6 +20,8 @@ pub(crate) struct BulkWindow {
     pub(super) segment_bytes: u64,
     /// The unacknowledged chunks of replica copies.
     pub copy_bytes: u64,
+    /// The segments that this worker has received, until their writes have ended.
+    pub(super) unwritten_segments: Vec<(ShardId, SegmentId)>,
 }
 
 impl BulkWindow {
@@ -35,12 +38,20 @@ impl ReplicaHost {
     }
 
     pub fn get_bulk_budget(&self, shard: ShardId, pressure: WritePressure) -> BulkBudget {
-        match pressure {
-            WritePressure::DiskFull => BulkBudget::NoDiskSpace,
-            _ if !self.replication.has_capacity_for_moves(shard) => BulkBudget::NoDiskSpace,
-            WritePressure::None if self.is_bulk_window_open(self.bulk_window.segment_bytes) => BulkBudget::Available,
+        match (pressure, self.replication.get_move_capacity(shard)) {
+            (WritePressure::DiskFull, _) | (_, BulkBudget::NoDiskSpace) => BulkBudget::NoDiskSpace,
+            (WritePressure::None, capacity) if self.is_bulk_window_open(self.bulk_window.segment_bytes) => capacity,
             _ => BulkBudget::Exhausted,
         }
+    }
+
+    /// Returns the size of the segments that count as appended, but that a measurement of free space may not see yet.
+    pub fn count_unwritten_segment_bytes(&mut self) -> u64 {
+        let segments = &mut self.bulk_window.unwritten_segments;
+        segments.retain(|(shard, id)| {
+            self.replicas.contains_key(shard) && self.engine.is_writing_segment(*shard, id.number)
+        });
+        segments.iter().map(|(_, id)| id.size_bytes).sum()
     }
 }
 
@@ -59,7 +70,8 @@ mod tests {
             (8192, 0, 1024, false),
             (0, 8192, 16, true),
         ] {
-            let window = BulkWindow { segment_bytes: segment_kib << 10, copy_bytes: copy_kib << 10 };
+            let window =
+                BulkWindow { segment_bytes: segment_kib << 10, copy_bytes: copy_kib << 10, ..Default::default() };
             assert_eq!(
                 window.is_open(window.segment_bytes, margin_mib << 20),
                 expected,

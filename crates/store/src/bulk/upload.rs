@@ -8,7 +8,7 @@ use crate::host::{ReplicaHost, ServiceId};
 use crate::leaders::Leaders;
 use hearthdb_base::{Instant, JobId, JobOutput, NodeId, ShardId};
 use hearthdb_protocol::replication::DiskSpace;
-use hearthdb_protocol::service::SegmentResult;
+use hearthdb_protocol::service::{BulkBudget, SegmentResult};
 use hearthdb_protocol::store::SegmentMessage;
 use hearthdb_protocol::worker::Context;
 use hearthdb_storage::{EncodedSegment, FormatError};
@@ -18,6 +18,7 @@ use std::time::Duration;
 
 /// After this long a majority is enough, and without one the upload fails. The source waits 20 s for the result.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_SPACE_WAIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CopyState {
@@ -32,6 +33,8 @@ struct Waiter {
     /// The job that has encoded the segment. The service knows the upload by it.
     job: JobId,
     charged_bytes: u64,
+    /// When the upload fails if it has not started for lack of disk space.
+    start_deadline: Instant,
 }
 
 struct Upload {
@@ -68,9 +71,16 @@ impl Waiter {
 
 impl Uploads {
     /// Takes the output of the job that `SegmentContext::replicate_segment` has started.
-    pub fn queue_upload(&mut self, service: ServiceId, job: JobId, charged_bytes: u64, output: JobOutput) {
+    pub fn queue_upload(
+        &mut self,
+        service: ServiceId,
+        job: JobId,
+        charged_bytes: u64,
+        output: JobOutput,
+        now: Instant,
+    ) {
         let result = *output.downcast().expect("the job encodes a segment");
-        self.queued.push_back((Waiter { service, job, charged_bytes }, result));
+        self.queued.push_back((Waiter { service, job, charged_bytes, start_deadline: now + MAX_SPACE_WAIT }, result));
         self.has_changed = true;
     }
 
@@ -120,13 +130,19 @@ impl Uploads {
     }
 
     fn start_uploads(&mut self, context: &mut dyn Context, host: &mut ReplicaHost, leaders: &mut Leaders) {
+        // Earlier uploads may have used up the space that there was when the segment's last chunk was accepted.
+        let has_space = |host: &ReplicaHost, waiter: &Waiter| {
+            host.replication.get_move_capacity(waiter.service.shard) == BulkBudget::Available
+        };
+        let now = context.get_time();
         while host.is_bulk_window_open(self.count_running_bytes())
-            && let Some((waiter, result)) = self.queued.pop_front()
+            && let Some(index) =
+                self.queued.iter().position(|(waiter, _)| has_space(host, waiter) || now >= waiter.start_deadline)
+            && let Some((waiter, result)) = self.queued.remove(index)
         {
             let shard = waiter.service.shard;
             match result.inspect_err(|error| tracing::error!(%shard, %error, "a move has sent a malformed chunk")) {
-                Ok(segment) if leaders.is_running(waiter.service) => {
-                    let now = context.get_time();
+                Ok(segment) if leaders.is_running(waiter.service) && has_space(host, &waiter) => {
                     write_segment(host, shard, segment.id, segment.pieces.clone());
                     let copies = BTreeMap::from([(host.address.node, CopyState::Sent { time: now, send_count: 1 })]);
                     self.running.push(Upload { waiter, segment, copies, deadline: now + UPLOAD_TIMEOUT });
