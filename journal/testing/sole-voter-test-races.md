@@ -10,3 +10,8 @@ The product was right both times.
   proof in 1 of 36 runs. It now waits for the front's `/ready` too.
 
 With the fix that it guards removed, the changed test fails 4 times of 4. No limit or assertion changed.
+
+## A third race, in a test of cut-off fronts
+
+`test_driver_prefers_a_front_that_is_not_cut_off` failed in 1 of 30 runs: its last read opened a connection to a thread that had never cached
+`root`, and the login got error 6, as documented. The test now logs in through every thread first, and passed 100 of 100 runs.

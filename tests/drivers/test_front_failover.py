@@ -46,6 +46,9 @@ def test_driver_prefers_a_front_that_is_not_cut_off(cluster: Cluster) -> None:
     client = cluster.connect_client(heartbeatFrequencyMS=500)
     single_front_client = cluster.connect_client(front_index=0, heartbeatFrequencyMS=500)
     assert count_failed_reads(client, name, 50) + count_failed_reads(single_front_client, name, 1) == 0
+    # A retry opens a connection to any thread, and one through which the user has never logged in answers with error 6.
+    for _ in range(16):
+        cluster.connect_client(front_index=0).admin.command("ping")
     cluster.isolate_target(cluster.list_nodes("front")[0].name)
     wait_until(lambda: count_failed_reads(single_front_client, name, 1), "the front is cut off")
     wait_until(lambda: count_failed_reads(client, name, 50) == 0, "the driver uses only the other front", timeout_s=40)
