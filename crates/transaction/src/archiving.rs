@@ -4,6 +4,7 @@ use crate::commit_clock::CommitClock;
 use crate::resources::Resources;
 use crate::shard::{Shard, ShardState};
 use crate::state::database::Database;
+use crate::state::outcome::OUTCOME_KEYS;
 use crate::state::record::{ActivatedCopy, DatabaseRecord, OwnershipState, RECORD_KEYSPACE, scan_records};
 use crate::state::write_set::WriteSet;
 use crate::task::{Blocked, Progress, read_or_prefetch};
@@ -21,7 +22,8 @@ use std::time::Duration;
 
 const LOAD_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The outcome records that a staged database inherits from a dropped one.
-const OUTCOME_RANGE: ScanRange<'_> = ScanRange { start: &[0, 1], end: &[0, 2], is_reverse: false, limit: usize::MAX };
+const OUTCOME_RANGE: ScanRange<'_> =
+    ScanRange { start: OUTCOME_KEYS.start, end: OUTCOME_KEYS.end, is_reverse: false, limit: usize::MAX };
 
 impl ShardClock for CommitClock {
     fn allocate_watermark(&mut self, context: &mut dyn LeaderContext) -> CommitTime {

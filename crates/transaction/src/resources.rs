@@ -3,6 +3,7 @@
 use crate::memory::StoreMemory;
 use crate::rejected_writes::RejectedWrites;
 use crate::scheduler::{DiskPolls, LastSmallCommit, ThreadSharing};
+use crate::state::outcome::SessionTable;
 use hearthdb_base::adaptive_window::AdaptiveWindow;
 use hearthdb_base::{Instant, RegionId};
 use hearthdb_protocol::limits::Limits;
@@ -49,6 +50,7 @@ impl WorkerResources {
             statement_bytes_gauge: gauge!("hearthdb_statement_bytes"),
             unsent_reply_bytes_gauge: gauge!("hearthdb_unsent_reply_bytes"),
             rejected_writes: RefCell::default(),
+            session_table: RefCell::default(),
             query_cache: RefCell::default(),
             last_statement_position: Cell::default(),
             thread_sharing: ThreadSharing::default(),
@@ -91,6 +93,7 @@ pub(crate) struct Resources {
     statement_bytes_gauge: Gauge,
     unsent_reply_bytes_gauge: Gauge,
     pub rejected_writes: RefCell<RejectedWrites>,
+    pub session_table: RefCell<SessionTable>,
     pub query_cache: RefCell<QueryCache>,
     /// The argument and the result of the latest `allocate_statement_index`.
     last_statement_position: Cell<(i64, u16)>,

@@ -8,6 +8,7 @@ mod early_conflicts;
 mod expiry;
 mod inherited_sessions;
 mod maintenance;
+mod outcomes;
 mod prefetch;
 mod read;
 mod repair;
@@ -78,6 +79,8 @@ pub(crate) struct ServingCopy {
     write_priority: write_priority::WritePriority,
     pub unsent_replies: UnsentReplies,
     size: capacity::DatabaseSize,
+    outcomes: outcomes::OutcomeState,
+    outcome_pass: Option<Box<outcomes::RequestedPass>>,
     stored_replies: stored_replies::StoredReplies,
     change_history: change_history::ChangeHistory,
     should_resume: bool,
@@ -151,6 +154,8 @@ impl ServingCopy {
             write_priority: Default::default(),
             unsent_replies: UnsentReplies::default(),
             size: Default::default(),
+            outcomes: Default::default(),
+            outcome_pass: None,
             stored_replies: Default::default(),
             change_history: change_history::ChangeHistory::new(shard.state.commit_clock.get_latest_time()),
             should_resume: false,
@@ -317,9 +322,9 @@ impl ServingCopy {
             | self.priorities.take_resume_signal(self.write_priority.get_holder(), now)
     }
 
-    /// Returns a task of the copy's own that can start: a schema adoption, or maintenance.
+    /// Returns a task of the copy's own that can start: a schema adoption, maintenance, or the expiry of outcomes.
     pub fn take_ready_task(&mut self) -> Option<Task> {
-        self.schema.take_task().or_else(|| self.take_maintenance_task())
+        self.schema.take_task().or_else(|| self.take_maintenance_task()).or_else(|| self.take_outcome_task())
     }
 
     /// Returns the applied state, and collects every write that it lacks until `stop_change_capture`.

@@ -32,6 +32,8 @@ pub(crate) enum TaskKind {
         collections: Bytes,
     },
     Maintain(MaintenanceStep),
+    /// Runs the copy's pass over its outcome records.
+    ExpireOutcomes,
     /// A visit of the shard's `Sweep`.
     Sweep,
     InstallRestoredCopy(hearthdb_storage::KeyspaceId),
@@ -59,6 +61,7 @@ impl Task {
             TaskKind::Data(caller, _) | TaskKind::Lifecycle(caller, _) | TaskKind::Transfer(caller, _) => Some(caller),
             TaskKind::AdoptSchema { .. }
             | TaskKind::Maintain(_)
+            | TaskKind::ExpireOutcomes
             | TaskKind::Sweep
             | TaskKind::InstallRestoredCopy(_) => None,
         }

@@ -121,7 +121,7 @@ impl Database {
             OwnershipCheck::Failed { reason, retry_at } if shard.now < *retry_at => {
                 // These tasks wait instead of failing: no caller resends them, and the copy starts no other while one
                 // is unfinished.
-                if matches!(task, TaskKind::Maintain(_) | TaskKind::AdoptSchema { .. }) {
+                if matches!(task, TaskKind::Maintain(_) | TaskKind::ExpireOutcomes | TaskKind::AdoptSchema { .. }) {
                     return Err(Blocked::WaitUntil(*retry_at));
                 }
                 fail_task(shard, task, reason);

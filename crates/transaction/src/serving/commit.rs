@@ -5,14 +5,14 @@
 
 use super::repair::Repair;
 use super::statement::take_finished_statement;
-use super::transaction::{build_lost_transaction_response, load_outcome};
+use super::transaction::build_lost_transaction_response;
 use super::{HandlerResult, ServingCopy, build_rejection};
 use crate::execution::{Interruption, ProgramKind};
 use crate::feed::FeedRecorder;
 use crate::shard::{Shard, Validity};
-use crate::state::outcome::{DatabasePosition, SessionOutcome};
+use crate::state::outcome::{DatabasePosition, SessionOutcome, load_horizon};
 use crate::state::write_set::{WriteSet, append_write};
-use crate::task::{Blocked, Progress};
+use crate::task::{Blocked, Progress, read_or_prefetch};
 use bytes::Bytes;
 use hearthdb_protocol::data::{DataResponse, TransactionHandle, TransactionId};
 use hearthdb_protocol::service::ProposalId;
@@ -58,9 +58,10 @@ impl ServingCopy {
         self.refresh_size(shard, &view, progress)?;
         let (newest_outcome, repair) = match is_current {
             true => (None, Repair::NotNeeded),
-            false => {
-                (Some(load_outcome(&view, id.session)?), self.validate_or_repair(shard, id.session, &view, progress)?)
-            }
+            false => (
+                Some(self.load_transaction_outcome(shard, &view, id, progress)?),
+                self.validate_or_repair(shard, id.session, &view, progress)?,
+            ),
         };
         if newest_outcome.as_ref().is_some_and(|outcome| outcome.get_number() >= Some(id.number)) {
             return self.recover_outcome(shard, id, handle);
@@ -106,11 +107,13 @@ impl ServingCopy {
         handle: TransactionHandle,
     ) -> Result<HandlerResult, Blocked> {
         self.close_transaction(id, handle);
-        let outcome = load_outcome(&self.get_newest_view(shard), id.session)?;
+        let view = self.get_newest_view(shard);
+        let outcome = read_or_prefetch(&view, move |view, mode| SessionOutcome::load(view, id.session, mode))?;
         let response = if outcome.get_number() == Some(id.number) && outcome.is_transaction() {
             return Ok(HandlerResult::RespondWhenApplied(DataResponse::Committed, Validity::Permanent));
         } else if outcome.get_number() > Some(id.number)
-            || outcome.may_have_expired(DatabasePosition { epoch: handle.epoch, index: handle.read_version })
+            || read_or_prefetch(&view, move |view, mode| load_horizon(view, id.session, mode))?
+                >= (DatabasePosition { epoch: handle.epoch, index: handle.read_version })
         {
             DataResponse::OutcomeUnknown
         } else {
@@ -128,23 +131,13 @@ impl ServingCopy {
         reply: Option<&Bytes>,
         mut writes: WriteSet,
     ) {
-        let written_at = DatabasePosition { epoch: self.identity.epoch, index: shard.context.get_applied_index() };
         if writes.should_purge {
             outcome.erase_replies();
         }
-        outcome.write_record(id.number, reply, written_at, self.get_outcome_expiry(shard), &mut writes);
+        self.write_outcome(shard, outcome, id.number, reply, &mut writes);
         shard.resources.commits.increment(1);
         self.priorities.remove_session(id.session);
         self.propose_commit(shard, writes, reply.is_none().then_some(id));
-    }
-
-    /// Returns the position before which outcome records have expired.
-    pub(super) fn get_outcome_expiry(&self, shard: &Shard<'_>) -> DatabasePosition {
-        // Records from earlier homes count as written when this copy began to serve.
-        match shard.state.expired_index {
-            index if index > self.identity.start_index => DatabasePosition { epoch: self.identity.epoch, index },
-            _ => DatabasePosition::default(),
-        }
     }
 
     pub(super) fn propose_writes(&mut self, shard: &mut Shard<'_>, writes: WriteSet) -> ProposalId {

@@ -6,7 +6,7 @@
 
 use super::ServingCopy;
 use crate::shard::Shard;
-use crate::state::outcome::{DatabasePosition, build_inherited_records, count_inherited_records, list_sessions};
+use crate::state::outcome::{build_inherited_records, count_inherited_records, list_sessions};
 use crate::state::record::{DatabaseRecord, decode_with, encode_with_version};
 use crate::task::{Blocked, Progress, read_or_prefetch};
 use bytes::Bytes;
@@ -89,11 +89,12 @@ impl ServingCopy {
         self.wait_until_writable(shard, progress)?;
         let start_index = progress.inherited_session_count;
         let (end_index, step_sessions) = (start_index + STEP_SESSION_COUNT, sessions.clone());
-        let written_at = DatabasePosition { epoch: self.identity.epoch, index: shard.context.get_applied_index() };
+        let written_at = self.get_applied_position(shard);
         let writes = read_or_prefetch(&self.get_newest_view(shard), move |view, mode| {
             build_inherited_records(&step_sessions, start_index..end_index, written_at, |key| view.get(key, mode))
         })?;
         if !writes.is_empty() {
+            self.outcomes.index = Default::default();
             self.propose_writes(shard, writes);
         }
         progress.inherited_session_count = end_index;

@@ -27,6 +27,7 @@ impl ServingCopy {
     pub fn request_sweep(&mut self, shard: &Shard<'_>) {
         self.request_erasure(self.get_outcome_expiry(shard));
         self.expiry.is_sweep_pending = true;
+        self.request_outcome_pass(shard, true);
     }
 
     pub(super) fn request_erasure(&mut self, reply_cutoff: DatabasePosition) {

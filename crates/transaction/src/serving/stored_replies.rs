@@ -100,7 +100,7 @@ impl ServingCopy {
                 (sum_pending_bytes(), shard.now + MEASUREMENT_INTERVAL);
             let (result, snapshot) = (replies.measurement.insert(Arc::default()).clone(), view.snapshot.clone());
             shard.context.spawn_job(Job::new(JobClass::Read, move || _ = result.set(measure_replies(&*snapshot).ok())));
-            // An expired reply otherwise stays until the sweep or another write to its bucket.
+            // An expired reply otherwise stays until the sweep or the next pass over the outcome records.
             if replies.base_bytes >= Some(limit_bytes / 2) {
                 self.request_sweep(shard);
             }

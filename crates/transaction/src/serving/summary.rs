@@ -6,6 +6,7 @@
 use super::ServingCopy;
 use super::capacity::DatabaseSize;
 use super::change_history::ChangeHistory;
+use super::outcomes::OutcomeState;
 use super::staged_name::NameState;
 use super::ttl::{DocumentExpiry, ForecastSummary};
 use crate::shard::Shard;
@@ -26,13 +27,14 @@ pub(crate) struct CopySummary {
     size: DatabaseSize,
     /// An upper bound, or 0 if none is known.
     stored_reply_bytes: u64,
+    outcomes: OutcomeState,
     commit_time: CommitTime,
 }
 
 impl CopySummary {
     pub fn get_heap_bytes(&self) -> usize {
         let forecast_bytes = self.forecast.as_ref().map_or(0, |forecast| forecast.get_memory_bytes());
-        2 * size_of::<usize>() + self.name.len() + forecast_bytes
+        2 * size_of::<usize>() + self.name.len() + forecast_bytes + self.outcomes.index.get_heap_bytes()
     }
 }
 
@@ -44,6 +46,7 @@ impl ServingCopy {
         self.expiry = DocumentExpiry::from_summary(summary.forecast);
         self.schema.restore_version(summary.schema_version);
         self.size = summary.size;
+        self.outcomes = summary.outcomes;
         self.change_history = ChangeHistory::new(summary.commit_time);
         self.stored_replies.restore_upper_bound(summary.stored_reply_bytes);
         if is_recent {
@@ -58,6 +61,7 @@ impl ServingCopy {
             identity: _,
             is_rebalancing: _,
             size: _,
+            outcomes: _,
             // Its head matters only to an older snapshot.
             change_history: _,
             // `is_idle` tests these.
@@ -75,6 +79,7 @@ impl ServingCopy {
             expiry,
             has_maintenance_task,
             requested_reply_cutoff,
+            outcome_pass,
             unapplied_step,
             captured_changes,
             drain_deadline,
@@ -93,6 +98,7 @@ impl ServingCopy {
             && !(*has_maintenance_task || *is_frozen || *is_dropping)
             && executor.requested_maintenance.is_none()
             && requested_reply_cutoff.is_none()
+            && outcome_pass.is_none()
             && unapplied_step.is_none()
             && captured_changes.is_none()
             && drain_deadline.is_none()
@@ -111,6 +117,7 @@ impl ServingCopy {
             forecast: self.expiry.take_summary(),
             schema_version: self.schema.get_adopted_version(),
             size: self.size,
+            outcomes: std::mem::take(&mut self.outcomes),
             commit_time: self.change_history.get_commit_time(),
             stored_reply_bytes: self.stored_replies.get_known_upper_bound(),
         }

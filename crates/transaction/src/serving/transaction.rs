@@ -14,15 +14,14 @@ use crate::shard::{Shard, Validity};
 use crate::state::outcome::SessionOutcome;
 use crate::state::versions::Pin;
 use crate::state::view::View;
-use crate::task::{Blocked, Progress, Reservation, TaskId, read_or_prefetch};
+use crate::task::{Blocked, Progress, Reservation, TaskId};
 use bytes::Bytes;
 use hearthdb_base::Instant;
 use hearthdb_base::cpu_cache::prefetch_memory;
 use hearthdb_document::{Document, copy_or_share};
 use hearthdb_protocol::catalog::UserId;
 use hearthdb_protocol::data::{
-    CursorPosition, DataOperation, DataResponse, SessionKey, Statement, TransactionHandle, TransactionId,
-    TransactionState,
+    CursorPosition, DataOperation, DataResponse, Statement, TransactionHandle, TransactionId, TransactionState,
 };
 use hearthdb_protocol::limits::Limits;
 use hearthdb_protocol::service::PrefetchStep;
@@ -47,7 +46,7 @@ pub(crate) struct Transaction {
     pub view: View,
     pub pin: Pin,
     pub read_write_set: ReadWriteSet,
-    /// The session's outcome record in `view`.
+    /// The session's outcome record in `view`, unless it cannot concern this transaction.
     pub outcome: SessionOutcome,
     pub statement_count: u32,
     /// `None` once it has outgrown `MAX_STATEMENT_LOG_BYTES`, or the transaction has used a cursor.
@@ -101,7 +100,6 @@ impl Transaction {
                 self.read_write_set.writes.prefetch_entries();
                 if is_ending {
                     prefetch_memory(self.statement_log.as_deref().unwrap_or_default());
-                    self.outcome.prefetch_records();
                 } else {
                     self.read_write_set.reads.prefetch_ends();
                 }
@@ -247,10 +245,6 @@ fn reject_split_transaction() -> HandlerResult {
     HandlerResult::Respond(response, Validity::Permanent)
 }
 
-pub(super) fn load_outcome(view: &View, session: SessionKey) -> Result<SessionOutcome, Blocked> {
-    read_or_prefetch(view, move |view, mode| SessionOutcome::load(view, session, mode))
-}
-
 impl ServingCopy {
     pub(super) fn begin_transaction(
         &mut self,
@@ -271,7 +265,7 @@ impl ServingCopy {
             ));
         }
         let view = self.get_applied_view(shard);
-        let outcome = load_outcome(&view, id.session)?;
+        let outcome = self.load_transaction_outcome(shard, &view, id, progress)?;
         if let Some(latest_number) = self.claim_number(id, &outcome) {
             return Ok(reject_old_number(id.number, latest_number));
         }

@@ -57,12 +57,15 @@ impl ServingCopy {
         }
         let view = self.get_newest_view(shard);
         let identity = statement.retry_identity;
-        let (outcome, recorded_reply) = read_or_prefetch(&view, move |view, mode| {
-            let outcome = SessionOutcome::load_for_write(view, id, identity, mode)?;
-            let is_recorded = outcome.get_number() == Some(id.number) && !outcome.has_other_command();
-            let reply = if is_recorded { outcome.load_reply(view, mode)? } else { None };
-            Ok((outcome, reply))
-        })?;
+        let (outcome, recorded_reply) = match self.needs_outcome_read(shard, id, identity, progress)? {
+            false => (SessionOutcome::without_record(id.session, identity), None),
+            true => read_or_prefetch(&view, move |view, mode| {
+                let outcome = SessionOutcome::load_for_write(view, id, identity, mode)?;
+                let is_recorded = outcome.get_number() == Some(id.number) && !outcome.has_other_command();
+                let reply = if is_recorded { outcome.load_reply(view, mode)? } else { None };
+                Ok((outcome, reply))
+            })?,
+        };
         if let Some(reply) = recorded_reply {
             return Ok(HandlerResult::RespondWhenApplied(build_replay(&outcome, id, reply), Validity::Permanent));
         }

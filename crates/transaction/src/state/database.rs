@@ -371,6 +371,10 @@ impl Database {
                 Some(copy) => copy.run_maintenance(shard, *step, &mut task.progress),
                 None => Ok(()),
             },
+            TaskKind::ExpireOutcomes => match &mut self.copy {
+                Some(copy) => copy.expire_outcomes(shard, &mut task.progress),
+                None => Ok(()),
+            },
             TaskKind::InstallRestoredCopy(keyspace) => self.install_restored_copy(shard, *keyspace, &task.progress),
             TaskKind::Sweep => {
                 self.copy.iter_mut().for_each(|copy| copy.request_sweep(shard));

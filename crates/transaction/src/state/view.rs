@@ -6,6 +6,7 @@ use crate::work_meter::{TimeLimitExceeded, WorkMeter};
 use bytes::Bytes;
 use hearthdb_protocol::service::ProposalId;
 use hearthdb_storage::{ExcerptRequest, ReadError, ReadMode, ScanRange, Snapshot};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The estimated cost of one call to storage, and of comparing a deletion with the row that it hides.
@@ -52,12 +53,13 @@ impl View {
         }
     }
 
-    /// See `Snapshot::get_in_group`.
-    pub fn get_in_group(&self, key: &[u8], prefix_length: usize, mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
-        match self.large_writes.iter().chain(&self.pending_writes).find_map(|writes| writes.get(key)) {
-            Some(value) => Ok(value.clone()),
-            None => self.snapshot.get_in_group(key, prefix_length, mode),
-        }
+    /// Returns the unapplied writes to `keys`, the older ones first.
+    pub fn iter_unapplied_writes<'a>(
+        &'a self,
+        keys: Range<&'a [u8]>,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> {
+        let layers = self.pending_writes.iter().chain(&self.large_writes);
+        layers.flat_map(move |writes| writes.iter_range(to_bounds(keys.start, keys.end)))
     }
 
     /// Reads `key` as if `writes` had been applied to this state.

@@ -1,9 +1,7 @@
 //! Converts the outcome records of a dropped database to those of the next database of its name.
 
-use super::{
-    BUCKET_PREFIX, Bucket, DatabasePosition, REPLY_PREFIX, Record, RetryFingerprint, SCAN_BATCH_BUCKET_COUNT,
-    SessionOutcome, StoredReply, build_key,
-};
+use super::stored::{Bucket, OUTCOME_KEYS, Record, RetryFingerprint, StoredReply, build_bucket_key};
+use super::{DatabasePosition, SCAN_BATCH_ROW_COUNT, SessionOutcome};
 use crate::state::write_set::WriteSet;
 use bytes::Bytes;
 use hearthdb_protocol::data::{SessionKey, TransactionId};
@@ -12,8 +10,8 @@ use hearthdb_storage::{ReadError, ReadMode, ScanRange, Snapshot};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// A scan of more buckets needs a job thread.
-const MAX_NON_BLOCKING_BUCKET_COUNT: usize = 512;
+/// A scan of more rows needs a job thread.
+const MAX_NON_BLOCKING_ROW_COUNT: usize = 512;
 /// Stands in the record of a filter for the key of a session, which is a hash or random.
 const FILTER_SESSION: [u8; 16] = *b"inherited filter";
 
@@ -24,20 +22,20 @@ pub(crate) fn list_sessions(
     expiry: DatabasePosition,
     mode: ReadMode,
 ) -> Result<DroppedSessions, ReadError> {
-    let (mut start, mut rows, mut bucket_count) = (BUCKET_PREFIX.to_vec(), Vec::new(), 0);
+    let (mut start, mut rows, mut row_count) = (OUTCOME_KEYS.start.to_vec(), Vec::new(), 0);
     let (mut sessions, mut latest_sessions) = (DroppedSessions::default(), BTreeSet::new());
     let build_id = |(_, session, number)| TransactionId { session: SessionKey(session), number };
     loop {
-        let range = ScanRange { start: &start, end: &REPLY_PREFIX, is_reverse: false, limit: SCAN_BATCH_BUCKET_COUNT };
+        let range = ScanRange { start: &start, end: OUTCOME_KEYS.end, is_reverse: false, limit: SCAN_BATCH_ROW_COUNT };
         snapshot.scan(range, mode, &mut rows)?;
         let Some((last_key, _)) = rows.last() else { break };
         start = [last_key, &[0][..]].concat();
-        bucket_count += rows.len();
-        if matches!(mode, ReadMode::NonBlocking) && bucket_count > MAX_NON_BLOCKING_BUCKET_COUNT {
+        row_count += rows.len();
+        if matches!(mode, ReadMode::NonBlocking) && row_count > MAX_NON_BLOCKING_ROW_COUNT {
             return Err(ReadError::WouldBlock);
         }
-        // A bucket that does not decode must not prevent the drop.
-        let buckets = rows.drain(..).filter_map(|(_, value)| Bucket::decode_bucket(Some(value)).ok());
+        // A row that does not decode must not prevent the drop.
+        let buckets = rows.drain(..).filter_map(|(key, value)| Bucket::decode_row(&key, &value).ok());
         for record in buckets.flat_map(|bucket| bucket.records) {
             if record.written_at >= expiry && !matches!(record.reply, StoredReply::Inherited | StoredReply::Filter(_)) {
                 latest_sessions.insert((record.written_at, record.session, record.number));
@@ -68,7 +66,7 @@ pub(crate) fn build_inherited_records(
     let mut writes = WriteSet::default();
     for id in sessions.latest.iter().take(indexes.end).skip(indexes.start) {
         let read_newest_row = |key: &[u8]| writes.get(key).map_or_else(|| read_row(key), |value| Ok(value.clone()));
-        let outcome = SessionOutcome::load_buckets(id.session, read_newest_row)?;
+        let outcome = SessionOutcome::load_rows(id.session, read_newest_row)?;
         if outcome.get_number() < Some(id.number) {
             outcome.replace_record(
                 id.number,
@@ -82,9 +80,9 @@ pub(crate) fn build_inherited_records(
     let [start_index, end_index] =
         [indexes.start, indexes.end].map(|index| index.saturating_sub(sessions.latest.len()));
     for (prefix, block) in sessions.filter.iter().take(end_index).skip(start_index) {
-        let key = Bytes::copy_from_slice(&build_key(BUCKET_PREFIX, &[*prefix]));
-        let mut bucket =
-            Bucket::decode_bucket(writes.get(&key).map_or_else(|| read_row(&key), |value| Ok(value.clone()))?)?;
+        let key = build_bucket_key(&[*prefix]);
+        let value = writes.get(&key).map_or_else(|| read_row(&key), |value| Ok(value.clone()))?;
+        let mut bucket = Bucket::decode_bucket(value.as_deref())?;
         let mut block = Box::new(block.clone());
         bucket.find_filter().inspect(|(previous_block, _)| block.merge_block(previous_block));
         bucket.records.retain(|record| record.session != FILTER_SESSION);
@@ -96,7 +94,7 @@ pub(crate) fn build_inherited_records(
 }
 
 impl Bucket {
-    fn find_filter(&self) -> Option<(&FilterBlock, DatabasePosition)> {
+    pub(super) fn find_filter(&self) -> Option<(&FilterBlock, DatabasePosition)> {
         self.records.iter().find_map(|record| match &record.reply {
             StoredReply::Filter(block) => Some((&**block, record.written_at)),
             _ => None,
@@ -107,7 +105,7 @@ impl Bucket {
 impl SessionOutcome {
     /// Returns the position of the inherited filter, if that may contain the session's write `number`.
     pub(super) fn match_filter(&self, number: u64) -> Option<DatabasePosition> {
-        let (block, written_at) = self.buckets[0].find_filter()?;
+        let (block, written_at) = self.buckets.first()?.find_filter()?;
         // The numbers after one that has run in this database were first sent later.
         let has_own_record = self.find_record().is_some_and(|record| !matches!(record.reply, StoredReply::Inherited));
         let write = TransactionId { session: SessionKey(self.session), number };
