@@ -128,7 +128,7 @@ def test_retry_after_ten_minutes(small_cluster: Cluster) -> None:
     for _ in range(635):
         database.counters.update_one({"_id": 1}, {"$inc": {"count": 1}}, upsert=True)
         time.sleep(1)
-    # Writes of many other sessions reach the bucket that holds the expired outcome record.
+    # Writes of other sessions would delete an expired outcome record.
     for other_session in [small_cluster.client.start_session() for _ in range(2500)]:
         database.counters.update_one({"_id": 1}, {"$inc": {"count": 1}}, session=other_session)
     status = capture_status(database_of_session.command, {**command, "txnNumber": Int64(1)}, session=session)

@@ -1,6 +1,7 @@
 //! A data shard whose replication, jobs, calls and clock the test controls.
 
 use bytes::Bytes;
+use hearthdb_base::cluster_version::{SUPPORTED_VERSIONS, set_thread_version};
 use hearthdb_base::{
     Address, DatabaseId, Instant, Job, JobClass, JobId, MemoryFileSystem, NodeId, RegionId, ShardId, WorkClock,
 };
@@ -310,6 +311,7 @@ impl TestShard {
     }
 
     pub fn with_id(shard: ShardId, limits: Limits) -> Self {
+        set_thread_version(SUPPORTED_VERSIONS.max);
         let mut engine = hearthdb_storage::open_engine(EngineOptions {
             settings: StorageSettings::default(),
             worker_count: 1,

@@ -1,14 +1,16 @@
 //! Commits and writes take effect exactly once.
 
-use crate::harness::TestShard;
+use crate::harness::{READ_KEYS, TestShard};
 use crate::session::*;
 use bson::doc;
+use hearthdb_base::cluster_version::{ClusterVersion, set_thread_version};
 use hearthdb_protocol::data::{DataOperation, DataResponse, RetryIdentity, TransactionId};
 use hearthdb_protocol::dropped_sessions::{DroppedSessions, MAX_LISTED_SESSION_COUNT};
 use hearthdb_protocol::lifecycle::{LifecycleOperation, LifecycleResponse};
 use hearthdb_protocol::limits::{Limits, SESSION_TIMEOUT_MINUTES};
 use hearthdb_protocol::message::Response;
 use hearthdb_protocol::service::{LeaderContext, WritePressure};
+use hearthdb_storage::{KeyspaceId, ReadMode, ScanRange};
 use hearthdb_transaction::{DataService, WorkerResources};
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +107,6 @@ fn reject_an_old_transaction_number() {
 fn report_an_expired_outcome_as_unknown() {
     let shard = &mut create_habits(Limits::default(), 1);
     let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
-    neighbour.id.session.0[0] = session.id.session.0[0];
     session.begin_transaction(shard, &build_increment(0));
     assert_eq!(session.commit_transaction(shard), None);
     for minute in 0..40 {
@@ -125,7 +126,6 @@ fn report_an_expired_outcome_as_unknown() {
 fn apply_a_write_once_if_its_retry_follows_the_expiry_of_its_outcome() {
     let shard = &mut create_habits(Limits::default(), 2);
     let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
-    neighbour.id.session.0[0] = session.id.session.0[0];
     let command = doc! {"findAndModify": "habits", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}};
     let write = session.build_write(&command, Default::default());
     let expected = decode_reply(&shard.run_operation(write.clone()));
@@ -171,7 +171,6 @@ fn reject_a_duplicate_of_a_rejected_write_after_a_restart() {
 fn repeat_the_reply_until_the_session_timeout() {
     let shard = &mut create_habits(Limits::default(), 1);
     let (mut session, mut neighbour) = (Session::new(1), Session::new(2));
-    neighbour.id.session.0[0] = session.id.session.0[0];
     let write = session.build_write(&build_increment(0), Default::default());
     for minute in 0..=SESSION_TIMEOUT_MINUTES as i32 {
         assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
@@ -339,4 +338,107 @@ fn reject_the_writes_of_unlisted_sessions_until_their_outcomes_expire() {
         }
         assert!(!is_rejected(shard, UNLISTED_COUNT - 1, 5));
     }
+}
+
+fn count_outcome_rows(shard: &mut TestShard) -> usize {
+    let (range, mut rows) =
+        (ScanRange { start: &[0, 1], end: &[0, 3], is_reverse: false, limit: usize::MAX }, Vec::new());
+    shard.context.get_snapshot(KeyspaceId(1 << 36 | 1)).scan(range, ReadMode::Blocking, &mut rows).unwrap();
+    rows.len()
+}
+
+#[test]
+fn read_no_outcome_record_for_the_new_numbers_of_sessions_that_use_several_databases() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut sessions = Vec::from_iter((0..1000).map(Session::new));
+    let mut run_round = |shard: &mut TestShard| {
+        for session in &mut sessions {
+            session.id.number += 1;
+            session.begin_transaction(shard, &build_increment(0));
+            assert_eq!(session.commit_transaction(shard), None);
+            session.id.number += 1;
+            assert_eq!(get_error_code(&session.run_write(shard, &build_increment(0))), None);
+            shard.advance_time(Duration::from_millis(1));
+        }
+    };
+    READ_KEYS.take();
+    run_round(shard);
+    shard.replace_leader();
+    run_round(shard);
+    assert!(!READ_KEYS.take().iter().any(|key| key.starts_with(&[0, 1])));
+    assert_eq!((read_count(shard, 0), count_outcome_rows(shard)), (4000, 1001));
+}
+
+#[test]
+fn reject_an_old_transaction_number_in_a_new_process() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let begin = session.build_begin(&build_increment(0));
+    session.accept_response(shard.run_operation(begin.clone()));
+    assert_eq!(session.commit_transaction(shard), None);
+    shard.set_memory_budget(Limits::default(), 1 << 30);
+    assert_eq!(get_error_code(&shard.run_operation(begin)), Some(225));
+}
+
+#[test]
+fn answer_retries_from_the_buckets_of_cluster_version_4_and_then_delete_them() {
+    const SESSION_COUNT: u64 = 3000;
+    let shard = &mut TestShard::with_database(Limits::default());
+    set_thread_version(ClusterVersion(4));
+    Session::new(u64::MAX).run_write(shard, &build_insert([doc! {"_id": 0, "count": 0, "text": "x".repeat(100)}]));
+    let modify = doc! {"findAndModify": "habits", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}};
+    let mut sessions = Vec::from_iter((0..SESSION_COUNT).map(Session::new));
+    let mut writes =
+        Vec::from_iter(sessions.iter_mut().map(|session| session.build_write(&modify, Default::default())));
+    let run_all = |shard: &mut TestShard, writes: &[DataOperation]| {
+        Vec::from_iter(writes.iter().map(|write| decode_reply(&shard.run_operation(write.clone()))))
+    };
+    let replies = run_all(shard, &writes);
+    let (mut committed, mut open) = (Session::new(SESSION_COUNT), Session::new(SESSION_COUNT + 1));
+    committed.begin_transaction(shard, &build_increment(0));
+    assert_eq!(committed.commit_transaction(shard), None);
+    open.begin_transaction(shard, &build_increment(0));
+
+    set_thread_version(ClusterVersion(5));
+    assert_eq!(open.commit_transaction(shard), None);
+    assert_eq!(run_all(shard, &writes), replies);
+    for (session, write) in sessions.iter_mut().zip(&mut writes).step_by(2) {
+        *write = session.build_write(&build_increment(0), Default::default());
+    }
+    let replies = run_all(shard, &writes);
+    shard.replace_leader();
+    assert_eq!(run_all(shard, &writes), replies);
+    assert_eq!([&committed, &open].map(|session| session.commit_transaction(shard)), [None, None]);
+    assert_eq!(read_count(shard, 0) as u64, SESSION_COUNT * 3 / 2 + 2);
+
+    let mut last_session = Session::new(SESSION_COUNT + 2);
+    for _minute in 0..50 {
+        last_session.run_write(shard, &build_increment(0));
+        shard.advance_time(Duration::from_mins(1));
+    }
+    // The horizon row, and that of `last_session`.
+    assert_eq!(count_outcome_rows(shard), 2);
+    assert!(matches!(shard.run_operation(committed.build_recover()), DataResponse::OutcomeUnknown));
+}
+
+#[test]
+fn delete_expired_records_that_only_a_job_can_scan() {
+    let shard = &mut create_habits(Limits { outcome_retention_ms: 60_000, ..Limits::default() }, 1);
+    let mut last_session = Session::new(u64::MAX);
+    last_session.id.number = 1;
+    // The tombstones of the first round exceed what a scan on the worker's thread may skip.
+    for seeds in [0..5000, 5000..5100] {
+        let writes =
+            Vec::from_iter(seeds.map(|seed| Session::new(seed).build_write(&build_increment(0), Default::default())));
+        shard.replace_leader();
+        for write in writes.iter().chain(&writes) {
+            assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
+        }
+        for _ in 0..12 {
+            last_session.run_write(shard, &build_increment(0));
+            shard.advance_time(Duration::from_secs(10));
+        }
+        assert_eq!(count_outcome_rows(shard), 2);
+    }
+    assert_eq!(read_count(shard, 0), 5100 + 24);
 }
