@@ -4,6 +4,7 @@ import os
 
 import pytest
 from bson import Int64
+from pymongo.client_session import ClientSession
 
 from harness import BINARY_PATH, Database, Document, run_cluster, run_hearthdb, wait_until
 
@@ -13,7 +14,7 @@ MODIFICATION = {"findAndModify": "counters", "query": {"_id": 0}, "update": {"$i
 INCREMENT = {"update": "counters", "updates": [{"q": {"_id": 0}, "u": {"$inc": {"count": 1}}}]}
 
 
-def repeat_request(database: Database, command: Document, session) -> Document:
+def repeat_request(database: Database, command: Document, session: ClientSession) -> Document:
     """Sends `command` until the restarted nodes answer it, and returns the fields of its result."""
 
     def try_request() -> Document | None:
