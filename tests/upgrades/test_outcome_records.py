@@ -28,11 +28,14 @@ def repeat_request(database: Database, command: Document, session: ClientSession
 def test_answer_retries_across_the_finalization_and_a_move() -> None:
     old_binary = os.environ["HEARTHDB_0_4_0"]
     with run_cluster(["us-east", "eu-west"], binary=old_binary) as cluster:
-        database = cluster.create_database()
-        database.counters.insert_one({"_id": 0, "count": 0, "text": "x" * 200})
-        client, admin = database.client, database.client.admin
+        created = cluster.create_database()
+        created.counters.insert_one({"_id": 0, "count": 0, "text": "x" * 200})
+        # Raw commands are not pinned to the front of their transaction.
+        client = cluster.connect_client(front_index=0)
+        database, admin = client[created.name], client.admin
         sessions = [client.start_session() for _ in range(SESSION_COUNT)]
-        latest_requests, request_count = {}, 0
+        latest_requests: dict[int, tuple[Database, Document, Document]] = {}
+        request_count = 0
 
         def run_stage(number: int, step: int) -> None:
             """Repeats each session's latest request, and then sends a new one in every `step`th session."""
@@ -46,7 +49,7 @@ def test_answer_retries_across_the_finalization_and_a_move() -> None:
                     reply = database.command({**command, **fields, "startTransaction": True}, session=sessions[index])
                     target, command = admin, {"commitTransaction": 1, **fields, "recoveryToken": reply["recoveryToken"]}
                 latest_requests[index] = (target, command, repeat_request(target, command, sessions[index]))
-                assert latest_requests[index][2]["ok"]
+                assert latest_requests[index][2]["ok"], latest_requests[index]
                 request_count += 1
             assert database.counters.distinct("count") == [request_count]
 
