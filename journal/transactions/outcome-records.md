@@ -41,7 +41,7 @@ and the fronts on 3 cores. Storage is unchanged, and still adds each written rec
 | About 570 | 0.54 | 0.11 | 23.1 | 9.2 |
 | Evicted, after 565 and 850 | 0.49 | 0.12 | 29.1, and 175 KB from disk | 7.6, and 66 KB |
 
-The last row flatters the change by about a fifth: the faster run had reached the merges of its older runs, which lowered its blocks from 9.3 to 7.6.
+The last row flatters the change by about a fifth: in the faster run, blocks had just fallen from 9.3 to 7.6, probably because older runs were merged.
 In the third row, the workers used 347 us before and 188 us after.
 
 Single writes of asynchronous PyMongo, whose records have attempts. Three steps of 19,200 writes with 640 new sessions each, both builds at the same time:

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// About 120,000 summaries per GiB of the budget.
+/// Up to 92,000 summaries per GiB of the budget.
 const BUDGET_DIVISOR: usize = 32;
 
 pub(crate) struct SummaryTotal {
