@@ -10,8 +10,8 @@ from harness import BINARY_PATH, Database, Document, run_cluster, run_hearthdb, 
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
 SESSION_COUNT = 40
-MODIFICATION = {"findAndModify": "counters", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}}
-INCREMENT = {"update": "counters", "updates": [{"q": {"_id": 0}, "u": {"$inc": {"count": 1}}}]}
+MODIFICATION: Document = {"findAndModify": "counters", "query": {"_id": 0}, "update": {"$inc": {"count": 1}}}
+INCREMENT: Document = {"update": "counters", "updates": [{"q": {"_id": 0}, "u": {"$inc": {"count": 1}}}]}
 
 
 def repeat_request(database: Database, command: Document, session: ClientSession) -> Document:
