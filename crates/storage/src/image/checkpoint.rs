@@ -23,8 +23,9 @@ use crate::table::merge::{MergeInput, RowSlice, merge_inputs};
 use crate::table::{Table, TableSummary};
 use crate::{KeyspaceId, ReadMode};
 use hearthdb_base::cluster_version::is_version_5_active;
+use rustc_hash::FxHashMap;
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -112,7 +113,7 @@ struct CheckpointWriter<'a> {
     keyspace_ranges: Vec<SegmentRange>,
     collected_segments: BTreeSet<u64>,
     /// By segment number.
-    live_bytes: BTreeMap<u64, u64>,
+    live_bytes: FxHashMap<u64, u64>,
     remaining_merge_bytes: u64,
     /// Purges have a budget of their own, so that ordinary merges cannot delay them.
     remaining_purge_bytes: u64,

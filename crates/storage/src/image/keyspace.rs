@@ -8,11 +8,12 @@
 //! ```
 
 use super::MAX_STORED_BYTES;
-use super::segment::SegmentMap;
+use super::segment::{Segment, SegmentMap, SegmentUsage};
 use crate::codec::{Decoder, put_varint};
 use crate::error::{Result, StorageError};
 use crate::table::{Table, TableSummary};
 use bytes::Bytes;
+use std::sync::Arc;
 
 const MERGING_FLAG: u8 = 1;
 const PURGING_FLAG: u8 = 2;
@@ -102,6 +103,7 @@ impl Image {
         let descriptor = Bytes::copy_from_slice(descriptor);
         let mut decoder = Decoder::new(&descriptor);
         let mut image = Self { live_bytes: decoder.read_varint()?, ..Self::default() };
+        let mut found_segment: Option<&(Arc<Segment>, SegmentUsage)> = None;
         while !decoder.is_empty() {
             let flags = decoder.read_byte()?;
             if flags == DEAD_RANGES_TAG {
@@ -112,7 +114,10 @@ impl Image {
             let mut tables = Vec::with_capacity(table_count.min(descriptor.len()));
             for _ in 0..table_count {
                 let (number, offset) = (decoder.read_varint()?, decoder.read_varint()?);
-                let Some((segment, usage)) = segments.get(&number) else {
+                // Most tables follow another one in the same segment.
+                found_segment =
+                    found_segment.filter(|(segment, _)| segment.number == number).or_else(|| segments.get(&number));
+                let Some((segment, usage)) = found_segment else {
                     return Err(StorageError::Corrupt(format!(
                         "a descriptor names an unknown segment: number={number}"
                     )));

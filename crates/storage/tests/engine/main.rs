@@ -12,4 +12,5 @@ mod received_segments;
 mod resource_exhaustion;
 mod resource_use;
 mod snapshot_memory;
+mod unread_snapshots;
 mod working_sets;
