@@ -16,6 +16,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [The size limit](transactions/size-limit.md): what counts, so that a full database can shrink and be restored.
 - [The cost of a request at the leader](transactions/request-cost.md): summaries of idle databases, prefetching, and what was not worth building.
 - [Admission at the store](transactions/admission-at-the-store.md): one controller per event loop, in place of one per front thread and shard.
+- [Outcome records that no ordinary request reads](transactions/outcome-records.md): one row per session, and an index in the leader's memory.
 - [Bugs](transactions/bugs.md)
 
 ## Sessions
