@@ -8,7 +8,10 @@
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
 
 mod hints;
+mod rate;
+mod row_usage;
 mod rows;
+mod set_usage;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -21,8 +24,10 @@ use crate::layered_snapshot::LayeredSnapshot;
 use hearthdb_base::ShardId;
 use hearthdb_base::cpu_cache::prefetch_memory;
 use metrics::Counter;
+use row_usage::HitRates;
 use rows::{ResidentRows, Version};
 use rustc_hash::FxHashMap;
+use set_usage::{SetUsage, UseRates};
 use snapshot::ResidentSnapshot;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -35,9 +40,15 @@ const SET_OVERHEAD_BYTES: usize = 256;
 const MAX_CREDIT: usize = 768;
 /// A read that misses earns one unit of credit in this many, so that such a set notices when reads start to repeat.
 const MISSES_PER_CREDIT: usize = 8;
-/// A set without uses is trimmed, and survives this many more rounds of the eviction queue, because its small rows save far
-/// more time per byte than the others.
-const MAX_IDLE_ROUND_COUNT: u8 = 8;
+/// An entry stays if it is predicted to have a hit per round of the eviction queue, for every this many of its bytes. Less
+/// memory makes the rounds shorter. A higher value makes them shorter too, which is more precise and takes more time.
+const MAX_BYTES_PER_HIT: f32 = 32_768.0;
+/// A set without uses is swept again once its highest cost exceeds the allowed one by this factor.
+const IDLE_SWEEP_COST_RATIO: f32 = 1.25;
+/// The predictions forget an eighth of their observations after this many uses, or one per set if that is more.
+const MIN_DECAY_INTERVAL_USE_COUNT: usize = 8192;
+/// A set without uses for this long is evicted, however much memory is free.
+const MAX_IDLE_TICK_COUNT: u32 = 20 * 60;
 /// A snapshot adds one set at most, so evicting this many at each keeps up, and takes a few microseconds each.
 const MAX_EVICTIONS_PER_STEP: usize = 4;
 /// In steps of the queue that free nothing, which only touch a slot.
@@ -173,10 +184,11 @@ impl Drop for WorkingSet {
 struct Slot {
     working_set: Arc<WorkingSet>,
     version: Version,
-    /// The recent snapshots. Each round of the queue about halves it.
-    use_count: u8,
-    /// The rounds of the queue since `use_count` was last above 0. The first trims the set.
-    idle_round_count: u8,
+    usage: SetUsage,
+    /// The result of the last `evict_cold_rows`.
+    highest_cost: f32,
+    /// `WorkingSets::tick_count` at the last visit of the queue that found a use.
+    used_tick_count: u32,
     /// Tells this slot's element of the queue from those of its evicted predecessors.
     serial: u16,
 }
@@ -190,13 +202,18 @@ impl Drop for Slot {
 pub(crate) struct WorkingSets {
     /// A shard that this worker has never led has no element, so applying its log costs nothing here.
     shards: FxHashMap<ShardId, FxHashMap<KeyspaceId, Slot>>,
-    /// The order of eviction. A set that was used since it last reached the front moves to the back instead.
+    /// The set at the front is swept, and moves to the back unless it has become empty.
     queue: VecDeque<(ShardId, KeyspaceId, u16)>,
     /// Each tick adds the length of `queue`, and each step of it takes `TICKS_PER_ROUND`.
     aging_credit: usize,
     /// The cost of the steps that may run below the capacity.
     eviction_credit: f64,
     next_serial: u16,
+    tick_count: u32,
+    hit_rates: HitRates,
+    use_rates: UseRates,
+    /// The uses that sweeps have observed since the predictions last decayed.
+    observed_use_count: usize,
     totals: Arc<Totals>,
     capacity_bytes: usize,
     max_set_bytes: usize,
@@ -213,6 +230,10 @@ impl WorkingSets {
             aging_credit: 0,
             eviction_credit: 0.0,
             next_serial: 0,
+            tick_count: 0,
+            hit_rates: HitRates::default(),
+            use_rates: UseRates::new(),
+            observed_use_count: 0,
             totals: Arc::new(totals),
             capacity_bytes: 0,
             max_set_bytes,
@@ -242,26 +263,36 @@ impl WorkingSets {
         keyspace: KeyspaceId,
         layered: LayeredSnapshot,
     ) -> ResidentSnapshot {
-        let slot = self.shards.entry(shard).or_default().entry(keyspace);
-        let slot = slot
-            .and_modify(|slot| (slot.use_count, slot.idle_round_count) = (slot.use_count.saturating_add(1), 0))
-            .or_insert_with(|| {
-                self.load_count.increment(1);
-                self.next_serial = self.next_serial.wrapping_add(1);
-                self.queue.push_back((shard, keyspace, self.next_serial));
-                let working_set = Arc::new(WorkingSet::new(&self.totals, self.max_set_bytes));
-                Slot { working_set, version: 0, use_count: 0, idle_round_count: 0, serial: self.next_serial }
-            });
+        let slot = self.use_set(shard, keyspace);
         slot.working_set.prefetch_entries();
         ResidentSnapshot { working_set: slot.working_set.clone(), version: slot.version, layered }
     }
 
-    /// Sorts by counting, because the worker's thread may have a hundred thousand sets. Under memory pressure the queue
-    /// turns within seconds, so most sets have no uses, and differ only in their idle rounds.
+    /// Creates the set if there is none.
+    #[inline]
+    fn use_set(&mut self, shard: ShardId, keyspace: KeyspaceId) -> &Slot {
+        let slot = self.shards.entry(shard).or_default().entry(keyspace).or_insert_with(|| {
+            self.load_count.increment(1);
+            self.next_serial = self.next_serial.wrapping_add(1);
+            self.queue.push_back((shard, keyspace, self.next_serial));
+            Slot {
+                working_set: Arc::new(WorkingSet::new(&self.totals, self.max_set_bytes)),
+                version: 0,
+                usage: self.use_rates.create_usage(),
+                highest_cost: f32::INFINITY,
+                used_tick_count: self.tick_count,
+                serial: self.next_serial,
+            }
+        });
+        self.use_rates.record_use(&mut slot.usage);
+        slot
+    }
+
+    /// Sorts by counting, because the worker's thread may have a hundred thousand sets.
     pub fn list_used_keyspaces(&self, shard: ShardId) -> Vec<KeyspaceId> {
-        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + usize::from(MAX_IDLE_ROUND_COUNT) + 1];
+        let mut groups = vec![Vec::new(); usize::from(u8::MAX) + 1];
         for (keyspace, slot) in self.shards.get(&shard).into_iter().flatten() {
-            groups[usize::from(u8::MAX - slot.use_count) + usize::from(slot.idle_round_count)].push(*keyspace);
+            groups[usize::from(u8::MAX - slot.usage.get_rank())].push(*keyspace);
         }
         groups.concat()
     }
@@ -319,6 +350,7 @@ impl WorkingSets {
     }
 
     pub fn handle_tick(&mut self) {
+        self.tick_count += 1;
         self.aging_credit = (self.aging_credit + self.queue.len()).min(2 * self.queue.len().max(TICKS_PER_ROUND));
     }
 
@@ -360,23 +392,45 @@ impl WorkingSets {
         }
     }
 
-    /// Returns whether it has trimmed or evicted a set.
+    /// Returns whether it has swept or evicted a set.
     fn age_oldest_set(&mut self) -> bool {
+        let (set_count, is_urgent) = (self.queue.len(), self.get_memory_bytes() > self.capacity_bytes);
         let Some((shard, keyspace, serial)) = self.queue.pop_front() else { return false };
         let Some(slots) = self.shards.get_mut(&shard) else { return false };
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
-        let is_trimmed = slot.use_count == 0 && slot.idle_round_count == 0;
-        if slot.use_count > 0 {
-            slot.use_count = (slot.use_count - 1).min(slot.use_count / 2 + 1);
-        } else if slot.idle_round_count >= MAX_IDLE_ROUND_COUNT {
-            return slots.remove(&keyspace).is_some();
+        let use_count = slot.usage.get_use_count();
+        let max_cost = self.use_rates.visit_set(&mut slot.usage, set_count, is_urgent) * MAX_BYTES_PER_HIT;
+        if use_count > 0 {
+            slot.used_tick_count = self.tick_count;
+        }
+        let mut is_evicted =
+            self.tick_count - slot.used_tick_count >= MAX_IDLE_TICK_COUNT || max_cost < SET_OVERHEAD_BYTES as f32;
+        let is_swept = !is_evicted && (use_count > 0 || slot.highest_cost > max_cost * IDLE_SWEEP_COST_RATIO);
+        if is_swept {
+            slot.highest_cost = f32::INFINITY;
+            slot.working_set.change_contents(|contents| {
+                let highest_cost = contents.rows.evict_cold_rows(&mut self.hit_rates, use_count, max_cost);
+                is_evicted = contents.rows.is_empty() && use_count == 0;
+                if !contents.rows.is_empty() {
+                    slot.highest_cost = highest_cost;
+                }
+            });
+        }
+        if is_evicted {
+            slots.remove(&keyspace);
         } else {
-            slot.idle_round_count += 1;
+            self.queue.push_back((shard, keyspace, serial));
         }
-        if is_trimmed {
-            slot.working_set.change_contents(|contents| contents.rows.trim_rows());
+        self.decay_predictions(use_count);
+        is_swept || is_evicted
+    }
+
+    fn decay_predictions(&mut self, use_count: u16) {
+        self.observed_use_count += usize::from(use_count);
+        if self.observed_use_count >= self.queue.len().max(MIN_DECAY_INTERVAL_USE_COUNT) {
+            self.observed_use_count = 0;
+            self.hit_rates.decay_observations();
+            self.use_rates.decay_observations();
         }
-        self.queue.push_back((shard, keyspace, serial));
-        is_trimmed
     }
 }

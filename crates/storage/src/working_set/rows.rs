@@ -10,18 +10,19 @@
 //! - Every key that was written after `complete_version` has an entry with the newest state, or an excerpt of it.
 //! - The gap after the last entry is never marked as empty.
 
+mod eviction;
 mod history;
 mod large_values;
 mod spans;
 
 pub(super) use spans::Span;
 
+use super::row_usage::{Content, Origin, Usage};
 use crate::{ExcerptBuilder, ExcerptRequest, ScanRange};
 use bytes::{Bytes, BytesMut};
 use hearthdb_base::cpu_cache::{prefetch_memory, prefetch_start};
 use history::History;
-use large_values::{LargeValues, ValueId};
-use smallvec::SmallVec;
+use large_values::{LargeValues, ValueLocation};
 use std::ops::Range;
 
 pub(super) type Version = u32;
@@ -37,14 +38,10 @@ const MAX_PREFETCH_BYTES: usize = 16 << 10;
 const SEARCH_FANOUT: usize = 16;
 const PREFIX_BYTES: usize = size_of::<u128>();
 /// The array grows by at least this many entries, and the buffer by this many bytes. Doubling would waste a quarter.
-const MIN_GROWTH_ENTRY_COUNT: usize = 32;
-const MIN_GROWTH_BYTES: usize = 2 << 10;
-/// Entries age by one whenever the set has grown by an eighth, or by this much if that is more.
-const MIN_AGING_INTERVAL_BYTES: usize = 4 << 10;
-/// An interval also has this many reads, so that the rows of one large miss do not age each other.
+const MIN_GROWTH_ENTRY_COUNT: usize = 8;
+const MIN_GROWTH_BYTES: usize = 512;
+/// An interval of `remove_idle_entries` has this many reads, so that the rows of one large miss do not age each other.
 const MIN_AGING_READ_COUNT: u8 = 128;
-/// A miss costs about the same for any row, so a row may stay idle for this many intervals, divided by its size.
-const MAX_IDLE_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RowState {
@@ -63,9 +60,8 @@ struct Entry {
     /// Where `ResidentRows::data` has the key, followed by the value.
     offset: u32,
     version: Version,
-    /// 0 if the value is large.
-    value_length: u16,
-    large_value: Option<ValueId>,
+    value: ValueLocation,
+    usage: Usage,
     key_length: u8,
     state: RowState,
     /// No key lies between this entry's and the next one's.
@@ -86,7 +82,30 @@ impl Entry {
     }
 
     fn get_row_range(&self) -> Range<usize> {
-        self.offset as usize..self.get_value_offset() + usize::from(self.value_length)
+        self.offset as usize..self.get_value_offset() + self.value.get_small_length()
+    }
+
+    fn get_first_byte(&self) -> u8 {
+        self.prefix.to_be_bytes()[0]
+    }
+
+    fn get_content(&self) -> Content {
+        match self.state {
+            RowState::Present if self.value.get_large_id().is_some() => Content::LargeValue,
+            RowState::Present => Content::SmallValue,
+            RowState::Excerpt => Content::Excerpt,
+            RowState::Absent | RowState::Unknown => Content::Key,
+        }
+    }
+
+    /// Records a read that has needed no more of the entry than `content`.
+    fn record_hit(&mut self, content: Content) {
+        self.idle_count = 0;
+        if content == self.get_content() { self.usage.record_hit() } else { self.usage.record_partial_hit() }
+    }
+
+    fn clear_row(&mut self) {
+        (self.offset, self.key_length, self.value) = (0, 0, ValueLocation::from_small_length(0));
     }
 
     fn is_excerpt_at(&self, version: Version) -> bool {
@@ -198,19 +217,23 @@ impl ResidentRows {
             + history_bytes
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     fn get_used_bytes(&self) -> usize {
         self.row_bytes + self.large_values.get_memory_bytes()
     }
 
     fn get_value(&self, entry: &Entry) -> &[u8] {
-        match entry.large_value {
+        match entry.value.get_large_id() {
             Some(id) => self.large_values.get_value(id),
             None => &self.data[entry.get_value_offset()..entry.get_row_range().end],
         }
     }
 
     fn share_value(&self, entry: &Entry) -> Bytes {
-        match entry.large_value {
+        match entry.value.get_large_id() {
             Some(id) => self.large_values.get_value(id).clone(),
             None => Bytes::copy_from_slice(self.get_value(entry)),
         }
@@ -250,7 +273,7 @@ impl ResidentRows {
 
     /// Returns `None` if the row is unknown at `version`, and `Some(None)` if it is absent.
     pub fn get(&mut self, key: &[u8], version: Version) -> Option<Option<Bytes>> {
-        self.read_found_entry(self.find_entry(key), key, version)
+        self.read_found_entry(self.find_entry(key), key, version, false)
     }
 
     /// Like `get`, but returns a sufficient excerpt if that is all that the set has.
@@ -261,9 +284,10 @@ impl ResidentRows {
             let entry = &self.entries[*index];
             entry.is_excerpt_at(version) && (request.is_sufficient)(self.get_value(entry))
         }) else {
-            return self.read_found_entry(result, key, version);
+            return self.read_found_entry(result, key, version, true);
         };
-        (self.read_count, self.entries[index].idle_count) = (self.read_count.saturating_add(1), 0);
+        self.read_count = self.read_count.saturating_add(1);
+        self.entries[index].record_hit(Content::Excerpt);
         Some(Some(self.share_value(&self.entries[index])))
     }
 
@@ -274,6 +298,7 @@ impl ResidentRows {
         result: Result<usize, usize>,
         key: &[u8],
         version: Version,
+        accepts_excerpt: bool,
     ) -> Option<Option<Bytes>> {
         self.read_count = self.read_count.saturating_add(1);
         match result {
@@ -283,14 +308,17 @@ impl ResidentRows {
             }
             Ok(index) => {
                 let entry = Some(&mut self.entries[index]).filter(|entry| entry.has_row_at(version))?;
-                entry.idle_count = 0;
+                entry.record_hit(match entry.get_content() {
+                    Content::LargeValue if accepts_excerpt => Content::Excerpt,
+                    content => content,
+                });
                 let entry = *entry;
                 prefetch_start(self.get_value(&entry), MAX_SMALL_VALUE_BYTES);
                 Some((entry.state == RowState::Present).then(|| self.share_value(&entry)))
             }
             Err(index) => {
                 self.entries[..index].last().filter(|entry| self.is_gap_empty_at(entry, version))?;
-                self.entries[index - 1..=index].iter_mut().for_each(|entry| entry.idle_count = 0);
+                self.entries[index - 1..=index].iter_mut().for_each(|entry| entry.record_hit(Content::Key));
                 Some(None)
             }
         }
@@ -300,16 +328,19 @@ impl ResidentRows {
     pub fn scan(&mut self, range: ScanRange<'_>, version: Version, rows: &mut Vec<(Bytes, Bytes)>) -> bool {
         self.read_count = self.read_count.saturating_add(1);
         let Some((indexes, bounding_indexes)) = self.find_scanned_entries(range, version) else { return false };
-        self.entries[bounding_indexes].iter_mut().for_each(|entry| entry.idle_count = 0);
+        for index in bounding_indexes {
+            let entry = &mut self.entries[index];
+            entry.record_hit(if indexes.contains(&index) { entry.get_content() } else { Content::Key });
+        }
         let entries = self.entries[indexes].iter().filter(|entry| entry.state == RowState::Present);
         let mut buffer = BytesMut::with_capacity(entries.clone().map(|entry| entry.get_row_range().len()).sum());
         entries.clone().for_each(|entry| buffer.extend_from_slice(&self.data[entry.get_row_range()]));
         let (mut buffer, initial_row_count) = (buffer.freeze(), rows.len());
         rows.extend(entries.map(|entry| {
             let key = buffer.split_to(entry.key_length.into());
-            match entry.large_value {
+            match entry.value.get_large_id() {
                 Some(id) => (key, self.large_values.get_value(id).clone()),
-                None => (key, buffer.split_to(entry.value_length.into())),
+                None => (key, buffer.split_to(entry.value.get_small_length())),
             }
         }));
         if range.is_reverse {
@@ -369,6 +400,9 @@ impl ResidentRows {
                 if row.state == RowState::Unknown || (growth_bytes > 0 && !self.check_capacity(0, growth_bytes)) {
                     (row, self.complete_version) = (KnownRow::UNKNOWN, version);
                 }
+                if self.entries[index].state != row.state {
+                    self.entries[index].usage = Usage::new(Origin::Write);
+                }
                 self.replace_row(index, key, row, version);
                 false
             }
@@ -376,7 +410,7 @@ impl ResidentRows {
                 let should_insert = should_insert || self.pinned_prefixes.contains(&build_prefix(key));
                 let should_insert = should_insert && self.check_row_capacity(key, row);
                 if should_insert {
-                    self.insert_entry(index, key, row, version);
+                    self.insert_entry(index, key, row, version, Origin::Write);
                 } else {
                     self.complete_version = version;
                     self.find_gap_start(index).into_iter().for_each(|entry| entry.is_gap_empty = false);
@@ -389,7 +423,7 @@ impl ResidentRows {
     /// Records the result of a point read at `version`.
     pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         if version >= self.complete_version && self.check_row_capacity(key, KnownRow::new(value)) {
-            self.merge_row(key, KnownRow::new(value), version);
+            self.merge_row(key, KnownRow::new(value), version, Origin::Read);
         }
     }
 
@@ -399,7 +433,7 @@ impl ResidentRows {
         let excerpt = large_value.and_then(|value| (request.build)(key, value));
         match excerpt.as_deref().filter(|excerpt| (request.is_sufficient)(excerpt)).and_then(KnownRow::from_excerpt) {
             Some(row) if version >= self.complete_version && self.check_row_capacity(key, row) => {
-                self.merge_row(key, row, version);
+                self.merge_row(key, row, version, Origin::Read);
             }
             Some(_) => {}
             None => self.add_row(key, value, version),
@@ -407,7 +441,13 @@ impl ResidentRows {
     }
 
     /// Records the result of a scan at `version`. Returns whether it fitted.
-    pub fn add_scan(&mut self, range: ScanRange<'_>, rows: &[(Bytes, Bytes)], version: Version) -> bool {
+    pub fn add_scan(
+        &mut self,
+        range: ScanRange<'_>,
+        rows: &[(Bytes, Bytes)],
+        version: Version,
+        origin: Origin,
+    ) -> bool {
         let keys = rows.iter().map(|(key, _)| &key[..]).chain([range.start, range.end]);
         let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         if version < self.complete_version
@@ -417,16 +457,16 @@ impl ResidentRows {
             return false;
         }
         match range.is_reverse {
-            true => self.merge_rows(rows.iter().rev(), version),
-            false => self.merge_rows(rows.iter(), version),
+            true => self.merge_rows(rows.iter().rev(), version, origin),
+            false => self.merge_rows(rows.iter(), version, origin),
         }
         let last_key = rows.last().filter(|_| rows.len() == range.limit).map(|(key, _)| &key[..]);
         let lowest_row = if range.is_reverse { rows.last() } else { rows.first() };
         let start_index = match last_key.filter(|_| range.is_reverse).or(lowest_row.map(|(key, _)| &key[..])) {
-            Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key),
-            _ => self.merge_row(range.start, KnownRow::new(None), version),
+            Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key, origin),
+            _ => self.merge_row(range.start, KnownRow::new(None), version, origin),
         };
-        let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end));
+        let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end), origin);
         for entry in &mut self.entries[start_index..end_index] {
             let is_absent = entry.state == RowState::Unknown
                 && rows.iter().all(|(key, _)| *key != self.data[entry.get_key_range()]);
@@ -449,23 +489,31 @@ impl ResidentRows {
     }
 
     /// Returns the index of the entry for `key`. If that knows its row, it is not older than the read at `version`.
-    fn merge_row(&mut self, key: &[u8], row: KnownRow<'_>, version: Version) -> usize {
+    fn merge_row(&mut self, key: &[u8], row: KnownRow<'_>, version: Version, origin: Origin) -> usize {
         let result = self.find_entry(key);
         match result {
             Ok(index) if self.entries[index].state == RowState::Unknown => {
                 self.replace_row(index, key, row, version);
+                self.entries[index].usage = Usage::new(origin);
             }
             Ok(index) if self.entries[index].is_excerpt_at(version) && row.state == RowState::Present => {
                 self.replace_row(index, key, row, self.entries[index].version);
+                self.entries[index].usage = Usage::new(origin);
+                self.entries[index].usage.record_partial_hit();
             }
             Ok(_) => {}
-            Err(index) => self.insert_entry(index, key, row, version),
+            Err(index) => self.insert_entry(index, key, row, version, origin),
         }
         result.unwrap_or_else(|index| index)
     }
 
     /// Like `merge_row` for each of the ascending `rows`, but moves the later entries once for each gap that receives rows.
-    fn merge_rows<'a>(&mut self, rows: impl Iterator<Item = &'a (Bytes, Bytes)> + Clone, version: Version) {
+    fn merge_rows<'a>(
+        &mut self,
+        rows: impl Iterator<Item = &'a (Bytes, Bytes)> + Clone,
+        version: Version,
+        origin: Origin,
+    ) {
         // `append_row` must not move the rows of entries that are not in `entries` yet.
         self.reserve_bytes(
             rows.clone().map(|(key, value)| key.len() + KnownRow::new(Some(value)).get_small_value().len()).sum(),
@@ -473,7 +521,7 @@ impl ResidentRows {
         let (mut rows, mut new_entries) = (rows.peekable(), Vec::new());
         while let Some((key, value)) = rows.peek() {
             let Err(index) = self.find_entry(key) else {
-                self.merge_row(key, KnownRow::new(Some(value)), version);
+                self.merge_row(key, KnownRow::new(Some(value)), version, origin);
                 rows.next();
                 continue;
             };
@@ -481,7 +529,7 @@ impl ResidentRows {
             while let Some((key, value)) =
                 rows.next_if(|(key, _)| next_key_range.clone().is_none_or(|range| key[..] < self.data[range]))
             {
-                new_entries.push(self.build_entry(index, key, KnownRow::new(Some(value)), version));
+                new_entries.push(self.build_entry(index, key, KnownRow::new(Some(value)), version, origin));
             }
             self.reserve_entries(new_entries.len());
             self.entries.splice(index..index, new_entries.drain(..));
@@ -489,10 +537,10 @@ impl ResidentRows {
     }
 
     /// Returns the index of the entry for `key`, which it adds if there is none.
-    fn add_bound(&mut self, key: &[u8]) -> usize {
+    fn add_bound(&mut self, key: &[u8], origin: Origin) -> usize {
         let index = self.find_entry(key).unwrap_or_else(|index| {
             let row = if self.find_gap_start(index).is_some() { KnownRow::new(None) } else { KnownRow::UNKNOWN };
-            self.insert_entry(index, key, row, 0);
+            self.insert_entry(index, key, row, 0, origin);
             index
         });
         self.entries[index].idle_count = 0;
@@ -516,14 +564,14 @@ impl ResidentRows {
         has_capacity
     }
 
-    fn insert_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
-        let entry = self.build_entry(index, key, row, version);
+    fn insert_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version, origin: Origin) {
+        let entry = self.build_entry(index, key, row, version, origin);
         self.reserve_entries(1);
         self.entries.insert(index, entry);
     }
 
     /// Stores the row of an entry that belongs at `index`. If the entry splits an empty gap, both parts stay empty.
-    fn build_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) -> Entry {
+    fn build_entry(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version, origin: Origin) -> Entry {
         let gap_version = self.find_gap_start(index).map(|gap_start| gap_start.version);
         let offset = self.append_row(key, row.get_small_value());
         self.row_bytes += key.len() + row.get_small_value().len();
@@ -532,12 +580,21 @@ impl ResidentRows {
             prefix: build_prefix(key),
             offset,
             version: version.max(gap_version.unwrap_or(0)),
-            value_length: row.get_small_value().len() as u16,
-            large_value: row.is_large().then(|| self.large_values.add_value(row.value)),
+            value: self.locate_value(row),
+            usage: Usage::new(origin),
             key_length: key.len() as u8,
             state: row.state,
             is_gap_empty: gap_version.is_some(),
             idle_count: 0,
+        }
+    }
+
+    /// Also stores the value of `row`, if it is large.
+    fn locate_value(&mut self, row: KnownRow<'_>) -> ValueLocation {
+        if row.is_large() {
+            self.large_values.add_value(row.value)
+        } else {
+            ValueLocation::from_small_length(row.value.len())
         }
     }
 
@@ -555,19 +612,20 @@ impl ResidentRows {
         }
     }
 
+    /// Reads `key` only if the value grows.
     fn replace_row(&mut self, index: usize, key: &[u8], row: KnownRow<'_>, version: Version) {
         let (previous, value) = (self.entries[index], row.get_small_value());
         self.added_bytes += row.value.len().saturating_sub(self.get_value(&previous).len());
-        if value.len() <= previous.value_length.into() {
+        if value.len() <= previous.value.get_small_length() {
             self.data[previous.get_value_offset()..][..value.len()].copy_from_slice(value);
         } else {
             self.entries[index].offset = self.append_row(key, value);
         }
-        self.row_bytes = self.row_bytes + value.len() - usize::from(previous.value_length);
-        previous.large_value.into_iter().for_each(|id| self.large_values.remove_value(id));
+        self.row_bytes = self.row_bytes + value.len() - previous.value.get_small_length();
+        previous.value.get_large_id().into_iter().for_each(|id| self.large_values.remove_value(id));
+        let location = self.locate_value(row);
         let entry = &mut self.entries[index];
-        (entry.state, entry.value_length) = (row.state, value.len() as u16);
-        entry.large_value = row.is_large().then(|| self.large_values.add_value(row.value));
+        (entry.state, entry.value) = (row.state, location);
         (entry.version, entry.idle_count) = (entry.version.max(version), 0);
     }
 
@@ -601,73 +659,5 @@ impl ResidentRows {
         }
         data.extend_from_slice(&self.data[uncopied]);
         self.data = data;
-    }
-
-    /// Replaces each large value that has an excerpt by that. The entry keeps its version and its age.
-    fn excerpt_large_values(&mut self, indexes: Range<usize>, build: ExcerptBuilder) {
-        for index in indexes {
-            let entry = self.entries[index];
-            let Some(id) = entry.large_value else { continue };
-            let key = &self.data[entry.get_key_range()];
-            let excerpt = build(key, self.large_values.get_value(id));
-            if let Some(row) = excerpt.as_deref().and_then(KnownRow::from_excerpt) {
-                self.replace_row(index, &SmallVec::<[u8; 32]>::from_slice(key), row, entry.version);
-                self.entries[index].idle_count = entry.idle_count;
-            }
-        }
-    }
-
-    /// Frees the large values, except for excerpts, and the spare capacity. Small rows save the most misses per byte.
-    pub fn trim_rows(&mut self) {
-        if let Some(build) = self.build_excerpt {
-            self.excerpt_large_values(0..self.entries.len(), build);
-        }
-        (self.history, self.large_values) = Default::default();
-        for entry in self.entries.iter_mut().filter(|entry| entry.large_value.is_some()) {
-            // The entry stays, because the gaps beside it serve the next insert.
-            entry.large_value = None;
-            (entry.state, self.complete_version) = (RowState::Unknown, self.complete_version.max(entry.version));
-        }
-        if self.data.capacity() > self.get_compact_capacity(0) {
-            self.compact_rows(0);
-        }
-        self.entries.shrink_to(round_to_size_class(self.entries.len() + MIN_GROWTH_ENTRY_COUNT / 2));
-    }
-
-    /// Once the set has grown enough, removes the entries that reads no longer use, and those within an empty range.
-    pub fn remove_idle_entries(&mut self) {
-        if self.read_count < MIN_AGING_READ_COUNT
-            || self.added_bytes < MIN_AGING_INTERVAL_BYTES.max(self.get_used_bytes() / 8).min(self.max_row_bytes)
-        {
-            return;
-        }
-        let mut kept_count = 0;
-        for index in 0..self.entries.len() {
-            let entry = self.entries[index];
-            let row_bytes = usize::from(entry.key_length) + self.get_value(&entry).len();
-            let idle_bytes = usize::from(entry.idle_count) * (row_bytes + 2 * size_of::<Entry>());
-            let is_idle = idle_bytes > MAX_IDLE_BYTES && !self.pinned_prefixes.contains(&entry.prefix);
-            match self.find_gap_start(kept_count) {
-                Some(gap_start) if entry.state == RowState::Absent && entry.is_gap_empty => {
-                    gap_start.version = gap_start.version.max(entry.version);
-                }
-                Some(gap_start) if is_idle => gap_start.is_gap_empty = false,
-                None if is_idle => {}
-                _ => {
-                    self.entries[kept_count] = Entry { idle_count: entry.idle_count.saturating_add(1), ..entry };
-                    kept_count += 1;
-                    continue;
-                }
-            }
-            self.complete_version = self.complete_version.max(entry.version);
-            self.row_bytes -= entry.get_row_range().len();
-            entry.large_value.into_iter().for_each(|id| self.large_values.remove_value(id));
-        }
-        self.entries.truncate(kept_count);
-        self.entries.shrink_to(2 * kept_count + MIN_GROWTH_ENTRY_COUNT);
-        if self.data.capacity() > (self.row_bytes + MIN_GROWTH_BYTES) / 2 * 3 {
-            self.compact_rows(0);
-        }
-        (self.added_bytes, self.read_count) = (0, 0);
     }
 }

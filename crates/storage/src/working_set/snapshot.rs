@@ -1,6 +1,7 @@
 //! A snapshot that queries its keyspace's working set first, and adds to it what it had to read elsewhere.
 
 use super::WorkingSet;
+use super::row_usage::Origin;
 use super::rows::Version;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, RowVisitor, ScanRange, Snapshot};
@@ -61,7 +62,8 @@ impl ResidentSnapshot {
                 range.limit = rows.len();
             }
             if start < end && range.limit > 0 {
-                self.working_set.fill_rows(rows.len(), |resident| resident.add_scan(range, &rows, self.version));
+                self.working_set
+                    .fill_rows(rows.len(), |resident| resident.add_scan(range, &rows, self.version, Origin::Neighbour));
             }
         }
     }
@@ -73,7 +75,7 @@ impl ResidentSnapshot {
         self.layered.scan(range, mode, &mut group)?;
         self.working_set.fill_rows(0, |rows| {
             rows.unpin_range();
-            if group.len() < range.limit && rows.add_scan(range, &group, self.version) {
+            if group.len() < range.limit && rows.add_scan(range, &group, self.version, Origin::Read) {
                 rows.pin_range(range.start, range.end);
             }
         });
@@ -128,7 +130,8 @@ impl Snapshot for ResidentSnapshot {
             range.limit = result.len();
         }
         if result.len() <= MAX_SCAN_ROW_COUNT {
-            self.working_set.fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version));
+            self.working_set
+                .fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version, Origin::Read));
             let last_key = result.last().filter(|_| !is_complete).map(|(key, _)| &key[..]);
             let start = last_key.filter(|_| range.is_reverse).unwrap_or(range.start);
             let end = last_key.filter(|_| !range.is_reverse).unwrap_or(range.end);

@@ -4,18 +4,32 @@
 
 use super::round_to_size_class;
 use bytes::Bytes;
-use std::num::NonZeroU16;
 
 /// The reference count, which the first read allocates.
 const VALUE_OVERHEAD_BYTES: usize = 32;
 
-/// The index of a value, plus one.
-#[derive(Clone, Copy)]
-pub(super) struct ValueId(NonZeroU16);
+const IS_LARGE: u16 = 1 << 15;
 
-impl ValueId {
-    fn get_index(self) -> usize {
-        usize::from(self.0.get()) - 1
+/// The index of a value.
+#[derive(Clone, Copy)]
+pub(super) struct ValueId(usize);
+
+/// The length of a small value, or `IS_LARGE` and the index of a large one.
+#[derive(Clone, Copy)]
+pub(super) struct ValueLocation(u16);
+
+impl ValueLocation {
+    pub fn from_small_length(length: usize) -> Self {
+        Self(length as u16)
+    }
+
+    /// Returns 0 if the value is large.
+    pub fn get_small_length(self) -> usize {
+        if self.0 & IS_LARGE == 0 { self.0.into() } else { 0 }
+    }
+
+    pub fn get_large_id(self) -> Option<ValueId> {
+        (self.0 & IS_LARGE != 0).then_some(ValueId(usize::from(self.0 & !IS_LARGE)))
     }
 }
 
@@ -36,21 +50,27 @@ impl LargeValues {
     }
 
     pub fn get_value(&self, id: ValueId) -> &Bytes {
-        &self.values[id.get_index()]
+        &self.values[id.0]
     }
 
     /// `value` must not be empty.
-    pub fn add_value(&mut self, value: &[u8]) -> ValueId {
+    pub fn add_value(&mut self, value: &[u8]) -> ValueLocation {
         let index = self.values.iter().position(Bytes::is_empty).unwrap_or_else(|| {
             self.values.push(Bytes::new());
             self.values.len() - 1
         });
         self.values[index] = Bytes::copy_from_slice(value);
         self.value_bytes += compute_allocated_bytes(value);
-        ValueId(u16::try_from(index + 1).ok().and_then(NonZeroU16::new).expect("each value belongs to an entry"))
+        assert!(index < IS_LARGE.into(), "each value belongs to an entry: index={index}");
+        ValueLocation(index as u16 | IS_LARGE)
+    }
+
+    pub fn release_free_slots(&mut self) {
+        self.values.truncate(self.values.iter().rposition(|value| !value.is_empty()).map_or(0, |index| index + 1));
+        self.values.shrink_to(2 * self.values.len());
     }
 
     pub fn remove_value(&mut self, id: ValueId) {
-        self.value_bytes -= compute_allocated_bytes(&std::mem::take(&mut self.values[id.get_index()]));
+        self.value_bytes -= compute_allocated_bytes(&std::mem::take(&mut self.values[id.0]));
     }
 }

@@ -37,7 +37,9 @@ impl ResidentRows {
         let start = self.find_entry(span.first_key).unwrap_or_else(|index| index);
         let end = self.find_entry(span.last_key).map_or_else(|index| index, |index| index + 1);
         self.build_excerpt = Some(build);
-        self.excerpt_large_values(start..end, build);
+        for index in start..end {
+            self.excerpt_large_value(index, build);
+        }
     }
 
     pub fn get_pinned_prefixes(&self) -> Range<u128> {
