@@ -8,6 +8,7 @@
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
 
 mod hints;
+mod neighbours;
 mod rate;
 mod row_usage;
 mod rows;
@@ -24,6 +25,7 @@ use crate::layered_snapshot::LayeredSnapshot;
 use hearthdb_base::ShardId;
 use hearthdb_base::cpu_cache::prefetch_memory;
 use metrics::Counter;
+use neighbours::NeighbourLimits;
 use row_usage::HitRates;
 use rows::{ResidentRows, Version};
 use rustc_hash::FxHashMap;
@@ -69,6 +71,7 @@ struct Totals {
     /// No set grows while `memory_bytes` is above this, which only happens if eviction falls behind.
     max_memory_bytes: AtomicUsize,
     miss_count: Counter,
+    neighbour_limits: NeighbourLimits,
 }
 
 struct Contents {
@@ -223,7 +226,12 @@ pub(crate) struct WorkingSets {
 impl WorkingSets {
     pub fn new(capacity_bytes: usize, max_set_bytes: usize) -> Self {
         let miss_count = metrics::counter!("hearthdb_storage_working_set_misses_total");
-        let totals = Totals { memory_bytes: AtomicUsize::new(0), max_memory_bytes: AtomicUsize::new(0), miss_count };
+        let totals = Totals {
+            memory_bytes: AtomicUsize::new(0),
+            max_memory_bytes: AtomicUsize::new(0),
+            miss_count,
+            neighbour_limits: NeighbourLimits::new(),
+        };
         let mut working_sets = Self {
             shards: FxHashMap::default(),
             queue: VecDeque::new(),
@@ -429,6 +437,7 @@ impl WorkingSets {
         self.observed_use_count += usize::from(use_count);
         if self.observed_use_count >= self.queue.len().max(MIN_DECAY_INTERVAL_USE_COUNT) {
             self.observed_use_count = 0;
+            self.hit_rates.neighbour_hits.update_limits(&self.totals.neighbour_limits);
             self.hit_rates.decay_observations();
             self.use_rates.decay_observations();
         }

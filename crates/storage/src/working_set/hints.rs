@@ -8,7 +8,6 @@
 //! span     = flags: u8, first_key: bytes, last_key: bytes if flags has IS_RANGE
 //! ```
 
-use super::row_usage::Origin;
 use super::rows::{MAX_ENTRY_COUNT, ResidentRows, Span};
 use super::snapshot::ResidentSnapshot;
 use crate::codec::{Decoder, put_bytes, put_varint};
@@ -85,8 +84,7 @@ impl ResidentSnapshot {
             if !self.layered.scan_prefix(range, MAX_SPAN_BYTES, ReadMode::Blocking, &mut scanned_rows).ok()? {
                 range.limit = scanned_rows.len();
             }
-            self.working_set
-                .fill_rows(0, |rows| rows.add_scan(range, &scanned_rows, self.version, Origin::Read).then_some(()))??;
+            self.working_set.fill_rows(0, |rows| rows.add_scan(range, &scanned_rows, self.version).then_some(()))??;
         }
         if span.has_excerpts {
             self.working_set.fill_rows(0, |rows| rows.excerpt_span(span, build_excerpt))?;

@@ -3,8 +3,8 @@
 /// The events that were observed, and the exposure in which they occurred: the sum of the members' observed times.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RateEstimate {
-    event_count: f32,
-    exposure: f32,
+    pub event_count: f32,
+    pub exposure: f32,
 }
 
 impl RateEstimate {

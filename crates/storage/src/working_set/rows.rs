@@ -17,6 +17,7 @@ mod spans;
 
 pub(super) use spans::Span;
 
+use super::neighbours::get_neighbour_class;
 use super::row_usage::{Content, Origin, Usage};
 use crate::{ExcerptBuilder, ExcerptRequest, ScanRange};
 use bytes::{Bytes, BytesMut};
@@ -441,12 +442,22 @@ impl ResidentRows {
     }
 
     /// Records the result of a scan at `version`. Returns whether it fitted.
-    pub fn add_scan(
+    pub fn add_scan(&mut self, range: ScanRange<'_>, rows: &[(Bytes, Bytes)], version: Version) -> bool {
+        self.merge_scan(range, rows, version, |_| Origin::Read)
+    }
+
+    /// Like `add_scan`, for a scan that began at a miss.
+    pub fn add_neighbours(&mut self, range: ScanRange<'_>, rows: &[(Bytes, Bytes)], version: Version) -> bool {
+        self.merge_scan(range, rows, version, |index| Origin::Neighbour(get_neighbour_class(range.is_reverse, index)))
+    }
+
+    /// `get_origin` receives an index in `rows`.
+    fn merge_scan(
         &mut self,
         range: ScanRange<'_>,
         rows: &[(Bytes, Bytes)],
         version: Version,
-        origin: Origin,
+        get_origin: impl Fn(usize) -> Origin,
     ) -> bool {
         let keys = rows.iter().map(|(key, _)| &key[..]).chain([range.start, range.end]);
         let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
@@ -456,17 +467,18 @@ impl ResidentRows {
         {
             return false;
         }
+        let new_rows = rows.iter().enumerate().map(|(index, (key, value))| (&key[..], &value[..], get_origin(index)));
         match range.is_reverse {
-            true => self.merge_rows(rows.iter().rev(), version, origin),
-            false => self.merge_rows(rows.iter(), version, origin),
+            true => self.merge_rows(new_rows.rev(), version),
+            false => self.merge_rows(new_rows, version),
         }
         let last_key = rows.last().filter(|_| rows.len() == range.limit).map(|(key, _)| &key[..]);
         let lowest_row = if range.is_reverse { rows.last() } else { rows.first() };
         let start_index = match last_key.filter(|_| range.is_reverse).or(lowest_row.map(|(key, _)| &key[..])) {
-            Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key, origin),
-            _ => self.merge_row(range.start, KnownRow::new(None), version, origin),
+            Some(key) if key == range.start || (range.is_reverse && last_key.is_some()) => self.add_bound(key),
+            _ => self.merge_row(range.start, KnownRow::new(None), version, Origin::Bound),
         };
-        let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end), origin);
+        let end_index = self.add_bound(last_key.filter(|_| !range.is_reverse).unwrap_or(range.end));
         for entry in &mut self.entries[start_index..end_index] {
             let is_absent = entry.state == RowState::Unknown
                 && rows.iter().all(|(key, _)| *key != self.data[entry.get_key_range()]);
@@ -508,26 +520,21 @@ impl ResidentRows {
     }
 
     /// Like `merge_row` for each of the ascending `rows`, but moves the later entries once for each gap that receives rows.
-    fn merge_rows<'a>(
-        &mut self,
-        rows: impl Iterator<Item = &'a (Bytes, Bytes)> + Clone,
-        version: Version,
-        origin: Origin,
-    ) {
+    fn merge_rows<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], &'a [u8], Origin)> + Clone, version: Version) {
         // `append_row` must not move the rows of entries that are not in `entries` yet.
         self.reserve_bytes(
-            rows.clone().map(|(key, value)| key.len() + KnownRow::new(Some(value)).get_small_value().len()).sum(),
+            rows.clone().map(|(key, value, _)| key.len() + KnownRow::new(Some(value)).get_small_value().len()).sum(),
         );
         let (mut rows, mut new_entries) = (rows.peekable(), Vec::new());
-        while let Some((key, value)) = rows.peek() {
+        while let Some(&(key, value, origin)) = rows.peek() {
             let Err(index) = self.find_entry(key) else {
                 self.merge_row(key, KnownRow::new(Some(value)), version, origin);
                 rows.next();
                 continue;
             };
             let next_key_range = self.entries.get(index).map(Entry::get_key_range);
-            while let Some((key, value)) =
-                rows.next_if(|(key, _)| next_key_range.clone().is_none_or(|range| key[..] < self.data[range]))
+            while let Some((key, value, origin)) =
+                rows.next_if(|(key, ..)| next_key_range.clone().is_none_or(|range| key[..] < self.data[range]))
             {
                 new_entries.push(self.build_entry(index, key, KnownRow::new(Some(value)), version, origin));
             }
@@ -537,10 +544,10 @@ impl ResidentRows {
     }
 
     /// Returns the index of the entry for `key`, which it adds if there is none.
-    fn add_bound(&mut self, key: &[u8], origin: Origin) -> usize {
+    fn add_bound(&mut self, key: &[u8]) -> usize {
         let index = self.find_entry(key).unwrap_or_else(|index| {
             let row = if self.find_gap_start(index).is_some() { KnownRow::new(None) } else { KnownRow::UNKNOWN };
-            self.insert_entry(index, key, row, 0, origin);
+            self.insert_entry(index, key, row, 0, Origin::Bound);
             index
         });
         self.entries[index].idle_count = 0;

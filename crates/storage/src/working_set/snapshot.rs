@@ -1,7 +1,7 @@
 //! A snapshot that queries its keyspace's working set first, and adds to it what it had to read elsewhere.
 
 use super::WorkingSet;
-use super::row_usage::Origin;
+use super::neighbours::MIN_NEIGHBOUR_COUNT;
 use super::rows::Version;
 use crate::layered_snapshot::LayeredSnapshot;
 use crate::{ExcerptRequest, ExportChunk, ReadError, ReadMode, RowVisitor, ScanRange, Snapshot};
@@ -11,11 +11,10 @@ use std::sync::Arc;
 /// A longer scan is a pass over a collection, which is rarely repeated soon.
 const MAX_SCAN_ROW_COUNT: usize = 64;
 const MAX_GROUP_ROW_COUNT: usize = 512;
-/// A miss also loads this many neighbours on each side, if they are small.
-const MAX_NEIGHBOUR_COUNT: usize = 64;
+/// A miss also loads neighbours on each side, up to this size.
 const MAX_NEIGHBOUR_BYTES: usize = 3 << 10;
-/// That takes two scans, and is a waste if the keys are random. Each neighbour costs one more unit of credit.
-const NEIGHBOUR_SEARCH_COST: usize = 24;
+/// The scan for them is a waste if the keys are random. Each neighbour costs one more unit of credit.
+const NEIGHBOUR_SCAN_COST: usize = 12;
 
 pub(crate) struct ResidentSnapshot {
     pub(super) working_set: Arc<WorkingSet>,
@@ -39,31 +38,32 @@ impl ResidentSnapshot {
     fn load_row(&self, key: &[u8], mode: ReadMode) -> Result<Option<Bytes>, ReadError> {
         let value = self.layered.get(key, mode)?;
         self.working_set.fill_rows(1, |rows| rows.add_row(key, value.as_deref(), self.version));
-        self.load_neighbours(key, key, value.as_ref().map_or(0, Bytes::len));
+        self.load_neighbours(key, key, value.as_ref().map(Bytes::len));
         Ok(value)
     }
 
-    /// Loads the rows before `start` and from `end` on, after a miss between them has found rows of `value_bytes`.
+    /// Loads the rows before `start` and from `end` on, after a miss between them has found rows of up to `value_bytes`, or none.
     ///
     /// The miss has paid for their blocks, and reads tend to stay close to each other. An absent key is usually about to
     /// be inserted, and so is its neighbour later. Keys with another first byte belong to unrelated data.
-    fn load_neighbours(&self, start: &[u8], end: &[u8], value_bytes: usize) {
-        let Some(first_byte) = start.get(..1).filter(|_| value_bytes < MAX_NEIGHBOUR_BYTES / 4) else { return };
-        if !self.working_set.spend_spare_credit(NEIGHBOUR_SEARCH_COST) {
-            return;
-        }
-        let (upper_bound, mut rows) =
-            (find_prefix_end(first_byte).unwrap_or_default(), Vec::with_capacity(MAX_NEIGHBOUR_COUNT));
+    fn load_neighbours(&self, start: &[u8], end: &[u8], value_bytes: Option<usize>) {
+        let Some(first_byte) = start.get(..1).filter(|_| value_bytes < Some(MAX_NEIGHBOUR_BYTES / 4)) else { return };
+        let min_count = if value_bytes.is_none() { MIN_NEIGHBOUR_COUNT } else { 0 };
+        let (upper_bound, mut rows) = (find_prefix_end(first_byte).unwrap_or_default(), Vec::new());
         for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
-            let mut range = ScanRange { start, end, is_reverse, limit: MAX_NEIGHBOUR_COUNT };
+            let limit = self.working_set.totals.neighbour_limits.select_limit(first_byte[0], is_reverse).max(min_count);
+            if limit == 0 || start >= end || !self.working_set.spend_spare_credit(NEIGHBOUR_SCAN_COST) {
+                continue;
+            }
+            let mut range = ScanRange { start, end, is_reverse, limit };
             rows.clear();
+            rows.reserve(limit);
             // The read has its result, so a failure only leaves some neighbours unknown.
             if self.layered.scan_prefix(range, MAX_NEIGHBOUR_BYTES, ReadMode::NonBlocking, &mut rows) != Ok(true) {
                 range.limit = rows.len();
             }
-            if start < end && range.limit > 0 {
-                self.working_set
-                    .fill_rows(rows.len(), |resident| resident.add_scan(range, &rows, self.version, Origin::Neighbour));
+            if range.limit > 0 {
+                self.working_set.fill_rows(rows.len(), |resident| resident.add_neighbours(range, &rows, self.version));
             }
         }
     }
@@ -75,7 +75,7 @@ impl ResidentSnapshot {
         self.layered.scan(range, mode, &mut group)?;
         self.working_set.fill_rows(0, |rows| {
             rows.unpin_range();
-            if group.len() < range.limit && rows.add_scan(range, &group, self.version, Origin::Read) {
+            if group.len() < range.limit && rows.add_scan(range, &group, self.version) {
                 rows.pin_range(range.start, range.end);
             }
         });
@@ -105,7 +105,7 @@ impl Snapshot for ResidentSnapshot {
         }
         let value = self.layered.get(key, mode)?;
         self.working_set.fill_rows(1, |rows| rows.add_excerpt(key, value.as_deref(), request, self.version));
-        self.load_neighbours(key, key, value.as_ref().map_or(0, Bytes::len));
+        self.load_neighbours(key, key, value.as_ref().map(Bytes::len));
         Ok(value)
     }
 
@@ -130,12 +130,11 @@ impl Snapshot for ResidentSnapshot {
             range.limit = result.len();
         }
         if result.len() <= MAX_SCAN_ROW_COUNT {
-            self.working_set
-                .fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version, Origin::Read));
+            self.working_set.fill_rows(result.len() + 1, |resident| resident.add_scan(range, result, self.version));
             let last_key = result.last().filter(|_| !is_complete).map(|(key, _)| &key[..]);
             let start = last_key.filter(|_| range.is_reverse).unwrap_or(range.start);
             let end = last_key.filter(|_| !range.is_reverse).unwrap_or(range.end);
-            self.load_neighbours(start, end, result.iter().map(|(_, value)| value.len()).max().unwrap_or(0));
+            self.load_neighbours(start, end, result.iter().map(|(_, value)| value.len()).max());
         }
         Ok(is_complete)
     }

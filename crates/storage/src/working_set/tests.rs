@@ -37,6 +37,11 @@ fn build_excerpt(_: &[u8], value: &[u8]) -> Option<Vec<u8>> {
 const ANY_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| true };
 const NO_EXCERPT: ExcerptRequest<'static> = ExcerptRequest { build: build_excerpt, is_sufficient: &|_| false };
 
+/// Without observations every entry is predicted to be hit at each use, so its cost is its size.
+fn evict_large_values(resident: &mut ResidentRows) {
+    resident.evict_cold_rows(&mut HitRates::default(), 0, 1000.0);
+}
+
 #[test]
 fn read_every_version_like_the_model_or_miss() {
     let (mut hit_counts, mut excerpt_count) = ([0; 2], 0);
@@ -46,6 +51,7 @@ fn read_every_version_like_the_model_or_miss() {
         let mut resident = ResidentRows::new(*[2000, 1 << 20].choose(random).unwrap());
         let mut versions =
             vec![Rows::from_iter((0..key_count / 2).map(|_| (generate_key(random, key_count), Bytes::new())))];
+        let (mut hit_rates, sweep_interval) = (HitRates::default(), *[7, 97].choose(random).unwrap());
         let put_probability = *[0.6, 0.6, 0.98].choose(random).unwrap();
         for step in 0..1500_u32 {
             let version = versions.len().saturating_sub(*[1, 1, 2, 5, 40].choose(random).unwrap());
@@ -92,14 +98,18 @@ fn read_every_version_like_the_model_or_miss() {
                         assert_eq!(rows, expected, "seed={seed} step={step}");
                     } else {
                         assert!(rows.is_empty());
-                        resident.add_scan(range, &expected, version);
+                        let add_rows =
+                            if step % 2 == 0 { ResidentRows::add_scan } else { ResidentRows::add_neighbours };
+                        add_rows(&mut resident, range, &expected, version);
                     }
                 }
                 _ => {}
             }
             resident.remove_idle_entries();
-            if step % 97 == 0 {
-                resident.trim_rows();
+            if step % sweep_interval == 0 {
+                let max_cost = *[3e2, 3e3, 3e4, 3e5].choose(random).unwrap();
+                let highest_cost = resident.evict_cold_rows(&mut hit_rates, random.random_range(0..4), max_cost);
+                assert!(highest_cost <= max_cost, "seed={seed} step={step}");
             }
         }
     }
@@ -108,13 +118,13 @@ fn read_every_version_like_the_model_or_miss() {
 }
 
 #[test]
-fn keep_excerpts_of_read_and_of_trimmed_values_until_a_read_needs_more() {
+fn keep_excerpts_of_read_and_of_evicted_values_until_a_read_needs_more() {
     let (mut resident, value) = (ResidentRows::new(1 << 20), Bytes::from(vec![8; 30_000]));
     let excerpt = build_excerpt(&[], &value).map(Bytes::from);
     assert_eq!(resident.get_excerpt(&[1], ANY_EXCERPT, 0), None);
     resident.add_excerpt(&[1], Some(&value), ANY_EXCERPT, 0);
     resident.write_row(&[2], Some(&value), 1, true);
-    resident.trim_rows();
+    evict_large_values(&mut resident);
     assert!(resident.get_memory_bytes() < 5000, "memory_bytes={}", resident.get_memory_bytes());
     for key in [[1], [2]] {
         assert_eq!(resident.get_excerpt(&key, ANY_EXCERPT, 1), Some(excerpt.clone()));
@@ -142,12 +152,12 @@ fn keep_only_the_rows_that_reads_still_use() {
 }
 
 #[test]
-fn trimming_frees_large_values_and_keeps_small_rows_and_gaps() {
+fn eviction_frees_large_values_and_keeps_small_rows_and_gaps() {
     let mut resident = ResidentRows::new(1 << 20);
     let rows =
         [(vec![1, 1], vec![7; 300]), (vec![1, 2], vec![7; 30_000])].map(|(key, value)| (key.into(), value.into()));
     assert!(resident.add_scan(ScanRange { start: &[1], end: &[2], is_reverse: false, limit: 9 }, &rows, 0));
-    resident.trim_rows();
+    evict_large_values(&mut resident);
     assert!(resident.get_memory_bytes() < 5000, "memory_bytes={}", resident.get_memory_bytes());
     assert_eq!([1, 2, 3].map(|id| resident.get(&[1, id], 0)), [Some(Some(rows[0].1.clone())), None, Some(None)]);
 }
@@ -168,6 +178,38 @@ fn an_old_snapshot_finds_a_replaced_row_and_a_gap_after_a_newer_row() {
     }
 }
 
+#[test]
+fn evict_the_large_value_that_is_not_read_before_the_one_that_is() {
+    let (mut resident, mut hit_rates) = (ResidentRows::new(1 << 20), HitRates::default());
+    let [read_key, unread_key] = [[1, 0], [2, 0]];
+    resident.write_row(&read_key, Some(&[7; 8000]), 1, true);
+    for version in 1..100 {
+        resident.write_row(&[&unread_key[..], &[version]].concat(), Some(&[7; 1000]), version.into(), true);
+        assert!(resident.get(&read_key, version.into()).is_some(), "version={version}");
+        resident.evict_cold_rows(&mut hit_rates, 1, 20_000.0);
+    }
+    assert!(resident.get_memory_bytes() < 12_000, "memory_bytes={}", resident.get_memory_bytes());
+}
+
+#[test]
+fn load_neighbours_only_as_far_as_they_are_hit() {
+    let (mut hit_rates, limits) = (HitRates::default(), NeighbourLimits::new());
+    let rows = Vec::from_iter((0..128).map(|row| (Bytes::from(vec![1, row]), Bytes::new())));
+    let lower_rows = Vec::from_iter(rows[..64].iter().rev().cloned());
+    for _ in 0..20 {
+        let mut resident = ResidentRows::new(1 << 20);
+        resident.add_neighbours(ScanRange { start: &[1], end: &[1, 64], is_reverse: true, limit: 64 }, &lower_rows, 0);
+        resident.add_neighbours(ScanRange { start: &[1, 64], end: &[2], is_reverse: false, limit: 64 }, &rows[64..], 0);
+        (58..64).for_each(|row| assert!(resident.get(&[1, row], 0).is_some()));
+        resident.evict_cold_rows(&mut hit_rates, 1, f32::MAX);
+    }
+    hit_rates.neighbour_hits.update_limits(&limits);
+    let selected_limits =
+        [(1, true), (1, false), (2, false)].map(|(byte, is_reverse)| limits.select_limit(byte, is_reverse));
+    assert_eq!(selected_limits, [8, 0, 64]);
+    assert_eq!((0..62).filter(|_| limits.select_limit(1, false) > 0).count(), 2);
+}
+
 const SET_COUNT: usize = 16_000;
 
 /// Returns empty sets of `SET_OVERHEAD_BYTES` each, which their next step of the queue evicts.
@@ -175,10 +217,11 @@ fn create_idle_sets(capacity_set_count: usize) -> WorkingSets {
     let mut sets = WorkingSets::new(capacity_set_count * SET_OVERHEAD_BYTES, 0);
     let shard = ShardId { region: RegionId(1), index: 0, worker: 0 };
     for keyspace in (0..SET_COUNT as u64).map(KeyspaceId) {
-        let working_set = Arc::new(WorkingSet::new(&sets.totals, 0));
-        let slot = Slot { working_set, version: 0, use_count: 0, idle_round_count: MAX_IDLE_ROUND_COUNT, serial: 0 };
-        sets.shards.entry(shard).or_default().insert(keyspace, slot);
-        sets.queue.push_back((shard, keyspace, 0));
+        sets.use_set(shard, keyspace);
+    }
+    sets.tick_count = MAX_IDLE_TICK_COUNT;
+    for slot in sets.shards.values_mut().flat_map(FxHashMap::values_mut) {
+        slot.usage = sets.use_rates.create_usage();
     }
     sets
 }

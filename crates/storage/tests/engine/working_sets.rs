@@ -1,5 +1,7 @@
 //! Working sets, through the engine: they outlive checkpoints, and never change what a snapshot reads.
 
+mod eviction;
+
 use crate::driver::{Driver, SHARD, get_options, read_rows};
 use bytes::Bytes;
 use hearthdb_base::MemoryFileSystem;
