@@ -513,6 +513,8 @@ impl ResidentRows {
                 self.entries[index].usage = Usage::new(origin);
                 self.entries[index].usage.record_partial_hit();
             }
+            // Otherwise a scan that lacks one row would make its other rows look unused.
+            Ok(index) if matches!(origin, Origin::Read) => self.entries[index].usage.record_hit(),
             Ok(_) => {}
             Err(index) => self.insert_entry(index, key, row, version, origin),
         }
