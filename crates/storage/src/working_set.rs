@@ -4,6 +4,10 @@
 //! A working set is only a cache. Every snapshot can serve reads without it, so no thread ever waits for its lock: a
 //! reader that finds it locked reads the layers, and a commit that does evicts it.
 //!
+//! When memory is short, a queue visits the sets in turn, and a *sweep* evicts the contents that are predicted to have the
+//! fewest hits per byte: `set_usage` predicts the uses of a set, and `row_usage` the hits of an entry per use. See
+//! `journal/storage/row-eviction.md`.
+//!
 //! # Invariants
 //! - A set in `WorkingSets` has seen every change to its keyspace. An evicted one is never given to a new snapshot.
 
@@ -47,6 +51,8 @@ const MISSES_PER_CREDIT: usize = 8;
 const MAX_BYTES_PER_HIT: f32 = 32_768.0;
 /// A set without uses is swept again once its highest cost exceeds the allowed one by this factor.
 const IDLE_SWEEP_COST_RATIO: f32 = 1.25;
+/// A set skips one visit of the queue for every this many entries, which bounds the time of sweeps per visit.
+const ENTRIES_PER_SKIPPED_VISIT: usize = 128;
 /// The predictions forget an eighth of their observations after this many uses, or one per set if that is more.
 const MIN_DECAY_INTERVAL_USE_COUNT: usize = 8192;
 /// A set without uses for this long is evicted, however much memory is free.
@@ -55,7 +61,7 @@ const MAX_IDLE_TICK_COUNT: u32 = 20 * 60;
 const MAX_EVICTIONS_PER_STEP: usize = 4;
 /// In steps of the queue that free nothing, which only touch a slot.
 const EVICTION_COST: usize = 16;
-/// Without memory pressure, the queue turns once in about this many ticks. That evicts the idle keyspaces.
+/// Without memory pressure, the queue turns once in about this many ticks, to evict the idle sets and observe the others.
 const TICKS_PER_ROUND: usize = 120;
 /// In the last such part of the capacity, eviction has a rate that grows with the memory. The capacity changes in steps, and
 /// evicting a step at once would delay requests. See `journal/performance/slow-episodes.md`.
@@ -190,10 +196,36 @@ struct Slot {
     usage: SetUsage,
     /// The result of the last `evict_cold_rows`.
     highest_cost: f32,
+    /// The uses that the visits since that sweep have found.
+    unswept_use_count: u16,
+    remaining_skip_count: u8,
     /// `WorkingSets::tick_count` at the last visit of the queue that found a use.
     used_tick_count: u32,
     /// Tells this slot's element of the queue from those of its evicted predecessors.
     serial: u16,
+}
+
+impl Slot {
+    /// Counts a visit of the queue, and returns whether a sweep is due.
+    fn advance_sweep(&mut self, use_count: u16, max_cost: f32, is_urgent: bool) -> bool {
+        let is_skipped = self.remaining_skip_count > 0 && !is_urgent;
+        self.remaining_skip_count = self.remaining_skip_count.saturating_sub(1);
+        self.unswept_use_count = self.unswept_use_count.saturating_add(use_count);
+        !is_skipped && (self.unswept_use_count > 0 || self.highest_cost > max_cost * IDLE_SWEEP_COST_RATIO)
+    }
+
+    /// Returns whether the set is now empty and has had no use since its previous sweep.
+    fn sweep_set(&mut self, hit_rates: &mut HitRates, max_cost: f32) -> bool {
+        let sweep = |contents: &mut Contents| {
+            let use_count = std::mem::take(&mut self.unswept_use_count);
+            let highest_cost = contents.rows.evict_cold_rows(hit_rates, use_count, max_cost);
+            let entry_count = contents.rows.count_entries();
+            self.highest_cost = if entry_count == 0 { f32::INFINITY } else { highest_cost };
+            self.remaining_skip_count = (entry_count / ENTRIES_PER_SKIPPED_VISIT) as u8;
+            entry_count == 0 && use_count == 0
+        };
+        self.working_set.change_contents(sweep) == Some(true)
+    }
 }
 
 impl Drop for Slot {
@@ -288,6 +320,8 @@ impl WorkingSets {
                 version: 0,
                 usage: self.use_rates.create_usage(),
                 highest_cost: f32::INFINITY,
+                unswept_use_count: 0,
+                remaining_skip_count: 0,
                 used_tick_count: self.tick_count,
                 serial: self.next_serial,
             }
@@ -403,27 +437,20 @@ impl WorkingSets {
     /// Returns whether it has swept or evicted a set.
     fn age_oldest_set(&mut self) -> bool {
         let (set_count, is_urgent) = (self.queue.len(), self.get_memory_bytes() > self.capacity_bytes);
+        let is_memory_short = self.get_memory_bytes() > self.get_target_bytes();
         let Some((shard, keyspace, serial)) = self.queue.pop_front() else { return false };
         let Some(slots) = self.shards.get_mut(&shard) else { return false };
         let Some(slot) = slots.get_mut(&keyspace).filter(|slot| slot.serial == serial) else { return false };
         let use_count = slot.usage.get_use_count();
-        let max_cost = self.use_rates.visit_set(&mut slot.usage, set_count, is_urgent) * MAX_BYTES_PER_HIT;
+        let predicted_use_count = self.use_rates.visit_set(&mut slot.usage, set_count, is_urgent);
+        let max_cost = if is_memory_short { predicted_use_count * MAX_BYTES_PER_HIT } else { f32::MAX };
         if use_count > 0 {
             slot.used_tick_count = self.tick_count;
         }
-        let mut is_evicted =
+        let is_unused =
             self.tick_count - slot.used_tick_count >= MAX_IDLE_TICK_COUNT || max_cost < SET_OVERHEAD_BYTES as f32;
-        let is_swept = !is_evicted && (use_count > 0 || slot.highest_cost > max_cost * IDLE_SWEEP_COST_RATIO);
-        if is_swept {
-            slot.highest_cost = f32::INFINITY;
-            slot.working_set.change_contents(|contents| {
-                let highest_cost = contents.rows.evict_cold_rows(&mut self.hit_rates, use_count, max_cost);
-                is_evicted = contents.rows.is_empty() && use_count == 0;
-                if !contents.rows.is_empty() {
-                    slot.highest_cost = highest_cost;
-                }
-            });
-        }
+        let is_swept = !is_unused && slot.advance_sweep(use_count, max_cost, is_urgent);
+        let is_evicted = is_unused || (is_swept && slot.sweep_set(&mut self.hit_rates, max_cost));
         if is_evicted {
             slots.remove(&keyspace);
         } else {

@@ -18,7 +18,7 @@ const MAX_IDLE_USE_COUNT: u16 = 511;
 const IDLE_CLASS_COUNT: usize = 9;
 const GROUP_CLASS_COUNT: usize = CONTENT_COUNT * HISTORY_COUNT * IDLE_CLASS_COUNT;
 /// An entry records only whether it was hit between two sweeps. After more uses than this, that says little about its rate.
-const MAX_OBSERVED_USE_COUNT: u16 = 32;
+pub(super) const MAX_OBSERVED_USE_COUNT: u16 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Content {

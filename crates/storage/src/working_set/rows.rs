@@ -218,8 +218,8 @@ impl ResidentRows {
             + history_bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
     }
 
     fn get_used_bytes(&self) -> usize {

@@ -4,7 +4,7 @@
 use super::round_to_size_class;
 use super::{Entry, KnownRow, MIN_AGING_READ_COUNT, MIN_GROWTH_BYTES, MIN_GROWTH_ENTRY_COUNT, ResidentRows, RowState};
 use crate::ExcerptBuilder;
-use crate::working_set::row_usage::{Content, HitRates};
+use crate::working_set::row_usage::{Content, HitRates, MAX_OBSERVED_USE_COUNT};
 use hearthdb_base::cpu_cache::prefetch_memory;
 use smallvec::SmallVec;
 
@@ -32,7 +32,7 @@ impl Sweep<'_> {
 
 impl ResidentRows {
     /// Evicts the contents whose size, times the uses of the set per hit, exceeds `max_cost`. The set has had `use_count`
-    /// uses since the previous call. Returns the highest such cost that remains.
+    /// uses since the previous call. Returns the highest such cost that remains, which is infinite for replaced rows.
     pub fn evict_cold_rows(&mut self, hit_rates: &mut HitRates, use_count: u16, max_cost: f32) -> f32 {
         let mut sweep = Sweep { hit_rates, use_count, max_cost, highest_kept_cost: 0.0 };
         prefetch_memory(&*self.entries);
@@ -50,11 +50,13 @@ impl ResidentRows {
         if !is_pinned_kept {
             self.unpin_range();
         }
-        self.history = None;
         self.large_values.release_free_slots();
         self.release_spare_capacity();
-        (self.added_bytes, self.read_count) = (0, 0);
-        sweep.highest_kept_cost
+        if use_count <= MAX_OBSERVED_USE_COUNT {
+            (self.added_bytes, self.read_count) = (0, 0);
+        }
+        self.history.take_if(|_| use_count == 0);
+        if self.history.is_some() { f32::INFINITY } else { sweep.highest_kept_cost }
     }
 
     fn find_pinned_entries(&self) -> std::ops::Range<usize> {
@@ -121,7 +123,8 @@ impl ResidentRows {
     }
 
     /// Removes the entries within an empty range, and those for which `should_keep` returns `false`. That receives the index
-    /// and whether the gap before it is empty. It may change the row of the entry.
+    /// and whether the gap before it is empty. It may change the row of the entry, which can compact the rows of all
+    /// elements. So the vacated ones have none.
     fn retain_entries(&mut self, mut should_keep: impl FnMut(&mut Self, usize, bool) -> bool) {
         let mut kept_count = 0;
         for index in 0..self.entries.len() {
@@ -129,7 +132,10 @@ impl ResidentRows {
             let is_redundant =
                 has_lower_gap && self.entries[index].state == RowState::Absent && self.entries[index].is_gap_empty;
             if !is_redundant && should_keep(self, index, has_lower_gap) {
-                self.entries.swap(kept_count, index);
+                if kept_count < index {
+                    self.entries[kept_count] = self.entries[index];
+                    self.entries[index].clear_row();
+                }
                 kept_count += 1;
                 continue;
             }
@@ -143,7 +149,6 @@ impl ResidentRows {
             self.complete_version = self.complete_version.max(entry.version);
             self.row_bytes -= entry.get_row_range().len();
             entry.value.get_large_id().into_iter().for_each(|id| self.large_values.remove_value(id));
-            // If `should_keep` moves the rows, it copies those of all elements.
             self.entries[index].clear_row();
         }
         self.entries.truncate(kept_count);
