@@ -47,6 +47,9 @@ pub struct ConfigureArgs {
     /// How long the archive keeps earlier states [default: 1209600, 14 days]
     #[arg(long, requires = "archive")]
     retention_seconds: Option<u32>,
+    /// Also erase and expire what other clusters have left at that URL. None of them may still use it
+    #[arg(long, requires = "archive")]
+    take_over: bool,
     /// Stop the continuous backup, and leave its objects
     #[arg(long)]
     no_archive: bool,
@@ -123,7 +126,10 @@ pub async fn add_catalog_node(connection: &Connection, args: CatalogNodeArgs) ->
 
 pub async fn configure_region(connection: &Connection, args: ConfigureArgs) -> anyhow::Result<()> {
     let (replica_count, shard_count) = (args.replicas.map(i64::from), args.min_shards.map(i64::from));
-    let archive = args.archive.map(|url| doc! {"url": url, "retentionSeconds": args.retention_seconds.map(i64::from)});
+    let archive = args.archive.map(|url| {
+        let retention_seconds = args.retention_seconds.map(i64::from);
+        doc! {"url": url, "retentionSeconds": retention_seconds, "takeOver": args.take_over.then_some(true)}
+    });
     let command = doc! {
         "configureRegion": args.name,
         "replicas": replica_count,

@@ -3,14 +3,16 @@
 //! Each database appears atomically, so a repetition skips those that it has restored and thereby resumes.
 
 use super::existing_database::verify_existing_database;
+use super::list_histories;
 use super::users::{build_user_record, create_missing_users};
 use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
-use crate::output::print_reply;
+use crate::output::{list_documents, print_reply};
 use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
 use anyhow::{Context, ensure};
 use bson::spec::BinarySubtype;
 use bson::{Binary, DateTime, Document, doc};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hearthdb_archive::{ArchivedDatabase, ArchivedState, CatalogBackup, RegionReader};
 use hearthdb_client::{Error, retry_request};
@@ -128,9 +130,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         RegionReader::open(&storage, location, &region_names, &other_locations, master_key, now_ms)
     });
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
-    let (catalogs, catalog_errors) = reader.get_catalogs();
+    let (catalogs, catalog_errors) =
+        (reader.list_catalogs(&fetch_history_nonces(connection).await?), reader.get_catalog_errors());
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
-    let (created_count, archived_schemas) = create_missing_schemas(connection, catalogs).await?;
+    let (created_count, cluster_schemas) = create_missing_schemas(connection, &catalogs).await?;
     summary.borrow_mut().schemas = created_count;
 
     let key = Binary { subtype: BinarySubtype::Generic, bytes: master_key.0.to_vec() };
@@ -159,8 +162,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
             Ok(ArchivedState::Departed { reason, .. }) if options.names.is_some() => Ok(Outcome::Failed(reason)),
             Ok(ArchivedState::Departed { .. }) if *omit_departed => return Ok(()),
             Ok(state) => {
-                restore_missing_database(connection, &reader, &name, (state, point), &arguments, &archived_schemas)
-                    .await
+                let schema = find_archived_schema(&reader, &catalogs, &cluster_schemas, &state);
+                restore_missing_database(connection, &reader, &name, (state, point), &arguments, schema).await
             }
             Err(error) => Ok(Outcome::Failed(error.to_string())),
         };
@@ -210,13 +213,20 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     Ok(())
 }
 
-/// Returns their number, and the newest archived definition of each schema whose TTLs may not be those of the cluster's.
+/// Returns the nonces that identify the cluster. A front of release 0.4.0 may list none.
+async fn fetch_history_nonces(connection: &Connection) -> anyhow::Result<Vec<u64>> {
+    let reply = connection.run_idempotent_command(doc! {"listSchemas": 1, "limit": 1, "showHistories": true}).await?;
+    let histories = list_documents(&reply, "schemas").flat_map(list_histories);
+    Ok(histories.map(|nonce| nonce as u64).collect())
+}
+
+/// Returns their number, and the cluster's `collections` of each archived schema.
 /// An existing schema is never changed, because that would change other databases.
 async fn create_missing_schemas(
     connection: &Connection,
-    catalogs: &[CatalogBackup],
-) -> anyhow::Result<(i64, BTreeMap<String, Binary>)> {
-    let (mut created_count, mut archived_schemas, mut names) = (0, BTreeMap::new(), BTreeSet::new());
+    catalogs: &[&CatalogBackup],
+) -> anyhow::Result<(i64, BTreeMap<String, Document>)> {
+    let (mut created_count, mut cluster_schemas, mut names) = (0, BTreeMap::new(), BTreeSet::new());
     for (name, schema) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(name, _)| names.insert(name)) {
         let collections = Document::from_reader(StoredSchema::decode_bytes(&schema.collections).collections)?;
         let cluster_collections = match connection.find_schema(name).await? {
@@ -235,19 +245,34 @@ async fn create_missing_schemas(
         if cluster_collections != collections {
             eprintln!("warning: schema {name:?} exists with another definition, which the databases will follow");
         }
-        // The newest copy may be this cluster's own upload, which knows nothing of the source's TTLs.
-        for (_, copy) in catalogs.iter().flat_map(|catalog| &catalog.schemas).filter(|(other, _)| other == name) {
-            let stored = StoredSchema::decode_bytes(&copy.collections);
-            if Document::from_reader(stored.collections)? != cluster_collections
-                || stored.iter_retired_ttls().next().is_some()
-            {
-                let definition = Binary { subtype: BinarySubtype::Generic, bytes: copy.collections.to_vec() };
-                archived_schemas.insert(name.clone(), definition);
-                break;
-            }
-        }
+        cluster_schemas.insert(name.clone(), cluster_collections);
     }
-    Ok((created_count, archived_schemas))
+    Ok((created_count, cluster_schemas))
+}
+
+/// Returns the archived definition of the database's schema, if its TTLs may not be those of the cluster's.
+fn find_archived_schema(
+    reader: &RegionReader,
+    catalogs: &[&CatalogBackup],
+    cluster_schemas: &BTreeMap<String, Document>,
+    state: &ArchivedState,
+) -> Option<Binary> {
+    let ArchivedState::Restorable { plan, .. } = state else { return None };
+    let (name, cluster_collections) = cluster_schemas.get_key_value(plan.schema.as_ref()?)?;
+    let find_definition = |catalog: &CatalogBackup| {
+        catalog.schemas.iter().find(|(other, _)| other == name).map(|(_, schema)| schema.collections.clone())
+    };
+    let may_differ = |definition: &Bytes| {
+        let stored = StoredSchema::decode_bytes(definition);
+        Document::from_reader(stored.collections).ok().as_ref() != Some(cluster_collections)
+            || stored.iter_retired_ttls().next().is_some()
+    };
+    let definition = match reader.find_writer_catalog(plan.log).and_then(find_definition) {
+        Some(definition) => Some(definition).filter(may_differ),
+        // Any copy may be that of the log's writer.
+        None => catalogs.iter().copied().filter_map(find_definition).find(may_differ),
+    };
+    Some(Binary { subtype: BinarySubtype::Generic, bytes: definition?.to_vec() })
 }
 
 fn is_transient_error(error: &Error) -> bool {
@@ -261,15 +286,15 @@ async fn restore_missing_database(
     name: &str,
     (state, point): (ArchivedState, RestorePoint),
     arguments: &Document,
-    archived_schemas: &BTreeMap<String, Binary>,
+    archived_schema: Option<Binary>,
 ) -> Result<Outcome, Error> {
     let mut description = connection.find_database(name).await?;
-    if let (None, ArchivedState::Restorable { plan, other_archives, .. }) = (&description, &state) {
+    if let (None, ArchivedState::Restorable { other_archives, .. }) = (&description, &state) {
         let mut command = doc! {"restoreDatabase": name};
         command.extend(remove_null_fields(arguments.clone()));
         let source = command.get_document_mut("source").expect("the arguments have a source");
-        if let Some(definition) = plan.schema.as_ref().and_then(|schema| archived_schemas.get(schema)) {
-            source.insert("schema", definition.clone());
+        if let Some(definition) = archived_schema {
+            source.insert("schema", definition);
         }
         if !other_archives.is_empty() {
             let locations = other_archives.iter().map(|archive| doc! {"url": &archive.url, "region": &archive.region});

@@ -186,7 +186,7 @@ impl Archiver {
             ArchiveRequest::RestoreWithTtlCheck { database, plan, schemas } => {
                 self.restores.handle_request(context, caller, database, plan, schemas)
             }
-            request => self.requests.start_request(context, self.spool.settings.clone(), caller, request),
+            request => self.requests.start_request(context, &self.spool, caller, request),
         }
         self.advance_work(context, clock);
     }

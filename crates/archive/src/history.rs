@@ -7,13 +7,13 @@ use crate::layout::{
     build_log_path,
 };
 use crate::object_store::{ArchiveSettings, Bucket, PutMode};
-use crate::ownership::read_owned_logs;
+use crate::ownership::LogOwners;
 use crate::retention::list_logs;
 use crate::stream_order::sort_streams;
 use crate::undated::{UndatedPeriods, read_undated_periods};
 use hearthdb_base::{CommitTime, DatabaseId};
-use hearthdb_protocol::archive::{ArchiveQuery, LogId, RegionArchive, RestorePlan, RestorePoint};
-use std::collections::BTreeMap;
+use hearthdb_protocol::archive::{ArchiveQuery, ErasureScope, LogId, RegionArchive, RestorePlan, RestorePoint};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Covers the delay between the end of a move at its source and at its target, and the lag of the target's archive.
@@ -138,18 +138,22 @@ pub(crate) fn read_streams(bucket: &Bucket, archive: &RegionArchive, name: &str)
 
 /// Destroys the keys of the streams that are not open in one of `current_logs`, and returns their number.
 ///
-/// With `history_nonces`, it spares the logs that this cluster does not own, and then fails if one has a key of `name`.
+/// With `scope`, it spares the logs outside it, and then fails if one has a key of `name`.
 pub(crate) fn erase_streams(
     bucket: &Bucket,
     nonces: &mut Nonces,
     name: &str,
     current_logs: &[LogId],
-    history_nonces: Option<&[u64]>,
+    scope: Option<&ErasureScope>,
 ) -> Result<u64> {
     bucket.verify_manifest()?;
     let mut streams = list_streams(bucket, name)?;
-    let owned_logs = history_nonces.map(|nonces| read_owned_logs(bucket, &list_logs(bucket)?, nonces)).transpose()?;
-    let is_owned = |path: &StreamPath| owned_logs.as_ref().is_none_or(|logs| logs.contains_key(&path.log));
+    let owners = scope.map(|_| LogOwners::read_owners(bucket, &list_logs(bucket)?)).transpose()?.unwrap_or_default();
+    let includes_unowned_logs = scope.is_none_or(|scope| scope.includes_unowned_logs);
+    let is_owned = |path: &StreamPath| {
+        scope.is_some_and(|scope| owners.is_owned(path.log, &scope.history_nonces))
+            || (includes_unowned_logs && (!owners.has_owner(path.log) || current_logs.contains(&path.log)))
+    };
     let foreign_streams = streams.extract_if(.., |path, _| !is_owned(path));
     let foreign_key_paths = Vec::from_iter(foreign_streams.map(|(path, _)| path.build_path(StreamObject::Key)));
     let is_open = |path: &StreamPath, objects: &mut StreamObjects| {
@@ -161,7 +165,7 @@ pub(crate) fn erase_streams(
     bucket.store.delete_partial_uploads(&build_database_path(&bucket.master_key, name), &|upload| {
         upload.size_bytes > tombstone_bytes
             && StreamPath::parse_path(&upload.path)
-                .map_or(owned_logs.is_none(), |(path, _)| is_owned(&path) && !open_streams.contains_key(&path))
+                .map_or(includes_unowned_logs, |(path, _)| is_owned(&path) && !open_streams.contains_key(&path))
     })?;
     // A tombstone, unlike a deletion, also stops a former leader that has yet to create the object.
     let tombstones =
@@ -179,7 +183,7 @@ pub(crate) fn erase_streams(
     match foreign_keys.into_iter().flatten().flatten().count() {
         0 => Ok(streams.len() as u64),
         key_count => Err(ArchiveError::Refused(format!(
-            "{key_count} keys of {name:?} remain, because another cluster may have written them"
+            "{key_count} keys of {name:?} remain in {}, because another cluster may have written them", bucket.location
         ))),
     }
 }
@@ -200,20 +204,60 @@ impl History {
         Self { name, streams: sort_streams(streams, periods), undated_periods, read_error: None }
     }
 
-    pub fn read_history(settings: Option<&ArchiveSettings>, query: &ArchiveQuery, date_ms: Option<i64>) -> Self {
+    /// Like `new`, for a name that both this cluster and another have had. The other's databases count only as earlier
+    /// ones of the name.
+    fn from_shared_name(
+        name: String,
+        own_streams: Vec<Stream>,
+        mut other_streams: Vec<Stream>,
+        periods: &UndatedPeriods,
+    ) -> Self {
+        let own_start = own_streams.iter().map(|stream| stream.descriptor.start).min();
+        other_streams.retain(|stream| own_start.is_none_or(|start| stream.descriptor.start < start));
+        let (mut history, own) = (Self::new(name.clone(), other_streams, periods), Self::new(name, own_streams, periods));
+        history.streams.extend(own.streams);
+        history.undated_periods.extend(own.undated_periods);
+        history
+    }
+
+    /// `history_nonces` identify this cluster, unless they are empty.
+    pub fn read_history(
+        settings: Option<&ArchiveSettings>,
+        query: &ArchiveQuery,
+        date_ms: Option<i64>,
+        history_nonces: &[u64],
+    ) -> Self {
         let (mut streams, mut periods, mut read_error) = (Vec::new(), UndatedPeriods::new(), None);
+        let (mut own_databases, mut has_foreign_stream) = (BTreeSet::new(), false);
         for archive in &query.archives {
             let bucket = Bucket::open(settings, archive, query.master_key);
             let result = bucket.and_then(|bucket| {
                 let found = read_streams(&bucket, archive, &query.name)?;
                 let heads = found.iter().filter_map(|stream| Some((stream.path.log, stream.head?)));
                 periods.extend(read_undated_periods(&bucket, heads, date_ms)?);
+                // A query with a master key is for the archive of any cluster.
+                if query.master_key.is_none() {
+                    let logs = BTreeSet::from_iter(found.iter().map(|stream| stream.path.log));
+                    let owners = LogOwners::read_owners(&bucket, &Vec::from_iter(logs))?;
+                    for stream in &found {
+                        let is_own = owners.is_written_by(stream.path.log, history_nonces);
+                        own_databases.extend((is_own == Some(true)).then_some(stream.descriptor.database));
+                        has_foreign_stream |= is_own == Some(false);
+                    }
+                }
                 streams.extend(found);
                 Ok(())
             });
             read_error = read_error.or(result.err());
         }
-        Self { read_error, ..Self::new(query.name.clone(), streams, &periods) }
+        let history = if has_foreign_stream {
+            let is_own = |stream: &Stream| own_databases.contains(&stream.descriptor.database);
+            let (own_streams, other_streams) = streams.into_iter().partition(is_own);
+            Self::from_shared_name(query.name.clone(), own_streams, other_streams, &periods)
+        } else {
+            Self::new(query.name.clone(), streams, &periods)
+        };
+        Self { read_error, ..history }
     }
 
     /// Returns the period that makes it unknown which commits precede `cutoff`.

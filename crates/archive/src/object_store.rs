@@ -79,7 +79,7 @@ pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub cipher: Cipher,
     pub master_key: SecretKey,
-    location: String,
+    pub location: String,
 }
 
 impl Bucket {

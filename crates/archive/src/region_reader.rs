@@ -5,6 +5,7 @@ use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
 use crate::layout::{CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path};
 use crate::object_store::{Bucket, ObjectStoreFactory};
+use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
 use crate::retention::{list_logs, read_expired_time, read_log_objects, split_results};
 use crate::siblings::Siblings;
@@ -48,7 +49,8 @@ pub struct RegionReader {
     undated_periods: UndatedPeriods,
     expired_time: CommitTime,
     /// The copies that the clusters which have used the archive have left, the newest first.
-    catalogs: Vec<CatalogBackup>,
+    catalogs: Vec<(LogId, CatalogBackup)>,
+    owners: LogOwners,
     damaged_catalogs: Vec<ArchiveError>,
     siblings: Siblings,
 }
@@ -86,8 +88,8 @@ impl RegionReader {
             let (catalog_time_ms, catalog) = catalogs.entry(log).or_default();
             (*catalog_time_ms, catalog.schemas) = (time_ms.max(*catalog_time_ms), schemas);
         }
-        let mut catalogs = Vec::from_iter(catalogs.into_values());
-        catalogs.sort_by_key(|(time_ms, _)| std::cmp::Reverse(*time_ms));
+        let mut catalogs = Vec::from_iter(catalogs);
+        catalogs.sort_by_key(|(_, (time_ms, _))| std::cmp::Reverse(*time_ms));
         let candidates = candidate_regions.iter().map(|region| (url.to_owned(), region.clone()));
         let mut locations = BTreeSet::from_iter(candidates.chain(other_locations.iter().cloned()));
         locations.extend(listed_locations);
@@ -104,7 +106,8 @@ impl RegionReader {
             siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
             expired_time: read_expired_time(&bucket)?,
-            catalogs: catalogs.into_iter().map(|(_, backup)| backup).collect(),
+            catalogs: catalogs.into_iter().map(|(log, (_, backup))| (log, backup)).collect(),
+            owners: LogOwners::read_owners(&bucket, &logs)?,
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
             bucket,
             archive,
@@ -131,9 +134,25 @@ impl RegionReader {
         }
     }
 
-    /// Returns the copies of the catalog, the newest first, and the errors of the damaged ones.
-    pub fn get_catalogs(&self) -> (&[CatalogBackup], &[ArchiveError]) {
-        (&self.catalogs, &self.damaged_catalogs)
+    /// Returns the copies of the catalog, the newest first. Those that the cluster with `target_nonces` has uploaded are
+    /// last if another cluster has left one in an open log.
+    pub fn list_catalogs(&self, target_nonces: &[u64]) -> Vec<&CatalogBackup> {
+        let is_own = |log: LogId| self.owners.is_written_by(log, target_nonces) == Some(true);
+        let mut catalogs = Vec::from_iter(&self.catalogs);
+        if catalogs.iter().any(|(log, _)| !is_own(*log) && !self.closed_logs.contains(log)) {
+            catalogs.sort_by_key(|(log, _)| is_own(*log));
+        }
+        catalogs.into_iter().map(|(_, catalog)| catalog).collect()
+    }
+
+    /// Returns the newest copy of the catalog of the cluster that has written `log`, if the archive records that.
+    pub fn find_writer_catalog(&self, log: LogId) -> Option<&CatalogBackup> {
+        self.catalogs.iter().find(|(other, _)| self.owners.has_same_writer(log, *other)).map(|(_, catalog)| catalog)
+    }
+
+    /// Returns the errors of the damaged copies of the catalog.
+    pub fn get_catalog_errors(&self) -> &[ArchiveError] {
+        &self.damaged_catalogs
     }
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.

@@ -4,7 +4,8 @@
 //! A log is *orphaned* if its region is removed, or if it is closed and its head is damaged. When it last served is then
 //! unknown, so its retention starts when a pass first finds it.
 //!
-//! Another cluster may use the URL of a removed region, so a job there changes only the logs that this cluster owns.
+//! Another cluster may use the URL, so a job changes only the logs that this cluster owns. Unless the region is removed,
+//! it also changes those without an owner, as the releases that have written them do.
 
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
@@ -13,7 +14,7 @@ use crate::layout::{
     build_expired_path, build_log_path, build_partition_path, parse_expired_path, parse_log_id,
 };
 use crate::object_store::{Bucket, PutMode};
-use crate::ownership::{read_owned_logs, store_owner};
+use crate::ownership::LogOwners;
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_protocol::archive::{LogId, RegionArchive};
@@ -81,21 +82,19 @@ impl ExpiryJob {
     pub fn delete_expired_objects(mut self, bucket: &Bucket) -> Result {
         // With another master key, every object would count as damaged.
         bucket.verify_manifest()?;
-        let (mut logs, mut result) = (list_logs(bucket)?, Ok(()));
-        if self.is_region_removed {
-            let owners = read_owned_logs(bucket, &logs, &self.history_nonces)?;
-            for (log, _) in owners.iter().filter(|(_, owner)| **owner != self.history_nonces) {
-                result = result.and(store_owner(bucket, &mut self.nonces, *log, &self.history_nonces));
-            }
-            logs = owners.into_keys().collect();
-            if logs.is_empty() {
-                return Ok(());
-            }
+        let mut logs = list_logs(bucket)?;
+        let owners = LogOwners::read_owners(bucket, &logs)?;
+        let mut result = owners.renew_owners(bucket, &mut self.nonces, &self.history_nonces);
+        let (history_nonces, is_region_removed) = (self.history_nonces.clone(), self.is_region_removed);
+        if let Some(error) = owners.find_damage().filter(|_| !is_region_removed) {
+            result = result.and(Err(error.clone()));
         }
-        let owned_logs = self.is_region_removed.then(|| BTreeSet::from_iter(logs.iter().copied()));
-        let is_deletable = |path: &str| {
-            owned_logs.as_ref().is_none_or(|logs| parse_log_of_path(path).is_some_and(|log| logs.contains(&log)))
-        };
+        let is_owned = |log| owners.is_owned(log, &history_nonces) || !(is_region_removed || owners.has_owner(log));
+        logs.retain(|log| is_owned(*log));
+        if is_region_removed && logs.is_empty() {
+            return result;
+        }
+        let is_deletable = |path: &str| parse_log_of_path(path).map_or(!is_region_removed, is_owned);
         let mut closed_logs = BTreeSet::from_iter(read_log_objects::<()>(bucket, &logs, "closed")?.into_keys());
         let (heads, damaged_heads) = split_results(read_log_objects::<LogHead>(bucket, &logs, "head")?);
         let is_orphaned = |log: &LogId| match closed_logs.contains(log) {

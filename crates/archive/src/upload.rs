@@ -8,7 +8,7 @@ use crate::crypto::Nonces;
 use crate::error::Result;
 use crate::layout::{Descriptor, EndReason, Origin, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
-use crate::ownership::store_owner;
+use crate::ownership::store_writer;
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
@@ -90,7 +90,7 @@ pub(crate) struct Upload {
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
     pub should_prepare_manifest: bool,
-    /// The new value of the log's object `owner`.
+    /// The new nonces in the objects `owner` of the log and of those that it closes.
     pub owner_nonces: Option<Vec<u64>>,
     pub nonces: Nonces,
     pub tracker: ChangeTracker,
@@ -105,7 +105,7 @@ impl Upload {
         }
         let id = self.log.id;
         if let Some(history_nonces) = &self.owner_nonces {
-            store_owner(bucket, &mut self.nonces, id, history_nonces)?;
+            store_writer(bucket, &mut self.nonces, &[&[id], &self.log.closed_logs[..]].concat(), history_nonces)?;
         }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));

@@ -129,9 +129,20 @@ pub enum ArchiveRequest {
     LocateDrop(ArchiveQuery, DatabaseId),
     /// Since cluster version 5. Like `Locate`, but returns `IdentifiedPlan`.
     LocateAndIdentify(ArchiveQuery, RestorePoint),
-    /// Since cluster version 5. Like `Erase`, but only in the logs of the cluster with `history_nonces`. Fails after that
-    /// if another log has a key of the name.
-    EraseOwned { query: ArchiveQuery, current_logs: Vec<LogId>, history_nonces: Vec<u64> },
+    /// Since cluster version 5. Like `Erase`, but only in the logs of `scope`. Fails with `IllegalOperation` after that if
+    /// another log has a key of the name.
+    EraseOwned { query: ArchiveQuery, current_logs: Vec<LogId>, scope: ErasureScope },
+    /// Since cluster version 5. Like `Prepare`, and makes the cluster with `history_nonces` an owner of every log.
+    TakeOver { archive: RegionArchive, history_nonces: Vec<u64> },
+}
+
+/// The logs in which an erasure may destroy keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErasureScope {
+    /// Those that the cluster with these nonces has written or taken over.
+    pub history_nonces: Vec<u64>,
+    /// Also the current logs, and those that record no owner because they predate cluster version 5.
+    pub includes_unowned_logs: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

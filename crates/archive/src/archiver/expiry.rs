@@ -39,7 +39,7 @@ struct Schedule {
 
 impl Schedule {
     fn start_due_job(&mut self, context: &mut dyn LeaderContext, spool: &Spool, archive: &RegionArchive) {
-        if self.job.is_some() || context.get_time() < self.next_job_at {
+        if self.job.is_some() || context.get_time() < self.next_job_at || spool.history_nonces.is_empty() {
             return;
         }
         let now_ms = context.get_expiry_time_ms();

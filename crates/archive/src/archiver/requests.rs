@@ -1,12 +1,14 @@
 //! The requests that only read or change the object store, and that any data shard can therefore serve.
 
+use super::spool::Spool;
 use super::{send_response, take_output};
 use crate::crypto::Nonces;
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, erase_streams};
 use crate::object_store::{ArchiveSettings, Bucket};
+use crate::ownership::take_over_logs;
 use hearthdb_base::{DatabaseId, Job, JobClass, JobId, JobOutput};
-use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, LogId, RestorePlan};
+use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, ErasureScope, LogId, RestorePlan};
 use hearthdb_protocol::replication::ShardTime;
 use hearthdb_protocol::service::{Caller, LeaderContext};
 use std::collections::BTreeMap;
@@ -20,35 +22,43 @@ fn run_request(
     request: ArchiveRequest,
     mut nonces: Nonces,
     now: ShardTime,
+    history_nonces: &[u64],
 ) -> Result<ArchiveResponse> {
     let (now_ms, date_ms) = (now.unix_time_ms, now.get_date_ms());
+    let read_history = |query: &ArchiveQuery| History::read_history(settings, query, date_ms, history_nonces);
     Ok(match request {
         ArchiveRequest::Prepare(archive) => {
             Bucket::open(settings, &archive, None)?.prepare_manifest(&mut nonces)?;
             ArchiveResponse::Done
         }
+        ArchiveRequest::TakeOver { archive, history_nonces } => {
+            let bucket = Bucket::open(settings, &archive, None)?;
+            bucket.prepare_manifest(&mut nonces)?;
+            take_over_logs(&bucket, &mut nonces, &history_nonces)?;
+            ArchiveResponse::Done
+        }
         ArchiveRequest::Describe(query) => {
-            ArchiveResponse::Window(History::read_history(settings, &query, date_ms).find_window(now_ms)?)
+            ArchiveResponse::Window(read_history(&query).find_window(now_ms)?)
         }
         ArchiveRequest::Locate(query, point) => {
-            let plan = History::read_history(settings, &query, date_ms).build_plan(point, now_ms)?;
+            let plan = read_history(&query).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
         }
         ArchiveRequest::LocateAndIdentify(query, point) => {
-            let history = History::read_history(settings, &query, date_ms);
+            let history = read_history(&query);
             let plan = history.build_plan(point, now_ms)?;
             let database = history.get_stream(&plan).descriptor.database;
             ArchiveResponse::IdentifiedPlan(Box::new(plan), database)
         }
         ArchiveRequest::LocateDrop(query, database) => {
-            let plan = History::read_history(settings, &query, date_ms).build_drop_plan(database, now_ms)?;
+            let plan = read_history(&query).build_drop_plan(database, now_ms)?;
             ArchiveResponse::Plan(Box::new(plan))
         }
         ArchiveRequest::Erase { query, current_logs } => {
             erase_archives(settings, &mut nonces, &query, &current_logs, None)?
         }
-        ArchiveRequest::EraseOwned { query, current_logs, history_nonces } => {
-            erase_archives(settings, &mut nonces, &query, &current_logs, Some(&history_nonces))?
+        ArchiveRequest::EraseOwned { query, current_logs, scope } => {
+            erase_archives(settings, &mut nonces, &query, &current_logs, Some(&scope))?
         }
         ArchiveRequest::GetStatus
         | ArchiveRequest::Flush
@@ -64,13 +74,16 @@ fn erase_archives(
     nonces: &mut Nonces,
     query: &ArchiveQuery,
     current_logs: &[LogId],
-    history_nonces: Option<&[u64]>,
+    scope: Option<&ErasureScope>,
 ) -> Result<ArchiveResponse> {
     let key_counts = query.archives.iter().map(|archive| {
         let bucket = Bucket::open(settings, archive, query.master_key)?;
-        erase_streams(&bucket, nonces, &query.name, current_logs, history_nonces)
+        erase_streams(&bucket, nonces, &query.name, current_logs, scope)
     });
-    Ok(ArchiveResponse::Erased { key_count: key_counts.sum::<Result<_>>()? })
+    // The keys of another cluster in one archive neither stop the erasure in the others, nor hide its failure.
+    let mut results = Vec::from_iter(key_counts);
+    results.sort_by_key(|result| matches!(result, Err(ArchiveError::Refused(_))));
+    Ok(ArchiveResponse::Erased { key_count: results.into_iter().sum::<Result<_>>()? })
 }
 
 #[derive(Default)]
@@ -80,7 +93,7 @@ impl RequestJobs {
     pub fn start_request(
         &mut self,
         context: &mut dyn LeaderContext,
-        settings: Option<ArchiveSettings>,
+        spool: &Spool,
         caller: Caller,
         request: ArchiveRequest,
     ) {
@@ -92,7 +105,8 @@ impl RequestJobs {
             return send_response(context, caller, ArchiveResponse::Rejected(error.to_rejection()));
         }
         let (nonces, now) = (Nonces::generate(context), context.get_shard_time());
-        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now));
+        let (settings, history_nonces) = (spool.settings.clone(), spool.history_nonces.clone());
+        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now, &history_nonces));
         self.0.insert(context.spawn_job(job.with_owner(JOB_OWNER)), caller);
     }
 

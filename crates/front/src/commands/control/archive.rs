@@ -15,6 +15,7 @@ use crate::commands::shard_calls::find_region;
 use bson::raw::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr};
 use bson::{DateTime, RawDocument, rawdoc};
 use calls::{SHORT_TIMEOUT, call_any_shard, call_archiver, collect_statuses, list_archives};
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_base::{Instant, RegionId, ShardId};
 use hearthdb_document::{CommandError, ErrorCode};
 use hearthdb_protocol::archive::{
@@ -36,25 +37,28 @@ fn parse_url(arguments: Arguments<'_>) -> Result<String> {
     Ok(url.trim_end_matches('/').to_owned())
 }
 
-fn parse_archive(region: &str, document: &RawDocument) -> Result<RegionArchive> {
-    let arguments = Arguments::from_document("archive", document, &["url", "retentionSeconds"])?;
-    match arguments.get_optional("retentionSeconds")?.unwrap_or(DEFAULT_RETENTION_SECONDS) {
-        0 => Err(CommandError::new(ErrorCode::BadValue, "archive.retentionSeconds must be positive")),
-        seconds => Ok(RegionArchive {
-            region: region.to_owned(),
-            url: parse_url(arguments)?,
-            retention_seconds: seconds.into(),
-        }),
+/// Also returns `takeOver`.
+fn parse_archive(region: &str, document: &RawDocument) -> Result<(RegionArchive, bool)> {
+    let arguments = Arguments::from_document("archive", document, &["url", "retentionSeconds", "takeOver"])?;
+    let takes_over = arguments.get_optional("takeOver")?.unwrap_or(false);
+    if takes_over && !is_version_5_active() {
+        let message = "archive.takeOver needs cluster version 5: run `hearthdb upgrade finalize`";
+        return Err(CommandError::new(ErrorCode::IllegalOperation, message));
     }
+    let retention_seconds = match arguments.get_optional("retentionSeconds")?.unwrap_or(DEFAULT_RETENTION_SECONDS) {
+        0 => return Err(CommandError::new(ErrorCode::BadValue, "archive.retentionSeconds must be positive")),
+        seconds => seconds.into(),
+    };
+    Ok((RegionArchive { region: region.to_owned(), url: parse_url(arguments)?, retention_seconds }, takes_over))
 }
 
 /// Runs `configureRegion` with the field `archive`.
 pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, request: ControlRequest<'_>) -> Result {
     let arguments = Arguments::from_command(&request.command.body, &["archive"])?;
     let name = arguments.get_required::<&str>("configureRegion")?.to_owned();
-    let archive = match arguments.get_required("archive")? {
-        RawBsonRef::Boolean(false) => None,
-        RawBsonRef::Document(document) => Some(parse_archive(&name, document)?),
+    let (archive, takes_over) = match arguments.get_required("archive")? {
+        RawBsonRef::Boolean(false) => None.unzip(),
+        RawBsonRef::Document(document) => Some(parse_archive(&name, document)?).unzip(),
         _ => return Err(crate::commands::arguments::build_type_error("archive", "a document or false")),
     };
     let (client, respond, region) = (request.client, request.respond, find_region(worker.router.get_topology(), &name));
@@ -75,11 +79,18 @@ pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, re
         return Ok(());
     };
     let region = region?;
+    let preparation = match takes_over {
+        Some(true) => {
+            let history_nonces = worker.directory.iterate_history_nonces().collect();
+            ArchiveRequest::TakeOver { archive: archive.clone(), history_nonces }
+        }
+        _ => ArchiveRequest::Prepare(archive.clone()),
+    };
     call_any_shard(
         worker,
         context,
         region,
-        ArchiveRequest::Prepare(archive.clone()),
+        preparation,
         move |worker, context, result| {
             if let Err(error) = result {
                 return respond(worker, context, Err(error));

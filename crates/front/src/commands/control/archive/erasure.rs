@@ -12,7 +12,7 @@ use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use hearthdb_base::DatabaseId;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_document::{CommandError, ErrorCode};
-use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, LogId, RegionArchive};
+use hearthdb_protocol::archive::{ArchiveQuery, ArchiveRequest, ArchiveResponse, ErasureScope, LogId, RegionArchive};
 use hearthdb_protocol::catalog::{Command, Query};
 use hearthdb_protocol::worker::Context;
 
@@ -75,15 +75,31 @@ impl Erasure {
                 Err(error) => return (self.respond)(worker, context, Err(error)),
             };
             let (name, archives) = (self.name.clone(), self.archives.clone());
-            erase_archives(worker, context, name, archives, current_logs.clone(), None, |worker, context, result| {
+            let scope = is_version_5_active().then(|| build_scope(worker, true));
+            erase_archives(worker, context, name, archives, current_logs.clone(), scope, |worker, context, result| {
                 match result {
                     Ok(key_count) if is_version_5_active() => {
                         self.find_former_archives(worker, current_logs, key_count)
+                    }
+                    Err(error) if error.code == ErrorCode::IllegalOperation => {
+                        self.fail_after_erasure(error).find_former_archives(worker, current_logs, 0)
                     }
                     result => (self.respond)(worker, context, result.map(build_reply_fields)),
                 }
             });
         });
+    }
+
+    /// Makes the command fail after its remaining steps, because `refusal` reports keys of another cluster.
+    fn fail_after_erasure(self, refusal: CommandError) -> Self {
+        let message = format!(
+            "{}. If that cluster no longer uses the archive, first run configureRegion with archive.takeOver \
+             (--take-over); otherwise give each cluster its own URL",
+            refusal.message
+        );
+        let (respond, error) = (self.respond, CommandError::new(refusal.code, message));
+        let respond: Responder = Box::new(|worker, context, result| respond(worker, context, result.and(Err(error))));
+        Self { respond, ..self }
     }
 
     fn find_former_archives(self, worker: &mut FrontWorker, current_logs: Vec<LogId>, key_count: u64) {
@@ -122,14 +138,14 @@ impl Erasure {
             });
         for (receive, archive) in receivers.into_iter().zip(archives) {
             let (name, archives) = (name.clone(), vec![archive.clone()]);
-            let history_nonces = Some(worker.directory.iterate_history_nonces().collect());
+            let scope = Some(build_scope(worker, false));
             erase_archives(
                 worker,
                 context,
                 name,
                 archives,
                 current_logs.to_vec(),
-                history_nonces,
+                scope,
                 |worker, context, result| receive(worker, context, (archive, result)),
             );
         }
@@ -146,14 +162,18 @@ fn build_reply_fields(key_count: u64) -> RawDocumentBuf {
     rawdoc! { "erasedKeyCount": key_count as i64 }
 }
 
-/// Passes the number of destroyed keys to `receive`. With `history_nonces`, it erases only in this cluster's logs.
+fn build_scope(worker: &FrontWorker, includes_unowned_logs: bool) -> ErasureScope {
+    ErasureScope { history_nonces: worker.directory.iterate_history_nonces().collect(), includes_unowned_logs }
+}
+
+/// Passes the number of destroyed keys to `receive`. Without `scope`, it erases in every log.
 fn erase_archives(
     worker: &mut FrontWorker,
     context: &mut dyn Context,
     name: String,
     archives: Vec<RegionArchive>,
     current_logs: Vec<LogId>,
-    history_nonces: Option<Vec<u64>>,
+    scope: Option<ErasureScope>,
     receive: impl FnOnce(&mut FrontWorker, &mut dyn Context, Result<u64>) + 'static,
 ) {
     if archives.is_empty() {
@@ -161,8 +181,8 @@ fn erase_archives(
     }
     let region = select_region(worker, &archives);
     let query = ArchiveQuery { name, archives, master_key: None };
-    let request = match history_nonces {
-        Some(history_nonces) => ArchiveRequest::EraseOwned { query, current_logs, history_nonces },
+    let request = match scope {
+        Some(scope) => ArchiveRequest::EraseOwned { query, current_logs, scope },
         None => ArchiveRequest::Erase { query, current_logs },
     };
     call_any_shard(worker, context, region, request, |worker, context, result| match result {
