@@ -7,7 +7,7 @@ use super::list_histories;
 use super::users::{build_user_record, create_missing_users};
 use crate::config::load_master_key;
 use crate::object_storage::ObjectStorage;
-use crate::output::{list_documents, print_reply};
+use crate::output::print_reply;
 use crate::remote::{Connection, has_error_code, is_retryable_error, remove_null_fields};
 use anyhow::{Context, ensure};
 use bson::spec::BinarySubtype;
@@ -154,7 +154,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         .try_flatten();
     let (missing_names, progress) =
         (RefCell::new(options.names.clone().unwrap_or_default()), indicatif::ProgressBar::no_length());
+    let names_by_directory =
+        BTreeMap::from_iter(options.names.iter().flatten().map(|name| (reader.build_directory(name), name)));
     let restores = databases.try_for_each_concurrent(options.concurrency, async |ArchivedDatabase { name, state }| {
+        let name = names_by_directory.get(&name).map_or(name, |name| name.to_string());
         if options.names.is_some() && !missing_names.borrow_mut().remove(&name) {
             return Ok(());
         }
@@ -213,11 +216,10 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     Ok(())
 }
 
-/// Returns the nonces that identify the cluster. A front of release 0.4.0 may list none.
+/// Returns the nonces that identify the cluster. A front of release 0.4.0 lists none.
 async fn fetch_history_nonces(connection: &Connection) -> anyhow::Result<Vec<u64>> {
     let reply = connection.run_idempotent_command(doc! {"listSchemas": 1, "limit": 1, "showHistories": true}).await?;
-    let histories = list_documents(&reply, "schemas").flat_map(list_histories);
-    Ok(histories.map(|nonce| nonce as u64).collect())
+    Ok(list_histories(&reply).into_iter().map(|nonce| nonce as u64).collect())
 }
 
 /// Returns their number, and the cluster's `collections` of each archived schema.

@@ -67,6 +67,7 @@ fn fuzz_archive_paths() {
         StreamPath::new(&derive_master_key("secret"), "user_1", LogId(3), StreamId { keyspace: 1 << 40, epoch: 2 });
     let objects = [
         StreamObject::Key,
+        StreamObject::KeyReceipt,
         StreamObject::End(CommitTime(5)),
         StreamObject::EndCopy(CommitTime(5)),
         StreamObject::BaseReceipt(CommitTime(9)),

@@ -6,7 +6,7 @@ use crate::layout::{
     Descriptor, EndReason, LogHead, Origin, StreamObject, StreamObjects, StreamPath, build_database_path,
     build_log_path,
 };
-use crate::object_store::{ArchiveSettings, Bucket, PutMode};
+use crate::object_store::{ArchiveSettings, Bucket, PutMode, build_missing_error};
 use crate::ownership::LogOwners;
 use crate::retention::list_logs;
 use crate::stream_order::sort_streams;
@@ -47,9 +47,18 @@ impl Stream {
         objects: BTreeMap<StreamPath, StreamObjects>,
         heads: &BTreeMap<LogId, LogHead>,
     ) -> Result<Vec<Self>> {
-        let objects = Vec::from_iter(objects.into_iter().filter(|(_, objects)| objects.has_key()));
+        let objects = Vec::from_iter(objects.into_iter().filter(|(_, objects)| objects.is_published()));
         let key_paths = objects.iter().map(|(path, _)| path.build_path(StreamObject::Key));
         let descriptors = bucket.read_values::<Option<Descriptor>>(key_paths.collect())?;
+        for ((path, objects), descriptor) in objects.iter().zip(&descriptors) {
+            // Expiry deletes the receipt before the key.
+            if descriptor.is_none()
+                && objects.has_key_receipt()
+                && bucket.read_object(&path.build_path(StreamObject::KeyReceipt), None)?.is_some()
+            {
+                return Err(build_missing_error(&path.build_path(StreamObject::Key)));
+            }
+        }
         let end_paths =
             objects.iter().filter_map(|(path, objects)| Some(path.build_path(objects.find_end_object()?.1)));
         let mut reasons = bucket.read_values::<EndReason>(end_paths.collect())?.into_iter();
@@ -183,7 +192,8 @@ pub(crate) fn erase_streams(
     match foreign_keys.into_iter().flatten().flatten().count() {
         0 => Ok(streams.len() as u64),
         key_count => Err(ArchiveError::Refused(format!(
-            "{key_count} keys of {name:?} remain in {}, because another cluster may have written them", bucket.location
+            "{key_count} keys of {name:?} remain in {}, because another cluster may have written them",
+            bucket.location
         ))),
     }
 }
@@ -214,7 +224,8 @@ impl History {
     ) -> Self {
         let own_start = own_streams.iter().map(|stream| stream.descriptor.start).min();
         other_streams.retain(|stream| own_start.is_none_or(|start| stream.descriptor.start < start));
-        let (mut history, own) = (Self::new(name.clone(), other_streams, periods), Self::new(name, own_streams, periods));
+        let (mut history, own) =
+            (Self::new(name.clone(), other_streams, periods), Self::new(name, own_streams, periods));
         history.streams.extend(own.streams);
         history.undated_periods.extend(own.undated_periods);
         history

@@ -12,6 +12,7 @@
 //! logs/LOG/schemas                         a Unix time and a `SchemaBackup`; beside it, since cluster version 5
 //! logs/LOG/LEVEL/SEQUENCE                  level 0 is a segment, and higher levels are merged indexes (`segment`)
 //! databases/HA/HASH/STREAM.key             `Option<Descriptor>`; `None` after an erasure
+//! databases/HA/HASH/STREAM.published       no bytes; the key had been uploaded; since cluster version 5
 //! databases/HA/HASH/STREAM.end-TIME        `EndReason`
 //! databases/HA/HASH/STREAM.last-TIME       a second copy of the end, since cluster version 5
 //! databases/HA/HASH/STREAM.base-TIME-PART  a part of a base image (`base_image`)
@@ -122,6 +123,7 @@ pub(crate) struct StreamPath {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StreamObject {
     Key,
+    KeyReceipt,
     End(CommitTime),
     EndCopy(CommitTime),
     Base(CommitTime, u64),
@@ -136,6 +138,7 @@ impl StreamPath {
     pub fn build_path(&self, object: StreamObject) -> String {
         let suffix = match object {
             StreamObject::Key => "key".to_owned(),
+            StreamObject::KeyReceipt => "published".to_owned(),
             StreamObject::End(time) => format!("end-{:x}", time.0),
             StreamObject::EndCopy(time) => format!("last-{:x}", time.0),
             StreamObject::BaseReceipt(time) => format!("receipt-{:x}", time.0),
@@ -151,6 +154,7 @@ impl StreamPath {
         let [log, keyspace, epoch] = Vec::from_iter(stem.split('-').map(parse_number)).try_into().ok()?;
         let object = match Vec::from_iter(suffix.split('-'))[..] {
             ["key"] => StreamObject::Key,
+            ["published"] => StreamObject::KeyReceipt,
             ["end", time] => StreamObject::End(CommitTime(parse_number(time)?)),
             ["last", time] => StreamObject::EndCopy(CommitTime(parse_number(time)?)),
             ["receipt", time] => StreamObject::BaseReceipt(CommitTime(parse_number(time)?)),
@@ -184,6 +188,16 @@ impl StreamObjects {
 
     pub fn has_key(&self) -> bool {
         self.0.contains(&StreamObject::Key)
+    }
+
+    pub fn has_key_receipt(&self) -> bool {
+        self.0.contains(&StreamObject::KeyReceipt)
+    }
+
+    /// Returns whether the stream has a key, or has lost it. A receipt without a base image may be the late upload of a
+    /// former leader, after the stream's expiry.
+    pub fn is_published(&self) -> bool {
+        self.has_key() || (self.has_key_receipt() && self.iterate_bases().next().is_some())
     }
 
     pub fn find_end(&self) -> Option<CommitTime> {

@@ -3,7 +3,9 @@
 use crate::catalog_backup::{CatalogBackup, SchemaBackup};
 use crate::error::{ArchiveError, Result};
 use crate::history::{History, Stream, read_streams};
-use crate::layout::{CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_partition_path};
+use crate::layout::{
+    CATALOG_OBJECT, LogHead, PARTITION_COUNT, SCHEMAS_OBJECT, StreamObjects, build_database_path, build_partition_path,
+};
 use crate::object_store::{Bucket, ObjectStoreFactory};
 use crate::ownership::LogOwners;
 use crate::restore::{RestoreReader, RestoreSource};
@@ -78,6 +80,11 @@ impl RegionReader {
         let logs = list_logs(&bucket)?;
         let closed_logs = read_log_objects::<()>(&bucket, &logs, "closed")?.into_keys().collect();
         let (heads, damaged_heads) = split_results(read_log_objects(&bucket, &logs, "head")?);
+        let owners = LogOwners::read_owners(&bucket, &logs)?;
+        // Release 0.4.0 does not record what has expired, but a log's horizon is older than the retention.
+        let unowned_heads = heads.iter().filter(|(log, _)| owners.is_written_by(**log, &[]).is_none());
+        let horizons = unowned_heads.map(|(_, head): (_, &LogHead)| head.horizon);
+        let expired_time = horizons.fold(read_expired_time(&bucket)?, CommitTime::max);
         let (mut catalogs, damaged_catalogs) =
             split_results::<(i64, CatalogBackup)>(read_log_objects(&bucket, &logs, CATALOG_OBJECT)?);
         let (schema_copies, damaged_schemas) =
@@ -105,9 +112,9 @@ impl RegionReader {
         Ok(Self {
             siblings,
             undated_periods: read_undated_periods(&bucket, heads.clone(), Some(now_ms))?,
-            expired_time: read_expired_time(&bucket)?,
+            expired_time,
             catalogs: catalogs.into_iter().map(|(log, (_, backup))| (log, backup)).collect(),
-            owners: LogOwners::read_owners(&bucket, &logs)?,
+            owners,
             damaged_catalogs: damaged_catalogs.into_values().chain(damaged_schemas.into_values()).collect(),
             bucket,
             archive,
@@ -123,7 +130,7 @@ impl RegionReader {
         let expired_time_ms = self.expired_time.to_unix_ms();
         if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
             let time = bson::DateTime::from_millis(expired_time_ms);
-            Some(format!("some that existed before {time} have expired from the archive"))
+            Some(format!("some that existed before {time} may have expired from the archive"))
         } else if open_heads.any(|(_, head)| !head.has_all_databases) {
             Some("the archive was still receiving the first copies of some".to_owned())
         } else {
@@ -153,6 +160,11 @@ impl RegionReader {
     /// Returns the errors of the damaged copies of the catalog.
     pub fn get_catalog_errors(&self) -> &[ArchiveError] {
         &self.damaged_catalogs
+    }
+
+    /// Returns what `ArchivedDatabase` has in place of `name` if the objects of that name are damaged.
+    pub fn build_directory(&self, name: &str) -> String {
+        build_database_path(&self.bucket.master_key, name)
     }
 
     /// Returns the databases of `partition` that existed in the region at `point`, or may have.

@@ -17,6 +17,7 @@ use crate::object_store::{Bucket, PutMode};
 use crate::ownership::LogOwners;
 use bytes::Bytes;
 use hearthdb_base::CommitTime;
+use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{LogId, RegionArchive};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,6 +102,8 @@ impl ExpiryJob {
             true => damaged_heads.contains_key(log),
             false => self.is_region_removed,
         };
+        let is_current = |log: &LogId| is_version_5_active() && !is_region_removed && !closed_logs.contains(log);
+        let current_logs = BTreeSet::from_iter(logs.iter().copied().filter(is_current));
         let orphaned_logs = Vec::from_iter(logs.into_iter().filter(is_orphaned));
         let (expired_orphans, mut result) = match self.close_expired_orphans(bucket, &orphaned_logs) {
             Ok(logs) => (logs, result),
@@ -115,6 +118,7 @@ impl ExpiryJob {
             let mut paths = bucket.store.list_objects(&build_partition_path(partition))?;
             paths.retain(|path| is_deletable(path));
             result = result.and(self.delete_stream_objects(bucket, &paths, &heads, &expired_logs));
+            result = result.and(store_key_receipts(bucket, &paths, &current_logs));
             result = result.and(self.delete_partial_uploads(bucket, &build_partition_path(partition), is_deletable));
             if partition % PARTITION_COUNT == 0 {
                 result = result.and(self.delete_partial_uploads(bucket, LOGS_DIRECTORY, is_deletable));
@@ -167,11 +171,11 @@ impl ExpiryJob {
             let is_expired = objects.find_end().is_some_and(|time| time < horizon) || expired_logs.contains(&path.log);
             // The latest state of a log whose uploads have stopped cannot be restored from a later base image.
             let cutoff = heads.get(&path.log).map_or(horizon, |head| head.watermark.min(horizon));
-            let first_needed_base = match objects.has_key() {
+            let first_needed_base = match objects.is_published() {
                 true => objects.find_base(cutoff).unwrap_or_default(),
                 false => CommitTime::from_unix_ms(horizon.to_unix_ms() - MAX_STAGING_DURATION_MS),
             };
-            if is_expired && objects.has_key() {
+            if is_expired && objects.is_published() {
                 expired_time = expired_time.max(Some(objects.find_end().unwrap_or(horizon)));
             }
             for object in objects.0 {
@@ -179,6 +183,7 @@ impl ExpiryJob {
                     StreamObject::Base(time, _) | StreamObject::BaseReceipt(time) => {
                         (is_expired || time < first_needed_base).then_some(&mut base_paths)
                     }
+                    StreamObject::KeyReceipt => is_expired.then_some(&mut base_paths),
                     StreamObject::Key => is_expired.then_some(&mut key_paths),
                     StreamObject::End(_) | StreamObject::EndCopy(_) => is_expired.then_some(&mut end_paths),
                 };
@@ -193,6 +198,19 @@ impl ExpiryJob {
         bucket.store.delete_objects(end_paths)?;
         Ok(())
     }
+}
+
+/// Adds the receipts of the keys in `paths` that predate cluster version 5. A stream that is open in one of `current_logs`
+/// cannot expire meanwhile.
+fn store_key_receipts(bucket: &Bucket, paths: &[String], current_logs: &BTreeSet<LogId>) -> Result {
+    let streams = StreamObjects::group_paths(paths).into_iter().filter(|(path, objects)| {
+        current_logs.contains(&path.log)
+            && objects.find_end().is_none()
+            && objects.has_key()
+            && !objects.has_key_receipt()
+    });
+    let receipts = streams.map(|(path, _)| (path.build_path(StreamObject::KeyReceipt), Bytes::new()));
+    bucket.store.put_objects(receipts.collect(), PutMode::Create)
 }
 
 /// Returns the log to which the object at `path` belongs.

@@ -17,6 +17,7 @@ use crate::state::{
     visit_rows,
 };
 use crate::undated::{ObservedLead, store_undated_period};
+use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
@@ -198,12 +199,16 @@ impl Upload {
             }
         }
         writer.upload_batch()?;
+        let mut receipts = Vec::new();
         let objects = self.descriptors.iter().map(|(stream, descriptor)| {
             self.writes.push((build_stream_key(UNPUBLISHED_TAG, *stream), None));
             let path = StreamPath::new(&bucket.master_key, &descriptor.name, self.log.id, *stream);
+            receipts.extend(is_version_5_active().then(|| (path.build_path(StreamObject::KeyReceipt), Bytes::new())));
             bucket.seal_value(&mut self.nonces, path.build_path(StreamObject::Key), &Some(descriptor))
         });
-        bucket.store.put_objects(objects.collect(), PutMode::Create)
+        bucket.store.put_objects(objects.collect(), PutMode::Create)?;
+        // Without them, a stream that has lost its key would appear to be that of a staged database.
+        bucket.store.put_objects(receipts, PutMode::Create)
     }
 
     fn upload_segment(&mut self, bucket: &Bucket, spool_index: usize, sequence: u64) -> Result {

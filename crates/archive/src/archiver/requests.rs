@@ -37,9 +37,7 @@ fn run_request(
             take_over_logs(&bucket, &mut nonces, &history_nonces)?;
             ArchiveResponse::Done
         }
-        ArchiveRequest::Describe(query) => {
-            ArchiveResponse::Window(read_history(&query).find_window(now_ms)?)
-        }
+        ArchiveRequest::Describe(query) => ArchiveResponse::Window(read_history(&query).find_window(now_ms)?),
         ArchiveRequest::Locate(query, point) => {
             let plan = read_history(&query).build_plan(point, now_ms)?;
             ArchiveResponse::Plan(Box::new(RestorePlan { master_key: query.master_key, ..plan }))
@@ -106,7 +104,8 @@ impl RequestJobs {
         }
         let (nonces, now) = (Nonces::generate(context), context.get_shard_time());
         let (settings, history_nonces) = (spool.settings.clone(), spool.history_nonces.clone());
-        let job = Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now, &history_nonces));
+        let job =
+            Job::new(JobClass::Archive, move || run_request(settings.as_ref(), request, nonces, now, &history_nonces));
         self.0.insert(context.spawn_job(job.with_owner(JOB_OWNER)), caller);
     }
 

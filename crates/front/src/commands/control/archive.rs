@@ -86,18 +86,12 @@ pub fn configure_archive(worker: &mut FrontWorker, context: &mut dyn Context, re
         }
         _ => ArchiveRequest::Prepare(archive.clone()),
     };
-    call_any_shard(
-        worker,
-        context,
-        region,
-        preparation,
-        move |worker, context, result| {
-            if let Err(error) = result {
-                return respond(worker, context, Err(error));
-            }
-            worker.run_catalog_command(context, client, command, activate_in(region, Some(archive), respond));
-        },
-    );
+    call_any_shard(worker, context, region, preparation, move |worker, context, result| {
+        if let Err(error) = result {
+            return respond(worker, context, Err(error));
+        }
+        worker.run_catalog_command(context, client, command, activate_in(region, Some(archive), respond));
+    });
     Ok(())
 }
 

@@ -45,7 +45,7 @@ struct Listing {
     filter: RawDocumentBuf,
     is_name_only: bool,
     shows_credentials: bool,
-    /// Added to each schema.
+    /// Added to the reply and to each schema.
     histories: Option<RawArrayBuf>,
     /// Limits a listing of users to this one and those that it may manage.
     user_admin: Option<Arc<User>>,
@@ -273,6 +273,9 @@ impl Listing {
     fn build_reply(self, now_ms: i64, random_seed: u64) -> ReplyFields {
         let mut reply = RawDocumentBuf::new();
         reply.append(self.field_name, self.select_items(now_ms, random_seed)?);
+        if let Some(histories) = self.histories {
+            reply.append(cstr!("histories"), histories);
+        }
         if let Some(next) = self.after.filter(|_| !self.ranges.is_empty()) {
             if self.limit.is_none() {
                 let message = format!("the listing exceeds one page of {} names; use limit and after", self.name_count);

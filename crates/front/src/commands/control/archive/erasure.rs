@@ -139,15 +139,9 @@ impl Erasure {
         for (receive, archive) in receivers.into_iter().zip(archives) {
             let (name, archives) = (name.clone(), vec![archive.clone()]);
             let scope = Some(build_scope(worker, false));
-            erase_archives(
-                worker,
-                context,
-                name,
-                archives,
-                current_logs.to_vec(),
-                scope,
-                |worker, context, result| receive(worker, context, (archive, result)),
-            );
+            erase_archives(worker, context, name, archives, current_logs.to_vec(), scope, |worker, context, result| {
+                receive(worker, context, (archive, result))
+            });
         }
     }
 
