@@ -130,8 +130,8 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
         RegionReader::open(&storage, location, &region_names, &other_locations, master_key, now_ms)
     });
     let (reader, summary) = (Arc::new(reader.await?), RefCell::new(Summary::default()));
-    let (catalogs, catalog_errors) =
-        (reader.list_catalogs(&fetch_history_nonces(connection).await?), reader.get_catalog_errors());
+    let target_nonces = fetch_history_nonces(connection).await?;
+    let (catalogs, catalog_errors) = (reader.list_catalogs(&target_nonces), reader.get_catalog_errors());
     catalog_errors.iter().for_each(|error| summary.borrow_mut().report_failure("all schemas and users", error));
     let (created_count, cluster_schemas) = create_missing_schemas(connection, &catalogs).await?;
     summary.borrow_mut().schemas = created_count;
@@ -185,7 +185,7 @@ pub async fn restore_region(connection: &Connection, options: RegionRestoreOptio
     for name in missing_names.into_inner() {
         summary.report_failure(&format!("database {name:?}"), "the archive does not have it at that time");
     }
-    if let Some(reason) = reader.explain_omissions(point).filter(|_| options.names.is_none()) {
+    if let Some(reason) = reader.explain_omissions(point, &target_nonces).filter(|_| options.names.is_none()) {
         summary.report_failure("all databases", reason);
     }
     // A cluster has at least one user, so a copy without any has only schemas.

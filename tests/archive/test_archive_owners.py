@@ -73,7 +73,7 @@ def test_successor_restores_and_erases_after_a_takeover(
     name, at_time = create_archived_database(source, archive, "source").name, mark_time()
     wait_for_archive(source.client[name], at_time)
     wait_until(lambda: list_objects(archive.objects, "catalog"), "the source has uploaded its users")
-    source.kill_running_nodes()
+    source.client.admin.command("configureRegion", HOME, archive=False)
     archive.configure_region(target)
     wait_until(lambda: len(list_objects(archive.objects, "catalog")) == 2, "the target has uploaded its users")
     exit_status, output = run_region_restore(target, archive.url, key_path, HOME, "--with-users")
@@ -121,7 +121,7 @@ def test_region_restore_follows_the_schema_of_the_source(
     database.entries.insert_many(build_entry(HOUR_S - EXPIRY_DELAY_S) for _ in range(DOCUMENT_COUNT))
     apply_indexes(source.client, "journal")
     wait_for_archive(marker, mark_time() + timedelta(seconds=2))
-    source.kill_running_nodes()
+    source.client.admin.command("configureRegion", HOME, archive=False)
     require_condition(time.monotonic() < expiry_time, "the TTL was removed before the documents were due")
 
     other_ttl = {"key": {"seen_at": 1}, "name": "seen", "expireAfterSeconds": YEAR_S}

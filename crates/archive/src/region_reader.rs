@@ -125,13 +125,13 @@ impl RegionReader {
     }
 
     /// Returns why `list_databases` may omit a database that existed at `point`.
-    pub fn explain_omissions(&self, point: RestorePoint) -> Option<String> {
+    pub fn explain_omissions(&self, point: RestorePoint, target_nonces: &[u64]) -> Option<String> {
         let mut open_heads = self.heads.iter().filter(|(log, _)| !self.closed_logs.contains(log));
         let expired_time_ms = self.expired_time.to_unix_ms();
         if matches!(point, RestorePoint::Time(time_ms) if time_ms < expired_time_ms) {
             let time = bson::DateTime::from_millis(expired_time_ms);
             Some(format!("some that existed before {time} may have expired from the archive"))
-        } else if open_heads.any(|(_, head)| !head.has_all_databases) {
+        } else if open_heads.any(|(log, head)| !head.has_all_databases && !self.is_target_log(*log, target_nonces)) {
             Some("the archive was still receiving the first copies of some".to_owned())
         } else {
             self.damaged_heads
@@ -141,14 +141,16 @@ impl RegionReader {
         }
     }
 
-    /// Returns the copies of the catalog, the newest first. Those that the cluster with `target_nonces` has uploaded are
-    /// last if another cluster has left one in an open log.
-    pub fn list_catalogs(&self, target_nonces: &[u64]) -> Vec<&CatalogBackup> {
+    /// Returns whether the target cluster has written `log`, beside an open log of another cluster.
+    fn is_target_log(&self, log: LogId, target_nonces: &[u64]) -> bool {
         let is_own = |log: LogId| self.owners.is_written_by(log, target_nonces) == Some(true);
+        is_own(log) && self.heads.keys().any(|other| !is_own(*other) && !self.closed_logs.contains(other))
+    }
+
+    /// Returns the copies of the catalog, the newest first. Those of the target, which has `target_nonces`, are last.
+    pub fn list_catalogs(&self, target_nonces: &[u64]) -> Vec<&CatalogBackup> {
         let mut catalogs = Vec::from_iter(&self.catalogs);
-        if catalogs.iter().any(|(log, _)| !is_own(*log) && !self.closed_logs.contains(log)) {
-            catalogs.sort_by_key(|(log, _)| is_own(*log));
-        }
+        catalogs.sort_by_cached_key(|(log, _)| self.is_target_log(*log, target_nonces));
         catalogs.into_iter().map(|(_, catalog)| catalog).collect()
     }
 
