@@ -2,6 +2,7 @@
 //!
 //! The region feed has `moveOut` and `moveIn` before the catalog learns of the decision. So a query that covers a running
 //! move between regions waits for a round of probes, which asks each source, and the target if the source does not answer.
+//! If neither answers, the query is repeated while the target's region is reachable, whose consumers may have read `moveIn`.
 //! The feed has `dropDatabase` early too, so a round also waits for the drops in progress, unless their shards are slow.
 //!
 //! # Invariants
@@ -54,6 +55,8 @@ pub struct DecidedMoves {
     awaited_drops: Vec<TaskId>,
     drop_deadline: Instant,
     homes: FxHashMap<DatabaseId, Home>,
+    /// The moves of the current round about which neither shard has answered.
+    unanswered_moves: Vec<DatabaseId>,
     /// Each waits until the commit with that number is applied.
     probed_queries: VecDeque<(u64, WaitingQuery, DecidedHomes)>,
 }
@@ -130,7 +133,14 @@ impl Catalog {
             && !(moves.current_round.is_empty() && moves.next_round.is_empty())
         {
             let (number, homes) = (moves.last_commit_number, Arc::new(std::mem::take(&mut moves.homes)));
-            let queries = std::mem::replace(&mut moves.current_round, std::mem::take(&mut moves.next_round));
+            let mut queries = std::mem::replace(&mut moves.current_round, std::mem::take(&mut moves.next_round));
+            let tasks = moves.unanswered_moves.drain(..).filter_map(|database| self.tasks.find_task(database));
+            for task in tasks.filter(|task| find_target(task).is_some()) {
+                for waiting in queries.extract_if(.., |waiting| covers_name(&waiting.query, &task.name)) {
+                    let reason = format!("neither shard of the move of database {:?} reports its home", task.name);
+                    send_pending(context, waiting.caller, reason);
+                }
+            }
             moves.probed_queries.extend(queries.into_iter().map(|waiting| (number, waiting, homes.clone())));
             let is_covered =
                 |task: &&Task| moves.current_round.iter().any(|waiting| covers_name(&waiting.query, &task.name));
@@ -186,6 +196,10 @@ impl Catalog {
             Some(Response::Lifecycle(LifecycleResponse::Moved(home))) => Some(home),
             Some(Response::Lifecycle(LifecycleResponse::Described(_))) => {
                 probe.is_sent_to_target.then_some(probe.target)
+            }
+            None if probe.is_sent_to_target => {
+                self.decided_moves.unanswered_moves.push(probe.database);
+                None
             }
             _ => {
                 self.probe_target(context, probe);

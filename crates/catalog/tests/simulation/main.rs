@@ -3,6 +3,7 @@
 mod cluster;
 mod data_shards;
 mod database_tests;
+mod decided_move_tests;
 mod empty_directory_tests;
 mod identity_tests;
 mod lookup_tests;
