@@ -16,3 +16,5 @@ front has no answer that shows whether it is one. A failed `createUser`, or a fa
 **Test.** `test_password_in_place_of_a_name_or_role_is_not_logged`.
 
 **Cost.** A record no longer shows a misspelled user or role. After a crash, the record of the start names the user only for a creation.
+
+`test_password_as_the_name_in_a_failed_command` shows the remaining case of error 13.

@@ -11,10 +11,20 @@
 change only logs whose owner shares a nonce with the cluster. The reply lists a former archive in which another log has a key of the name.
 Rejected: `cluster_id`, which a rebuilt cluster usually keeps, and comparing times, which proves nothing about an earlier cluster.
 
-**Remains.** As in 0.4.0, the erasure in a configured archive and the expiry in a live region ignore the owner.
+**The configured archive** had the same bugs since 0.4.0, and `restoreDatabase` returned the other cluster's database of the name if that was
+younger. Erasure and expiry now spare a log that names another owner, and the erasure then fails with 20, because the spared key may be that of
+the same data in a lost cluster. A restore counts the other cluster's databases only before the first own one.
 
-**Test.** `tests/archive/test_shared_archive_url.py`.
+Nothing in an archive tells a lost cluster from one that is paused or cut off, or from the live source of a test restore. So we rejected an
+automatic takeover, by a silent head or by `restore --archive`, and the operator states it with `takeOver`. Each expiry pass renews the nonces in
+all owned logs. After 65 catalog leaders without such a pass, a closed log counts as foreign until a takeover. A damaged `owner` counts as foreign too, and fails the expiry.
+
+**Remains.** In a configured archive, a log without an owner counts as the cluster's own. It may be one that the cluster closed under 0.4.0, and
+sparing it would fail erasures and stop expiry after an ordinary upgrade (`test_erasure_keeps_the_key_of_release_0_4_0`).
+
+**Test.** `tests/archive/test_shared_archive_url.py` and `test_archive_owners.py`.
 
 **Cost.** One small upload per log, and again for each new leader of the shard or the catalog. Logs that ended before `upgrade finalize`
 have no owner, so they stay in a removed region and in a former archive. The catalog retains 65 histories, so after that many leaders a
-former archive is listed and not erased. `erasedKeyCount` omits the keys of a listed archive.
+former archive is listed and not erased. `erasedKeyCount` omits the keys of a listed archive. A restore and `describeDatabase` read one more object per log. Expiry waits for the
+directory's first response in a term. After a disaster recovery at the old URL, erasures of the old names need the takeover.

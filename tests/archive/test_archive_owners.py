@@ -1,5 +1,6 @@
 """Two clusters that both have one archive URL configured tell their objects apart."""
 
+import os
 import time
 from collections.abc import Iterator
 from datetime import timedelta
@@ -88,6 +89,20 @@ def test_successor_restores_and_erases_after_a_takeover(
     target.run_cli("configure-region", HOME, "--archive", archive.url, "--take-over")
     admin.command("eraseDatabase", name)
     assert admin.command("restoreDatabase", name, atTime=at_time, check=False)["code"] == 26
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue("An erasure destroys the key of another cluster that still runs 0.4.0")
+def test_erasure_keeps_the_key_of_release_0_4_0(archive: ArchiveDirectory, key_path: Path) -> None:
+    arguments = [*SMALL_CLUSTER, *FAST_UPLOADS, "--set", f"archive.key_file={key_path}"]
+    with (
+        run_cluster([HOME], arguments) as cluster,
+        run_cluster([HOME], arguments, binary=os.environ["HEARTHDB_0_4_0"]) as old_cluster,
+    ):
+        name = create_archived_database(old_cluster, archive, "old").name
+        archive.configure_region(cluster)
+        cluster.client.admin.command("eraseDatabase", name, check=False)
+        assert_promise(count_live_keys(archive) == 1, "the other cluster's key is destroyed")
 
 
 @pytest.mark.slow

@@ -1,4 +1,4 @@
-"""A restore reports a key object that the archive has lost, and what an archive of release 0.4.0 shows of its losses."""
+"""A restore reports a key object that the archive has lost, and the losses that an archive of 0.4.0 shows."""
 
 import os
 import shutil

@@ -104,6 +104,25 @@ def test_restore_after_a_lead_has_passed(old_cluster: Cluster, is_triggered: boo
     assert_promise(document_count in (100, None), f"the copy has {document_count} of 100 earlier documents")
 
 
+@pytest.mark.known_issue("A lead that has ended before the upgrade is not recorded")
+def test_restore_of_a_lead_that_has_ended_before_the_upgrade(old_cluster: Cluster) -> None:
+    """The control is `test_restore_after_a_lead_has_passed`."""
+    all_stores = start_machines(old_cluster, ["store"])
+    require_condition(wait_until_ready([*all_stores]), "the stores are ready")
+    stores = [store for store in all_stores if store.region == REGIONS[0]]
+    with restart_beside_dead_store(old_cluster, stores, create_databases(old_cluster), 40) as (database, *_):
+        commit_time = database.command("insert", "entries", documents=[{}])["operationTime"]
+    database.entries.insert_many({"is_recent": True} for _ in range(100))
+    at_time = mark_time()
+    require_condition(commit_time.time > time.time() + 1, f"the commit time leads: {commit_time=}")
+    time.sleep(commit_time.time + 2 - time.time())
+    upgrade_nodes(old_cluster, all_stores)
+    finalize_upgrade(old_cluster)
+    copy = capture_outcome(restore_copy, database, at_time)
+    document_count = None if isinstance(copy, Failure) else copy.entries.count_documents({"is_recent": True})
+    assert_promise(document_count in (100, None), f"the copy has {document_count} of 100 earlier documents")
+
+
 @with_trigger
 def test_restore_beside_a_repeated_move(old_cluster: Cluster, is_triggered: bool) -> None:
     """A refused move is repeated until it succeeds. The control repeats it only after the lead's end."""

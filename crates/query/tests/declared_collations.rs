@@ -120,6 +120,15 @@ fn keep_the_collation_of_an_index_until_a_declaration_names_another() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn expire_only_what_the_declaration_matches_after_a_drop_under_release_6d89d5c() {
+    let mut database = restore_collated_indexes(TTL_INDEX, 1);
+    database.adopt_schema(&build_schema("")).unwrap();
+    insert_note(&mut database, "Draft");
+    assert_eq!(count_after_expiry(&mut database), 1, "known issue");
+}
+
+#[test]
 fn widen_no_string_range_in_an_adoption() {
     // The filter matches "Published" only under the simple collation.
     let index = TTL_INDEX.replace("'draft'", "{$lt: 'b'}");
