@@ -38,7 +38,7 @@ def clusters(key_path: Path) -> Iterator[tuple[Cluster, Cluster]]:
 
 
 def create_archived_database(cluster: Cluster, archive: ArchiveDirectory, entry_id: str, **options: int) -> Database:
-    archive.configure_region(cluster, **options)
+    archive.configure_region(cluster, HOME, **options)
     database = cluster.create_named_database()
     database.entries.insert_one({"_id": entry_id})
     wait_for_archive(database, mark_time())
@@ -142,7 +142,7 @@ def test_region_restore_follows_the_schema_of_the_source(
     other_ttl = {"key": {"seen_at": 1}, "name": "seen", "expireAfterSeconds": YEAR_S}
     apply_indexes(target.client, "journal", build_ttl_index(HOUR_S), other_ttl)
     apply_indexes(target.client, "journal", build_ttl_index(HOUR_S))
-    archive.configure_region(target, **({"takeOver": True} if takes_over else {}))
+    archive.configure_region(target, HOME, **({"takeOver": True} if takes_over else {}))
     wait_until(lambda: len(list_objects(archive.objects, "schemas")) == 2, "the target has uploaded its schemas")
     time.sleep(max(0, expiry_time + 1 - time.monotonic()))
     exit_status, output = run_region_restore(target, archive.url, key_path, HOME, database.name)

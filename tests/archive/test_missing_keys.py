@@ -78,7 +78,7 @@ def test_region_restore_beyond_the_retention_of_release_0_4_0(tmp_path: Path) ->
 def test_region_restore_without_an_object_of_release_0_4_0(tmp_path: Path, lost_object: str) -> None:
     archive = ArchiveDirectory(tmp_path)
     with run_cluster([HOME], ARGUMENTS, binary=os.environ["HEARTHDB_0_4_0"]) as source:
-        archive.configure_region(source, **({"retentionSeconds": 10} if lost_object == "base" else {}))
+        archive.configure_region(source, HOME, **({"retentionSeconds": 10} if lost_object == "base" else {}))
         database = source.create_named_database()
         database.entries.insert_one({})
         wait_for_archive(database, mark_time())

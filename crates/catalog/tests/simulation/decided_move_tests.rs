@@ -71,5 +71,5 @@ fn a_listing_omits_a_dropped_database_whose_shard_does_not_answer() {
     cluster.run_command(1, build_create("journal", 2)).unwrap();
     cluster.start_command(1, build_drop("journal"));
     run_request_without_response(&mut cluster, |operation| matches!(operation, LifecycleOperation::Drop));
-    assert_eq!(list_epochs(&mut cluster, "journal"), [], "known issue");
+    assert_eq!(list_epochs(&mut cluster, "journal").len(), 0, "known issue");
 }
