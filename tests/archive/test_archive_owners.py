@@ -3,7 +3,6 @@
 import os
 import time
 from collections.abc import Iterator
-from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -11,7 +10,7 @@ import pytest
 from archives import FAST_UPLOADS, list_objects, mark_time, restore_copy, wait_for_archive
 from harness import Cluster, Database, assert_promise, require_condition, run_cluster, run_hearthdb, wait_until
 from outcomes import capture_status
-from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, run_region_restore
+from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 from scenarios.schema_versions import HOUR_S, YEAR_S, apply_indexes, build_entry, build_ttl_index, describe_after_use
 
 TOMBSTONE_BYTES = 30
@@ -72,7 +71,7 @@ def test_successor_restores_and_erases_after_a_takeover(
     source, target = clusters
     source.create_user("ada", "read", "user_a")
     name, at_time = create_archived_database(source, archive, "source").name, mark_time()
-    wait_for_archive(source.client[name], at_time)
+    flush_archives(source)
     wait_until(lambda: list_objects(archive.objects, "catalog"), "the source has uploaded its users")
     source.client.admin.command("configureRegion", HOME, archive=False)
     archive.configure_region(target)
@@ -129,13 +128,14 @@ def test_region_restore_follows_the_schema_of_the_source(
 ) -> None:
     """The source has removed a TTL of an idle database. The target still declares it, and has removed another."""
     source, target = clusters
-    archive.configure_region(source)
     apply_indexes(source.client, "journal", build_ttl_index(HOUR_S))
-    database, marker = source.create_named_database(schema="journal"), source.create_named_database("marker")
+    database = source.create_named_database(schema="journal")
     expiry_time = time.monotonic() + EXPIRY_DELAY_S
     database.entries.insert_many(build_entry(HOUR_S - EXPIRY_DELAY_S) for _ in range(DOCUMENT_COUNT))
     apply_indexes(source.client, "journal")
-    wait_for_archive(marker, mark_time() + timedelta(seconds=2))
+    archive.configure_region(source)
+    wait_until(lambda: list_objects(archive.objects, "schemas"), "the source has uploaded its schemas")
+    flush_archives(source)
     source.client.admin.command("configureRegion", HOME, archive=False)
     require_condition(time.monotonic() < expiry_time, "the TTL was removed before the documents were due")
 

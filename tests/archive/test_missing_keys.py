@@ -9,7 +9,7 @@ import pytest
 
 from archives import FAST_UPLOADS, list_objects, mark_time, restore_copy, wait_for_archive
 from harness import assert_promise, require_condition, run_cluster, wait_until
-from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, run_region_restore
+from scenarios.archived_regions import HOME, SMALL_CLUSTER, ArchiveDirectory, flush_archives, run_region_restore
 
 ARGUMENTS = [*SMALL_CLUSTER, *FAST_UPLOADS]
 
@@ -31,6 +31,7 @@ def test_restores_report_a_missing_key(tmp_path: Path, has_receipt_from_upload: 
             wait_until(key_path.with_suffix(".published").exists, "the expiry has added the receipt")
             archive.configure_region(cluster)
         wait_for_archive(cluster.create_named_database("intact"), mark_time())
+        flush_archives(cluster)
         key_path.rename(tmp_path / "lost.key")
 
         for names in ([], [database.name]):
@@ -82,6 +83,7 @@ def test_region_restore_without_an_object_of_release_0_4_0(tmp_path: Path, lost_
         database = source.create_named_database()
         database.entries.insert_one({})
         wait_for_archive(database, mark_time())
+        flush_archives(source)
         if lost_object == "end":
             source.client.drop_database(database.name)
             end_paths = wait_until(lambda: list_objects(archive.objects, "*.end-*"), "the end is uploaded")

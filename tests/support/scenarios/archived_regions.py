@@ -46,6 +46,11 @@ class ArchiveDirectory:
         wait_until(lambda: list_shard_states(cluster.client) == {"healthy"}, "every shard uploads")
 
 
+def flush_archives(cluster: Cluster) -> None:
+    """Returns once every shard has uploaded a new head, which an erasure waits for."""
+    cluster.client.admin.command("eraseDatabase", "absent")
+
+
 def run_region_restore(cluster: Cluster, url: str, key_path: Path, region: str = HOME, *flags: str) -> tuple[int, str]:
     """Returns the exit status and the output of `hearthdb restore --archive`."""
     options = ["--archive", url, "--key-file", key_path, "--region", region, "--dir", cluster.directory]
