@@ -50,8 +50,6 @@ def test_contended_max_commits_on_first_attempt(small_cluster: Cluster, is_trigg
     assert database.scores.find().next()["best"] == 20
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue("An upsert with $currentDate is not repaired")
 @with_trigger
 def test_upsert_with_current_date_commits_on_first_attempt(small_cluster: Cluster, is_triggered: bool) -> None:
     """Each transaction increments a shared counter, and upserts a document of its own. The control sets no date."""
@@ -70,7 +68,6 @@ def test_upsert_with_current_date_commits_on_first_attempt(small_cluster: Cluste
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("Motor's upsert with $currentDate fails at its commit")
 @with_trigger
 def test_motor_upsert_with_current_date_commits(small_cluster: Cluster, is_triggered: bool) -> None:
     """The same upsert in Motor's `with_transaction`, beside one single `$inc`, within the 250 ms of its priority."""
@@ -114,9 +111,7 @@ def test_motor_upsert_with_current_date_commits(small_cluster: Cluster, is_trigg
     [
         ("find_and_modify", True),
         ("find_and_modify", False),
-        pytest.param(
-            "upsert", True, marks=pytest.mark.known_issue("Mongoose's upsert with $currentDate fails at its commit")
-        ),
+        ("upsert", True),
         ("upsert", False),
     ],
 )

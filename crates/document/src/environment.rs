@@ -355,13 +355,13 @@ impl<'a> Environment<'a> {
 
     /// Returns 32 bits of seconds, 10 bits of milliseconds, 12 bits of `index_in_millisecond` and a 42-bit counter that
     /// starts at a random value, so that `_id` order follows insertion order.
-    pub fn generate_object_id(&self, index_in_millisecond: u16) -> Value<'static> {
+    pub fn generate_object_id(&self, time_ms: i64, index_in_millisecond: u16) -> Value<'static> {
         let index_bits = u64::from(index_in_millisecond.min(0xFFF)) << 42;
         let counter = self.object_id_counter.get().unwrap_or_else(|| index_bits | (self.generate_random() >> 23));
         self.object_id_counter.set(Some(counter + 1));
         let mut bytes = [0; 12];
-        bytes[..4].copy_from_slice(&((self.now_ms / 1000) as u32).to_be_bytes());
-        bytes[4..].copy_from_slice(&(((self.now_ms as u64 % 1000) << 54) | counter).to_be_bytes());
+        bytes[..4].copy_from_slice(&((time_ms / 1000) as u32).to_be_bytes());
+        bytes[4..].copy_from_slice(&(((time_ms as u64 % 1000) << 54) | counter).to_be_bytes());
         Value::ObjectId(bytes)
     }
 }

@@ -165,6 +165,8 @@ pub struct StatementContext<'a> {
     /// A later time that may be the real one instead. `$currentDate`, `$$NOW` and generated timestamps then fail, and so
     /// do queries of a collection with a document that has expired by that time.
     pub disputed_time_ms: Option<i64>,
+    /// The time of generated ObjectIds, if a replay has advanced `now_ms`.
+    pub first_execution_time_ms: Option<i64>,
     /// Increases among a database's statements with the same `now_ms`, and orders their generated ObjectIds.
     pub index_in_millisecond: u16,
     /// Seeds generated ObjectIds, `$sample` and `$rand`. It must differ between statements.

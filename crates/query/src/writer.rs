@@ -59,7 +59,9 @@ impl<'s, 'a> CollectionWriter<'s, 'a> {
             }
         }
         let Statement { environment, context, .. } = self.statement;
-        let id = id.map_or_else(|| environment.generate_object_id(context.index_in_millisecond), Element::get_value);
+        let time_ms = context.first_execution_time_ms.unwrap_or(context.now_ms);
+        let id = id
+            .map_or_else(|| environment.generate_object_id(time_ms, context.index_in_millisecond), Element::get_value);
         let stored: Bytes = match document.get_first_name() {
             b"_id" => Bytes::copy_from_slice(document.as_bytes()),
             _ => document.copy_with_id(id).into(),

@@ -59,6 +59,8 @@ pub(crate) struct Program {
     pub cursor_id: i64,
     pub now_ms: i64,
     pub disputed_time_ms: Option<i64>,
+    /// As in `StatementContext`.
+    pub first_execution_time_ms: Option<i64>,
     pub index_in_millisecond: u16,
     pub random_seed: u64,
     pub in_transaction: bool,

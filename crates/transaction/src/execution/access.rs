@@ -109,6 +109,7 @@ impl<'a> Access<'a> {
             is_staged: *is_staged,
             now_ms: program.now_ms,
             disputed_time_ms: program.disputed_time_ms,
+            first_execution_time_ms: program.first_execution_time_ms,
             has_earlier_writes: !self.read_write_set.writes.is_empty(),
             index_in_millisecond: program.index_in_millisecond,
             random_seed: program.random_seed,
@@ -181,10 +182,11 @@ impl<'a> Access<'a> {
         cache: &mut QueryCache,
     ) -> Result<Option<&'s ExecutedStatement>, Interruption> {
         for statement in statements {
-            // `$currentDate` must not replace a concurrent commit's date by an earlier one. Other statements keep their
-            // time, because the `_id` that an upsert generates depends on it.
+            // `$currentDate` must not replace a concurrent commit's date by an earlier one. A generated `_id` keeps its time,
+            // because the client has received it.
             let mut program = Program { captures_feed, ..statement.program.clone() };
             if statement.reads_clock {
+                program.first_execution_time_ms = Some(program.now_ms);
                 (program.now_ms, program.disputed_time_ms) = (now_ms, disputed_time_ms);
             }
             if self.run_program(&program, cache)?.reply != statement.reply {

@@ -56,6 +56,7 @@ pub(super) fn build_program(
         cursor_id,
         now_ms,
         disputed_time_ms,
+        first_execution_time_ms: None,
         index_in_millisecond: shard.resources.allocate_statement_index(now_ms),
         random_seed: shard.context.generate_random(),
         in_transaction: false,
