@@ -10,6 +10,21 @@
   got 29 `MongoPoolClearedError` without a retry. An error is better than a lost write, so the close is removed for all drivers.
 - **Rejected on paper.** Closing at the statement would also withhold a mapper's mark. A low `logicalSessionTimeoutMinutes` would discard
   the healthy sessions of all clients too.
-- **Open.** A fix must move the claims off a partition without a majority.
-- **Tests.** `test_new_session_objects_without_directory` is an expected failure. `test_mixed_bulk_write_beside_unavailable_sessions`
+- **Fix,** for PyMongo and Motor. They count error 189 as a connection failure, and discard that session's `lsid`. With an outdated
+  `topologyVersion` they keep their pool. So the abort after a claim without voters gets that error, which the driver hides, and the
+  next session has another partition. No rule of the registry changes.
+- **Open** for the other drivers. By its source, Node.js 7.10 discards an `lsid` only after a network error, and each one but a socket timeout
+  pauses its pool. Moving the claims was not built. These designs were rejected on paper:
+
+  | Design | Why not |
+  | --- | --- |
+  | A partition for each `txnNumber`, or block of numbers | Every session needs a notice in each partition. Until then another region does not know it, which widens K2. |
+  | The abort's `operationTime` names a second partition | Sound for concurrent first statements. But that partition has no notice either, and a diverted later statement has no time. |
+  | No claim for drivers with one first statement | A commit could follow another front's registered abort, which is K3. |
+  | All three voters, or one of them and most stores | These quorums intersect. But each claim waits for its slowest voter, and one dead store sends all claims of its partitions to all stores. |
+  | A fence in the catalog or on most stores | Sound, and still the way to close this. It needs a new entry, a lease of every front, and rules for its start and end. |
+
+- **Cost.** One new session in about five still gets 133 in this outage. Behind a TCP load balancer the monitor may know another front's
+  version. By reading, the driver then keeps its pool, but selects no server until its next check, for up to 10 s.
+- **Tests.** `test_new_session_objects_without_directory`, whose case `node` is an expected failure. `test_mixed_bulk_write_beside_unavailable_sessions`
   guards against the failed attempt.

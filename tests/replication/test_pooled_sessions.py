@@ -9,7 +9,6 @@ import pytest
 
 from faults.disk_faults import describe_region
 from harness import Cluster, Database, assert_promise, require_condition
-from markers import with_trigger
 from outcomes import Failure, capture_status
 from scenarios.driver_programs import run_node_script
 
@@ -38,10 +37,21 @@ def run_transactions(database: Database) -> list[str | Failure]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("a driver reuses the pooled session whose claims have no majority")
 @pytest.mark.cluster_settings(region_count=3, arguments=("--stores", "7", "--set", "placement.replica_count=3"))
-@with_trigger
-def test_new_session_objects_without_directory(small_cluster: Cluster, is_triggered: bool) -> None:
+@pytest.mark.parametrize(
+    ("driver", "is_triggered"),
+    [
+        ("pymongo", True),
+        ("pymongo", False),
+        pytest.param(
+            "node",
+            True,
+            marks=pytest.mark.known_issue("Node.js reuses the pooled session whose claims have no majority"),
+        ),
+        ("node", False),
+    ],
+)
+def test_new_session_objects_without_directory(small_cluster: Cluster, driver: str, is_triggered: bool) -> None:
     """Two replicas of the directory are dead, and each client uses a database with a quorum. The control kills one."""
     small_cluster.client.admin.command("createDatabases", NAMES, region="us-east")
     clients = [small_cluster.connect_client() for _ in range(CLIENT_COUNT)]
@@ -53,9 +63,11 @@ def test_new_session_objects_without_directory(small_cluster: Cluster, is_trigge
         small_cluster.kill_running_nodes(*(replica["node"] for replica in replicas[: 1 + is_triggered]))
         names = [name for name, is_ok in zip(NAMES, executor.map(is_readable, databases), strict=True) if is_ok]
         require_condition(names, "some data shard keeps its quorum")
-        client_statuses = list(executor.map(run_transactions, (client[names[0]] for client in clients)))
-    options = {"database": names[0], "clientCount": CLIENT_COUNT, "transactionCount": TRANSACTION_COUNT}
-    client_statuses += run_node_script("pooled_sessions.js", small_cluster.get_uri(), timeout_s=120, **options)
+        options = {"database": names[0], "clientCount": CLIENT_COUNT, "transactionCount": TRANSACTION_COUNT}
+        if driver == "pymongo":
+            client_statuses = list(executor.map(run_transactions, (client[names[0]] for client in clients)))
+        else:
+            client_statuses = run_node_script("pooled_sessions.js", small_cluster.get_uri(), timeout_s=120, **options)
     counts = Counter(tuple(statuses) for statuses in client_statuses)
     assert_promise(all("ok" in statuses for statuses in counts), f"a client has committed nothing: {dict(counts)}")
     assert_promise(all(statuses[-1] == "ok" for statuses in counts), f"a client fails again: {dict(counts)}")

@@ -7,7 +7,7 @@
 //! - A stream continues during the drain of a shutdown. Its error would make the driver fail the open transactions.
 //! - A streaming monitor ignores its driver's requests for a check, which follow each `ShutdownInProgress`. So the streams
 //!   end when the front begins to redirect, and `hello` has no `topologyVersion` until that has ended.
-//! - No error of a request has a `topologyVersion`, because a driver ignores an error whose version it already knows.
+//! - An error has a `topologyVersion` only if the driver must keep its pool, because it ignores a version that it knows.
 //! - A failed login also makes a driver wait for its monitor. So the streams reply early after a temporary refusal.
 
 use super::reply::ClientRequest;
@@ -106,8 +106,15 @@ impl FrontWorker {
     }
 
     /// Returns `None` while the front redirects.
-    pub(super) fn find_topology_version(&self) -> Option<TopologyVersion> {
+    pub(crate) fn find_topology_version(&self) -> Option<TopologyVersion> {
         Some(TopologyVersion { process_id: self.process_id, counter: self.isolation.count_ended_redirections()? })
+    }
+
+    /// Keeps `failure` from changing the driver's pool and its description of this front.
+    pub(crate) fn add_outdated_version(&self, mut failure: Failure) -> Failure {
+        let version = TopologyVersion { process_id: self.process_id, counter: -1 };
+        failure.error = failure.error.with_extra_fields(rawdoc! { "topologyVersion": version.build_document() });
+        failure
     }
 
     /// Called once in each `MAINTENANCE_INTERVAL`.
@@ -140,9 +147,7 @@ impl FrontWorker {
         if stream.version.is_none() || stream.version != self.find_topology_version() {
             let mut failure = Failure::new(ErrorCode::ShutdownInProgress, "this front has reached no region");
             if driver.needs_stale_stream_error {
-                let version = TopologyVersion { process_id: self.process_id, counter: -1 };
-                failure.error =
-                    failure.error.with_extra_fields(rawdoc! { "topologyVersion": version.build_document() });
+                failure = self.add_outdated_version(failure);
             }
             return self.send_unrequested_reply(context, id, stream.header, &failure.build_reply(driver));
         }

@@ -256,6 +256,17 @@ impl FrontWorker {
             let message = format!("{} must be run within a transaction", command.name);
             return Err(Failure::new(ErrorCode::InvalidOptions, message));
         };
+        // A driver's next session object would reuse the `lsid`, and so need the same voters. It hides an abort's error.
+        if !is_commit
+            && request.driver.discards_session_after_error
+            && self.find_topology_version().is_some()
+            && self.sessions.update_attempt(user.id, number, |attempt| attempt.lacks_voters) == Some(true)
+            && !self.sessions.may_have_committed(user.id, number)
+        {
+            self.sessions.abort_transaction(user.id, number);
+            let message = "the transaction is aborted; discard its session, whose claims have no majority";
+            return Err(self.add_outdated_version(Failure::new(ErrorCode::PrimarySteppedDown, message)));
+        }
         let token = command.generic.recovery_token.map(RecoveryToken::decode).transpose()?;
         let token_handle = token.as_ref().map(|token| token.handle);
         match self.sessions.end_transaction(

@@ -518,6 +518,9 @@ impl<T> SessionCoordinator<T> {
             None => return self.await_registration(id),
             Some(Ok(())) => {}
             Some(Err(error)) => {
+                if error == RegistryError::Unresponsive {
+                    environment.table.update_attempt(user, number, |attempt| attempt.lacks_voters = true);
+                }
                 let failure = convert_error(error, registration);
                 self.registry.remove_registration(id);
                 return Decision::Fail(failure);

@@ -114,6 +114,8 @@ pub struct Attempt {
     pub future_session_time: Option<bson::Timestamp>,
     /// A write of a client that may hide Mongoose has been acknowledged. It counts once the mapper is confirmed.
     pub has_unnamed_write: bool,
+    /// No majority of the voters of the session's partition has responded to a claim or a verification.
+    pub lacks_voters: bool,
 }
 
 #[derive(Clone, Copy)]
