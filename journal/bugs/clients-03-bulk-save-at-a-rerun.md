@@ -15,7 +15,7 @@
   other programs. A missing `upsert` was a wrong guess at a bulk write: PyMongo sends that field in both. The comparison now needs the
   `bypassDocumentValidation: false` of a `BulkWriter`. All six programs then had no refusal. Written with a `BulkWriter`, those two have
   134 and 7. Each figure is one run.
-- **Open.** A network error of a bulk save that is the first write, and a failure while a `BulkWriter` holds unsent changes. No reply
+- **Open.** Some [network errors](bulk-save-after-a-network-error.md), and a failure while a `BulkWriter` holds unsent changes. No reply
   reaches the mapper, or no request the front, so the rerun equals that of a program without the save. By reading also PyMongo 4.11,
   which omits that option, and with Mongoose 7 and 8.8 the entries beyond the first 1,000.
 - **Test.** `test_bulk_save_with_conflict`, `test_beanie_bulk_writer_with_conflict`,

@@ -7,8 +7,8 @@
   save](new-check-sessions-2-plain-programs-beside-mongoose.md) counts as Mongoose's. The requests alone cannot
   show it, since a save with `$set` has no `__v`. But a conflict needs a read, and the document from outside was usually loaded through
   the same pool.
-- **Open.** A transaction whose front has never returned `__v`, as with `versionKey: false`. Its requests and replies are those
-  of a plain program: see [K55](k55-unnamed-mappers.md).
+- **Open.** A transaction whose front has never returned `__v`, as with `versionKey: false`. Only [its rerun](unnamed-mongoose-without-version-key.md)
+  can differ from that of a plain program.
 - **Test.** `test_set_client_with_conflict`.
 - **Cost.** Each reply to the plain Node.js driver has its first document's field names read. A plain program that saves documents that
   Mongoose has written gets the mappers' rules, unless it connects as `stateless-callbacks`.

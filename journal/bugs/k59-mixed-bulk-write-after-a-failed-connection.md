@@ -9,4 +9,7 @@
 - **Why no fix is possible.** What remains happens before any byte reaches a front: a refused connection at the instant of an exit,
   after a network fault, or with a polling monitor. The front then receives a complete bulk write of one request type, as from a
   correct program.
+- **Failed attempt.** The retry skips the driver's `last_run`, so we looked for a trace of that. A proxy dropped a connection's handshake
+  under PyMongo 4.21. The `insert` of the truncated bulk write then had the same fields, options and `txnNumber` as that of a bulk write
+  of inserts alone, with and without the fault. Only a server without sessions prevents the retry, and that has no transactions.
 - **Test.** The cases `mixed_bulk_write_after` and `transactional_bulk_write_after` are expected failures.

@@ -9,5 +9,7 @@
   which is worse than this error, so that fix stays.
 - **Failed attempt,** on paper. The refusal could remove the mark, and so end the chain after one session. But a concurrent statement's
   network error can then start a rerun without a mark.
+- **Second attempt,** on paper. The proof of a [delivered refusal](leads-06-resets-outlast-a-mark.md) ends such a chain for a shared read
+  concern, which keeps the former mark. Here each session continues the refusal's own mark, as the refused object's rerun does.
 - **Open.** The error and the manual name the cause.
 - **Test.** `test_new_sessions_after_own_abort` is an expected failure.

@@ -1,6 +1,8 @@
 //! Behaviour that depends on the driver or library that a connection's handshake names.
 
 pub mod driver;
+pub mod ended_marks;
+pub mod omitted_saves;
 pub mod pending_changes;
 pub mod rerun_guard;
 pub mod saved_documents;

@@ -23,6 +23,7 @@ pub mod wire;
 use crate::commands::control::RequestOrigin;
 use crate::commands::parser::{TransactionRole, find_transaction_role};
 use crate::compatibility::driver::DriverProperties;
+use crate::compatibility::ended_marks::SessionMark;
 use crate::compatibility::rerun_guard::SessionRequest;
 use crate::compatibility::saved_documents::SavedDocuments;
 use crate::failure::{Failure, RequestKind};
@@ -41,8 +42,8 @@ use hearthdb_protocol::worker::{ConnectionId, Context};
 use input_buffer::{BufferedMessage, InputBuffer};
 use reply::ClientRequest;
 use reply_memory::UnsentReply;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use wire::{
     HEADER_BYTES, MAX_MESSAGE_BYTES, MAX_UNAUTHENTICATED_MESSAGE_BYTES, ReplyFormat, ReplyHeader, read_u32,
     split_length_prefixed,
@@ -97,6 +98,10 @@ pub struct Connection {
     pub open_time: Instant,
     /// `compute_payload` of the last transaction whose first statement the driver was told to resend.
     pub resent_transaction: Option<u32>,
+    /// The latest request was refused for this mark, which may be that of another session object.
+    pub refused_mark: Option<Box<SessionMark>>,
+    /// Exists from the first reply of a mapper's transaction until the close, which a `RerunGuard` on any worker can see.
+    liveness: Option<Arc<()>>,
     /// The client has sent its current request after this time.
     pub last_reply_time: Instant,
     /// When the last request ended, or the first bytes of the next one arrived.
@@ -114,6 +119,11 @@ impl Connection {
             Login::Active(user) => Some(user),
             Login::Revoked => self.revoked_user.as_ref(),
         }
+    }
+
+    /// Returns a reference that dangles once the connection has closed.
+    fn watch_liveness(&mut self) -> Weak<()> {
+        if self.is_closed { Weak::new() } else { Arc::downgrade(self.liveness.get_or_insert_default()) }
     }
 
     pub fn revoke_user(&mut self, user_id: UserId) {
@@ -192,6 +202,8 @@ impl FrontWorker {
             login_charge: None,
             open_time: self.now,
             resent_transaction: None,
+            refused_mark: None,
+            liveness: None,
             last_reply_time: self.now,
             last_progress_time: self.now,
             last_resume_time: self.now,
@@ -215,7 +227,7 @@ impl FrontWorker {
     pub(crate) fn release_connection(&mut self, id: ConnectionId) {
         self.record_request_failure(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        (connection.is_closed, connection.input) = (true, InputBuffer::default());
+        (connection.is_closed, connection.input, connection.liveness) = (true, InputBuffer::default(), None);
         if connection.request.is_none() {
             self.connections.remove(&id);
         }

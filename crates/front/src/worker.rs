@@ -10,6 +10,7 @@ mod store_heartbeats;
 use crate::admission::{CONTROL_INTERVAL, FrontAdmission};
 use crate::commands::activity::ListingSchedule;
 use crate::commands::fail_point::FailPoint;
+use crate::compatibility::ended_marks::EndedMarks;
 use crate::compatibility::version_keys::VersionedCollections;
 use crate::connection::Connection;
 use crate::connection::hello_stream::HelloStream;
@@ -84,6 +85,7 @@ pub struct SharedState {
     /// Of the latest login that has failed temporarily.
     pub(crate) login_refusal_time: Mutex<Option<Instant>>,
     pub(crate) versioned_collections: VersionedCollections,
+    pub(crate) ended_marks: EndedMarks,
     redirection: Arc<Mutex<isolation::Redirection>>,
 }
 
@@ -110,6 +112,7 @@ impl SharedState {
             fail_point: Mutex::default(),
             login_refusal_time: Mutex::default(),
             versioned_collections: VersionedCollections::default(),
+            ended_marks: EndedMarks::default(),
             redirection: Arc::default(),
             settings,
         })

@@ -8,7 +8,7 @@ const { MongoClient } = mongoose.mongo;
 const DATABASE_NAME = "user_a";
 
 async function openConnection() {
-  if (scenario !== "setClient") {
+  if (!scenario.startsWith("setClient")) {
     return mongoose.createConnection(uri, { dbName: DATABASE_NAME, autoCreate: false, autoIndex: false }).asPromise();
   }
   const client = await new MongoClient(uri.replace("/?", `/${DATABASE_NAME}?`), { maxPoolSize: 1 }).connect();
@@ -17,7 +17,7 @@ async function openConnection() {
 
 async function main() {
   const database = (await new MongoClient(observerUri).connect()).db(DATABASE_NAME);
-  const versionFields = scenario === "setClient" && isTrigger ? {} : { __v: 0 };
+  const versionFields = scenario.startsWith("setClient") && isTrigger ? {} : { __v: 0 };
   await database.collection("orders").insertOne({ _id: 1, status: "open", total: 0, ...versionFields });
   await database.collection("prices").insertOne({ _id: 1, amount: 10 });
   const connection = await openConnection();
@@ -28,10 +28,20 @@ async function main() {
   const Receipt = createModel("Receipt", {});
   const order = await Order.findById(1);
   const updatePrices = (session) => Price.updateMany({ amount: 10 }, { $set: { amount: 9 } }, { session });
+  const readStalePrice = async (session, attemptIndex) => {
+    await Price.findById(1).session(session);
+    if (attemptIndex === 0) {
+      await database.collection("prices").updateOne({ _id: 1 }, { $inc: { amount: 1 } });
+    }
+  };
 
   const scenarios = {
     async firstBulkSave(session) {
       await Price.findById(1).session(session);
+      order.status = "paid";
+      await (isTrigger ? Order.bulkSave([order], { session }) : order.save({ session }));
+    },
+    async bulkSaveAsFirstStatement(session) {
       order.status = "paid";
       await (isTrigger ? Order.bulkSave([order], { session }) : order.save({ session }));
     },
@@ -46,12 +56,14 @@ async function main() {
       await order.save({ session });
     },
     async setClient(session, attemptIndex) {
-      await Price.findById(1).session(session);
-      if (attemptIndex === 0) {
-        await database.collection("prices").updateOne({ _id: 1 }, { $inc: { amount: 1 } });
-      }
+      await readStalePrice(session, attemptIndex);
       order.status = "paid";
       await order.save({ session });
+    },
+    async setClientBulkSave(session, attemptIndex) {
+      await readStalePrice(session, attemptIndex);
+      order.status = "paid";
+      await Order.bulkSave([order], { session });
     },
   };
 

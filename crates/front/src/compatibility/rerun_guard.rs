@@ -5,23 +5,30 @@
 //! error. The first is prevented by removing the label. For the second, the reply to a write has a mark in its
 //! `operationTime`, which the session object sends with its next transaction, on any front.
 //!
-//! The rerun after an earlier failure is permitted, and has a mark too. With Mongoose, it is rejected at a save whose
+//! Mongoose and Beanie mark the changes of a bulk save as saved also if no front receives it. So their reads get an open
+//! mark, which has the same effect. A labelled error, a commit or an abort replaces it, except for an abort that follows
+//! the close of the last read's connection.
+//!
+//! The rerun after a labelled error is permitted, and has a mark too. With Mongoose, it is rejected at a save whose
 //! `PendingChanges` may include those of the failed attempt. With Beanie, its commit is rejected unless it has
 //! repeated the assignments of the failed write.
 //!
 //! # Invariants
 //! - After an acknowledged write, or if this front cannot rule one out, no error of the transaction invites a rerun.
-//! - Only a successful commit has a time above its transaction's mark. An abort proves nothing, because the driver sends
+//! - Only a successful commit has a time above its transaction's write mark. An abort proves nothing, because the driver sends
 //!   the same one after an error that no front has seen, such as the timeout of its pool.
 
 use super::driver::{DriverProperties, ObjectMapper, STATELESS_CALLBACKS_NAME};
+use super::ended_marks::SessionMark;
+use super::omitted_saves::StatementShape;
 use super::pending_changes::{LoadedDocuments, PendingChanges, hash_collection_name};
 use super::saved_documents::SavedDocuments;
-use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, SHORT_MARK_RANGE, build_inexact_time, convert_unix_time};
+use super::session_mark::{self, LONG_MARK_RANGE, MIN_TIME, build_inexact_time, convert_unix_time};
 use crate::commands::parser::{Command, SessionNumber, TransactionRole};
 use crate::failure::Failure;
 use bson::Timestamp;
 use hearthdb_document::{Document, ErrorCode, Value};
+use std::sync::Weak;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Action {
@@ -42,13 +49,21 @@ pub struct SessionRequest {
     action: Action,
     /// The request's `afterClusterTime`.
     session_time: Option<Timestamp>,
-    /// It starts a transaction in a session whose previous one has ended, uncommitted, after an acknowledged write.
+    /// It starts a transaction in a session whose previous one has left a write mark or an open mark.
     follows_interruption: bool,
     /// It starts a transaction in a session that has a rerun mark.
     is_rerun: bool,
     /// One of those two may be true only because of another session object. If the driver resends the request, it has the
     /// time of its own object.
     pub may_have_foreign_mark: bool,
+    /// `follows_interruption` may be true only because of another session object, and the driver cannot resend the request.
+    may_have_ended_mark: bool,
+    /// The read concern has a level, so that the driver may share it between its sessions.
+    has_level: bool,
+    /// Only for a client that may hide Mongoose.
+    pub shape: StatementShape,
+    /// The reply is an error that invites a rerun.
+    pub has_transient_failure: bool,
     /// Mongoose may mark documents as saved although the request fails.
     may_hide_failure: bool,
     pending_changes: PendingChanges,
@@ -77,6 +92,8 @@ pub struct RerunGuard {
     has_repeated_digest: bool,
     /// The highest one that a reply has had.
     rerun_mark: Option<Timestamp>,
+    /// Of the last reply that has had the open mark. It is dangling once that connection has closed.
+    read_connection: Option<Weak<()>>,
     has_acknowledged_write: bool,
     /// The application's objects may differ from those before the callback, above all after an acknowledged write.
     has_changed_objects: bool,
@@ -99,26 +116,41 @@ impl SessionRequest {
     pub fn new(action: Action, driver: DriverProperties, command: &Command<'_>) -> Self {
         let read_concern =
             command.generic.read_concern.map_or(Document::EMPTY, |fields| Document::new(fields.as_bytes()));
+        let has_level = read_concern.get("level").as_str().is_some();
         let Value::Timestamp(bits) = read_concern.get("afterClusterTime") else {
-            return Self { action, ..Self::default() };
+            return Self { action, has_level, ..Self::default() };
         };
         let time = session_mark::convert_from_bits(bits);
-        let mut request = Self { action, session_time: Some(time), ..Self::default() };
+        let mut request = Self { action, has_level, session_time: Some(time), ..Self::default() };
         // Django saves whole documents, so its reruns are safe.
         if let TransactionRole::First(number) = command.role
             && driver.mapper != Some(ObjectMapper::Django)
         {
-            let is_shared = driver.shares_read_concern && read_concern.get("level").as_str().is_some();
-            let [write_range, rerun_range] = match is_shared && !driver.can_resend_first_statement {
-                true => [SHORT_MARK_RANGE, 1],
-                false => [LONG_MARK_RANGE; 2],
-            };
-            request.follows_interruption = session_mark::follows_write(time, number, write_range);
+            let is_shared = driver.shares_read_concern && has_level;
+            let rerun_range = if is_shared && !driver.can_resend_first_statement { 1 } else { LONG_MARK_RANGE };
+            request.follows_interruption = session_mark::follows_write(time, number);
             request.is_rerun = session_mark::is_rerun(time, number, rerun_range);
             request.may_have_foreign_mark =
                 is_shared && driver.can_resend_first_statement && (request.follows_interruption || request.is_rerun);
+            request.may_have_ended_mark =
+                is_shared && !driver.can_resend_first_statement && request.follows_interruption;
         }
         request
+    }
+
+    /// Returns the write mark for which the request is refused, unless `EndedMarks` has it.
+    pub fn find_shared_mark(&self, transaction: SessionNumber) -> Option<SessionMark> {
+        let time = self.session_time.filter(|_| self.may_have_ended_mark)?;
+        Some((transaction.session, session_mark::convert_to_bits(time)))
+    }
+
+    pub fn ignore_shared_mark(&mut self) {
+        (self.follows_interruption, self.may_have_ended_mark) = (false, false);
+    }
+
+    /// Returns the time of a first statement's session object, unless a read concern may share that with other objects.
+    pub fn find_own_start_time(&self, role: TransactionRole) -> Option<Timestamp> {
+        (matches!(role, TransactionRole::First(_)) && !self.has_level).then(|| self.session_time.unwrap_or(MIN_TIME))
     }
 
     /// Called for each statement of a mapper's transaction, before any check can fail it. Returns what a write may save.
@@ -164,8 +196,8 @@ impl SessionRequest {
 
     pub fn check_session(&self, role: TransactionRole, mapper: ObjectMapper) -> Result<(), Failure> {
         if self.follows_interruption {
-            let message = "the previous transaction of this session was interrupted after a write, or the session was \
-                           advanced to the operationTime of such a transaction";
+            let message = "the previous transaction of this session was interrupted after a write or by a network \
+                           error, or the session was advanced to the operationTime of such a transaction";
             return Err(forbid_rerun(Failure::new(ErrorCode::WriteConflict, message)));
         }
         if (mapper, self.action, role.get_transaction()) == (ObjectMapper::Django, Action::Write, None)
@@ -260,6 +292,7 @@ impl RerunGuard {
             rejected_digest: None,
             has_repeated_digest: false,
             rerun_mark: None,
+            read_connection: None,
             has_acknowledged_write: false,
             // Such a transaction is rejected. Its other statements and its abort must not permit a rerun either.
             // Django keeps the session of any failed commit, whether or not the transaction has written.
@@ -316,7 +349,7 @@ impl RerunGuard {
         }
     }
 
-    fn reject_rerun(&mut self, message: &str) -> Failure {
+    pub fn reject_rerun(&mut self, message: &str) -> Failure {
         self.has_changed_objects = true;
         forbid_rerun(Failure::new(ErrorCode::WriteConflict, message))
     }
@@ -335,11 +368,12 @@ impl RerunGuard {
         if self.has_changed_objects { forbid_rerun(failure) } else { failure }
     }
 
-    /// Returns the `operationTime`. `reply` is `None` for an error.
+    /// Returns the `operationTime`. `reply` is `None` for an error, and `connection` for one without a mapper's name.
     pub fn record_reply(
         &mut self,
         request: SessionRequest,
         reply: Option<Document<'_>>,
+        connection: Option<Weak<()>>,
         unix_time_ms: i64,
     ) -> Timestamp {
         let is_acknowledged_write = reply.is_some() && request.action == Action::Write && self.is_mapper_confirmed;
@@ -357,18 +391,31 @@ impl RerunGuard {
             Action::Abort => self.mapper == ObjectMapper::Django,
             Action::Read | Action::Write => false,
         };
-        // A rerun mark with a digest can exceed the write mark of `start_time`, and must not hide a later one.
-        let write_mark = session_mark::build_write_mark(self.rerun_mark.unwrap_or(self.start_time), self.transaction);
+        let open_mark = session_mark::build_write_mark(self.start_time, self.transaction);
+        // A rerun mark with a digest can exceed the first write mark above `open_mark`, and must not hide a later one.
+        let write_mark = session_mark::build_write_mark(self.rerun_mark.unwrap_or(open_mark), self.transaction);
+        let replaces_open_mark = self.read_connection.as_ref().is_some_and(|connection| match request.action {
+            Action::Commit { .. } => true,
+            Action::Abort => connection.strong_count() > 0,
+            Action::Read | Action::Write => false,
+        });
+        let has_bulk_saves =
+            self.is_mapper_confirmed && matches!(self.mapper, ObjectMapper::Mongoose | ObjectMapper::Beanie);
         if removes_mark {
             let min_time = session_mark::build_next_time(write_mark).max(convert_unix_time(unix_time_ms));
             request.store_time.filter(|time| *time > write_mark).unwrap_or(build_inexact_time(min_time))
         } else if self.has_changed_objects {
             write_mark
-        } else if self.is_interrupted {
+        } else if self.is_interrupted || replaces_open_mark && self.is_rerun {
             // The rejected write of an earlier attempt is compared until another write is rejected.
             let digest = self.rejected_digest.or(self.previous_digest);
-            let mark = session_mark::build_rerun_mark(self.start_time, self.transaction, digest);
+            let mark = session_mark::build_rerun_mark(open_mark, self.transaction, digest);
             *self.rerun_mark.insert(self.rerun_mark.map_or(mark, |previous| previous.max(mark)))
+        } else if replaces_open_mark {
+            build_inexact_time(session_mark::build_next_time(open_mark))
+        } else if is_open && has_bulk_saves && connection.is_some() {
+            self.read_connection = connection;
+            open_mark
         } else {
             MIN_TIME
         }

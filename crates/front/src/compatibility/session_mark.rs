@@ -11,7 +11,7 @@ use super::pending_changes::Amounts;
 use crate::commands::parser::SessionNumber;
 use bson::Timestamp;
 use hearthdb_base::CommitTime;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Changes no session's time. Some drivers take 0 seconds for a missing time.
 pub const MIN_TIME: Timestamp = Timestamp { time: 1, increment: 0 };
@@ -24,11 +24,9 @@ const MARK_BITS: u32 = PAYLOAD_BITS + 2;
 const RERUN_KIND: u32 = 1;
 /// The same, at a write whose digest is in the 12 bits above the kind.
 const AMOUNTS_KIND: u32 = 2;
-/// The transaction has an acknowledged write.
+/// The transaction has an acknowledged write, or may have sent a bulk save.
 const WRITE_KIND: u32 = 3;
-/// A write mark applies to this many later `txnNumber`s if another session object may have sent it.
-pub const SHORT_MARK_RANGE: u32 = 8;
-/// Exceeds the attempts that `withTransaction` can lose to network errors within its 120 s.
+/// About the attempts that `withTransaction` can lose to network errors within its 120 s, without backoff and on one machine.
 pub const LONG_MARK_RANGE: u32 = 1 << 14;
 
 pub fn convert_to_bits(time: Timestamp) -> u64 {
@@ -68,7 +66,8 @@ pub fn compute_payload(transaction: SessionNumber) -> u32 {
 }
 
 fn is_in_range(mark: Timestamp, transaction: SessionNumber, range: u32) -> bool {
-    (1..=range).contains(&(compute_payload(transaction).wrapping_sub(mark.increment) & PAYLOAD_MASK))
+    let distance = compute_payload(transaction).wrapping_sub(mark.increment) & PAYLOAD_MASK;
+    (1..=range).contains(&distance) && u64::from(distance) <= transaction.number
 }
 
 fn add_mark(time: Timestamp, kind: u32, transaction: SessionNumber) -> Timestamp {
@@ -80,9 +79,9 @@ pub fn build_write_mark(start_time: Timestamp, transaction: SessionNumber) -> Ti
     add_mark(build_next_time(start_time), WRITE_KIND, transaction)
 }
 
-/// Returns whether `time` is the write mark of one of the `range` transactions before `transaction`.
-pub fn follows_write(time: Timestamp, transaction: SessionNumber, range: u32) -> bool {
-    is_write_mark(time) && is_in_range(time, transaction, range)
+/// Returns whether `time` is the write mark of one of the `LONG_MARK_RANGE` transactions before `transaction`.
+pub fn follows_write(time: Timestamp, transaction: SessionNumber) -> bool {
+    is_write_mark(time) && is_in_range(time, transaction, LONG_MARK_RANGE)
 }
 
 /// Returns a digest with 4 bits for the document, and 8 for the amounts.
@@ -114,6 +113,26 @@ pub fn is_rerun(time: Timestamp, transaction: SessionNumber, range: u32) -> bool
     matches!(get_kind(time), RERUN_KIND | AMOUNTS_KIND) && is_in_range(time, transaction, range)
 }
 
+/// `is_rerun` is false for the result, for the next `LONG_MARK_RANGE` transactions.
+fn compute_counts_payload(transaction: SessionNumber, counts: [u16; 2]) -> u32 {
+    let seed = u64::from(counts[0]) << u16::BITS | u64::from(counts[1]);
+    let payload = compute_payload(transaction);
+    let offset = xxh3_64_with_seed(&payload.to_le_bytes(), seed) as u32 % (PAYLOAD_MASK - 2 * LONG_MARK_RANGE);
+    (payload + LONG_MARK_RANGE + offset) & PAYLOAD_MASK
+}
+
+/// Returns the time that shows a failed commit of `transaction`, which had `counts` of statements.
+pub fn build_counts_mark(session_time: Timestamp, transaction: SessionNumber, counts: [u16; 2]) -> Timestamp {
+    let time = build_next_time(session_time);
+    let mark_bits = RERUN_KIND << PAYLOAD_BITS | compute_counts_payload(transaction, counts);
+    Timestamp { increment: time.increment | mark_bits, ..time }
+}
+
+/// Returns whether `time` is a result of `build_counts_mark` for `transaction` and `counts`.
+pub fn has_counts(time: Timestamp, transaction: SessionNumber, counts: [u16; 2]) -> bool {
+    get_kind(time) == RERUN_KIND && time.increment & PAYLOAD_MASK == compute_counts_payload(transaction, counts)
+}
+
 pub fn find_digest(rerun_mark: Timestamp) -> Option<u32> {
     (get_kind(rerun_mark) == AMOUNTS_KIND).then_some(rerun_mark.increment >> MARK_BITS)
 }
@@ -134,11 +153,10 @@ mod tests {
             let mark = build_write_mark(start_time, advance(0));
             let end_time = build_next_time(mark);
             assert!(start_time < mark && mark < end_time && get_kind(end_time) == 0, "start_time={start_time:?}");
-            let results = [0, 1, SHORT_MARK_RANGE, SHORT_MARK_RANGE + 1]
-                .map(|count| follows_write(mark, advance(count), SHORT_MARK_RANGE));
+            let results = [0, 1, LONG_MARK_RANGE, LONG_MARK_RANGE + 1].map(|count| follows_write(mark, advance(count)));
             assert_eq!(results, [false, true, true, false]);
-            let other_transaction = SessionNumber { session: random.random(), ..advance(1) };
-            foreign_count += usize::from(follows_write(mark, other_transaction, SHORT_MARK_RANGE));
+            let other_transaction = SessionNumber { session: random.random(), number: 8 };
+            foreign_count += usize::from(follows_write(mark, other_transaction));
 
             let digests = [5, 10].map(|amount_hash| digest_amounts(Amounts { document_hash: 1, amount_hash }));
             assert_eq!(digests.map(|digest| has_other_amounts(digest, digests[0])), [false, true]);

@@ -239,6 +239,9 @@ impl FrontWorker {
             session_request: SessionRequest::default(),
             saved_documents: None,
         });
+        if let Some(mark) = connection.refused_mark.take() {
+            self.shared.ended_marks.insert_mark(*mark);
+        }
         connection.request_count += 1;
         connection.last_write_time_us = None;
         self.metrics.requests.increment(1);

@@ -3,11 +3,12 @@
 use super::reply::{ClientRequest, is_success};
 use crate::commands::parser::{Command, SessionNumber};
 use crate::compatibility::driver::ObjectMapper;
+use crate::compatibility::omitted_saves::StatementShape;
 use crate::compatibility::pending_changes::hash_collection_name;
 use crate::compatibility::rerun_guard::{Action, RerunGuard, SessionRequest};
 use crate::compatibility::session_mark::{MIN_TIME, compute_payload, convert_from_bits};
 use crate::compatibility::version_keys::{has_version_key, hash_cursor_collection, may_be_save};
-use crate::failure::Failure;
+use crate::failure::{Failure, RequestKind};
 use crate::worker::FrontWorker;
 use bson::Timestamp;
 use hearthdb_base::CommitTime;
@@ -35,6 +36,14 @@ impl FrontWorker {
         action: Action,
     ) -> Option<SessionRequest> {
         let mut session_request = SessionRequest::new(action, request.driver, command);
+        if let Some(mark) = command.role.get_transaction().and_then(|number| session_request.find_shared_mark(number))
+            && self.shared.ended_marks.contains_mark(mark)
+        {
+            session_request.ignore_shared_mark();
+        }
+        if request.driver.may_hide_mongoose && command.role.get_transaction().is_some() {
+            session_request.shape = StatementShape::from_command(command);
+        }
         if request.driver.may_hide_mongoose && action == Action::Write {
             let body = Document::new(command.body.as_bytes());
             if command.name == "findAndModify" {
@@ -81,6 +90,9 @@ impl FrontWorker {
         command: &Command<'_>,
         mut session_request: SessionRequest,
     ) -> Result<(), Failure> {
+        if request.driver.may_hide_mongoose && session_request.is_commit() {
+            self.check_omitted_saves(context, request)?;
+        }
         let Some(mapper) = session_request.find_mapper(request.driver) else {
             // A later statement may reveal a mapper, whose marks must exceed the session's time.
             if let Some((user, number)) = request.transaction
@@ -104,7 +116,26 @@ impl FrontWorker {
             }
             return Err(failure);
         }
+        if let Some(mark) = request.transaction.and_then(|(_, number)| session_request.find_shared_mark(number))
+            && let Some(connection) = self.find_connection(request)
+        {
+            connection.refused_mark = Some(Box::new(mark));
+        }
         session_request.check_session(request.role, mapper)
+    }
+
+    /// Rejects the commit of an unnamed client whose rerun shows that it has omitted a save of Mongoose.
+    fn check_omitted_saves(&mut self, context: &dyn Context, request: &ClientRequest) -> Result<(), Failure> {
+        let Some((user, number)) = self.find_transaction(request) else { return Ok(()) };
+        if self.sessions.update_attempt(user, number, |attempt| attempt.statement_counts.has_omitted_save(number))
+            != Some(true)
+        {
+            return Ok(());
+        }
+        self.sessions.abort_transaction(user, number);
+        self.create_guard(context, request, ObjectMapper::Mongoose);
+        let message = "this rerun has sent a find by _id in place of an update, as Mongoose does for a saved document";
+        self.update_guard(request, |guard| guard.reject_rerun(message)).map_or(Ok(()), Err)
     }
 
     fn find_session_request(&mut self, request: &ClientRequest) -> Option<&mut SessionRequest> {
@@ -151,6 +182,7 @@ impl FrontWorker {
         let Some(active) = self.find_connection(request).and_then(|connection| connection.request.as_mut()) else {
             return failure;
         };
+        active.session_request.has_transient_failure = failure.is_transient();
         let (session_request, saved_documents) = (active.session_request, active.saved_documents.take());
         let mapper = session_request.find_mapper(request.driver);
         if let Some(mapper) =
@@ -185,6 +217,8 @@ impl FrontWorker {
     ) -> Option<Timestamp> {
         let connection = self.find_connection(request)?;
         let mut session_request = connection.request.as_ref()?.session_request;
+        let is_mapper_transaction = request.driver.mapper.is_some() && request.role.get_transaction().is_some();
+        let liveness = is_mapper_transaction.then(|| connection.watch_liveness());
         let (reply, unix_time_ms) = (is_success(reply).then(|| Document::new(reply)), context.get_unix_time_ms());
         if request.driver.may_hide_mongoose
             && let Some(reply) = reply.filter(|reply| has_version_key(*reply))
@@ -197,15 +231,26 @@ impl FrontWorker {
             self.update_guard(request, |guard| guard.has_returned_version_key = true);
         }
         let is_unnamed_write = request.driver.may_hide_mongoose && reply.is_some() && session_request.is_write();
-        let guarded_time = self.find_transaction(request).and_then(|(user, number)| {
+        let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
+        let unguarded_time =
+            session_request.get_unguarded_time(request.role, request.driver.mapper, reply.is_some(), times);
+        let marked_time = self.find_transaction(request).and_then(|(user, number)| {
             self.sessions.update_attempt(user, number, |attempt| {
                 attempt.has_unnamed_write |= is_unnamed_write;
-                Some(attempt.rerun_guard.as_mut()?.record_reply(session_request, reply, unix_time_ms))
+                let counts = &mut attempt.statement_counts;
+                if request.driver.may_hide_mongoose && reply.is_some() && request.kind != RequestKind::TransactionEnd {
+                    let start_time = session_request.find_own_start_time(request.role);
+                    counts.record_statement(session_request.shape, start_time, unguarded_time);
+                }
+                match &mut attempt.rerun_guard {
+                    Some(guard) => Some(guard.record_reply(session_request, reply, liveness, unix_time_ms)),
+                    None => (request.driver.may_hide_mongoose
+                        && session_request.is_commit()
+                        && session_request.has_transient_failure)
+                        .then(|| counts.build_mark(number)),
+                }
             })?
         });
-        guarded_time.or_else(|| {
-            let times = (unix_time_ms, self.get_past_time_s(unix_time_ms));
-            Some(session_request.get_unguarded_time(request.role, request.driver.mapper, reply.is_some(), times))
-        })
+        Some(marked_time.unwrap_or(unguarded_time))
     }
 }

@@ -12,6 +12,7 @@ use super::cache::{Key, SessionCache, SharedMap, SharedSession};
 use super::lease_revocations::LeaseRevocations;
 use super::statement_queue::StatementQueue;
 use crate::commands::parser::{SessionId, SessionNumber};
+use crate::compatibility::omitted_saves::StatementCounts;
 use crate::compatibility::rerun_guard::RerunGuard;
 use crate::failure::Failure;
 use crate::settings::FrontSettings;
@@ -114,6 +115,8 @@ pub struct Attempt {
     pub future_session_time: Option<bson::Timestamp>,
     /// A write of a client that may hide Mongoose has been acknowledged. It counts once the mapper is confirmed.
     pub has_unnamed_write: bool,
+    /// Of a client that may hide Mongoose.
+    pub statement_counts: StatementCounts,
     /// No majority of the voters of the session's partition has responded to a claim or a verification.
     pub lacks_voters: bool,
 }
