@@ -29,11 +29,16 @@ impl Reader<'_> {
         key: &[u8],
     ) -> Result<Option<Option<Bytes>>> {
         let key_hash = filter::hash_key(key);
-        for run in runs {
-            let Some(table) = run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key) else {
-                continue;
-            };
-            let mut block = self.cache.get_root_block(table, self.mode)?;
+        let find_in_run =
+            |run: &'t [Table]| run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key);
+        let mut tables = runs.into_iter().filter_map(find_in_run);
+        while let Some(table) = tables.next() {
+            let mut block = self.cache.get_root_block(table, self.mode).inspect_err(|error| {
+                if matches!(error, StorageError::Pending | StorageError::WouldBlock) {
+                    // The retry probably needs the disk for the older runs too, and reports their errors if it gets there.
+                    tables.by_ref().for_each(|table| drop(self.cache.get_root_block(table, self.mode)));
+                }
+            })?;
             if !table.summary.is_single_block {
                 let entry = IndexEntry::decode(&block, block.find_row(key).min(block.get_row_count() - 1))?;
                 if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {

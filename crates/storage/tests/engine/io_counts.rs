@@ -47,7 +47,7 @@ fn scan_of_the_newest_rows_reads_no_block_of_older_runs() {
 }
 
 #[test]
-fn scan_that_misses_the_page_cache_starts_one_read_per_run() {
+fn read_that_misses_the_page_cache_starts_one_read_per_run() {
     let (disk, mut driver, _) = write_runs();
     let snapshot = driver.engine.get_snapshot(SHARD, KEYSPACE);
     let range = ScanRange { start: &encode_key(2, 600), end: &[3], is_reverse: false, limit: 1 };
@@ -55,6 +55,8 @@ fn scan_that_misses_the_page_cache_starts_one_read_per_run() {
     let initial_count = disk.get_read_count();
     assert_eq!(copy_borrowed_rows(&*snapshot, range, ReadMode::NonBlocking), Err(ReadError::Pending));
     assert_eq!(disk.get_read_count() - initial_count, RUN_ROWS.len() as u64);
+    assert_eq!(snapshot.get(range.start, ReadMode::NonBlocking), Err(ReadError::Pending));
+    assert_eq!(disk.get_read_count() - initial_count, 2 * RUN_ROWS.len() as u64);
 }
 
 #[test]
