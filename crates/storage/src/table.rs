@@ -100,11 +100,13 @@ pub(crate) struct Table {
     pub file_number: u64,
     pub offset: u64,
     pub root_block: cache::PinnedBlock,
+    pub readahead: readahead::Readahead,
 }
 
 impl Table {
     pub fn in_memory(summary: TableSummary, source: Arc<dyn TableSource>, cache_id: u64, offset: u64) -> Self {
-        Self { summary, source, cache_id, file_number: NO_FILE_NUMBER, offset, root_block: Default::default() }
+        let (root_block, readahead) = Default::default();
+        Self { summary, source, cache_id, file_number: NO_FILE_NUMBER, offset, root_block, readahead }
     }
 
     pub fn is_in_file(&self) -> bool {

@@ -86,6 +86,7 @@ impl Segment {
             file_number: self.number,
             offset,
             root_block: Default::default(),
+            readahead: Default::default(),
         }
     }
 

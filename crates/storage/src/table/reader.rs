@@ -2,7 +2,7 @@
 
 use super::block::Block;
 use super::cache::{BlockCache, BlockReference, DecodeBudget};
-use super::readahead::Readahead;
+use super::readahead::record_block;
 use super::{IndexEntry, Table, TableSummary, filter, find_table};
 use crate::error::{Result, StorageError};
 use crate::{ReadMode, ScanRange};
@@ -29,21 +29,25 @@ impl Reader<'_> {
         key: &[u8],
     ) -> Result<Option<Option<Bytes>>> {
         let key_hash = filter::hash_key(key);
-        let find_in_run =
-            |run: &'t [Table]| run.get(find_table(run, key)).filter(|table| &table.summary.first_key[..] <= key);
-        let mut tables = runs.into_iter().filter_map(find_in_run);
-        while let Some(table) = tables.next() {
+        let mut tables = runs.into_iter().filter_map(|run| {
+            let table_index = find_table(run, key);
+            (&run.get(table_index)?.summary.first_key[..] <= key).then_some((run, table_index))
+        });
+        while let Some((run, table_index)) = tables.next() {
+            let table = &run[table_index];
             let mut block = self.cache.get_root_block(table, self.mode).inspect_err(|error| {
                 if matches!(error, StorageError::Pending | StorageError::WouldBlock) {
                     // The retry probably needs the disk for the older runs too, and reports their errors if it gets there.
-                    tables.by_ref().for_each(|table| drop(self.cache.get_root_block(table, self.mode)));
+                    tables.by_ref().for_each(|(run, index)| drop(self.cache.get_root_block(&run[index], self.mode)));
                 }
             })?;
             if !table.summary.is_single_block {
-                let entry = IndexEntry::decode(&block, block.find_row(key).min(block.get_row_count() - 1))?;
+                let block_index = block.find_row(key).min(block.get_row_count() - 1);
+                let entry = IndexEntry::decode(&block, block_index)?;
                 if key < entry.first_key || !filter::may_contain(entry.filter, key_hash) {
                     continue;
                 }
+                record_block(run, table_index, block_index, &entry.stored_range);
                 block = Cow::Owned(self.get_block(table, entry, &mut DecodeBudget::default())?);
             }
             let row_index = block.find_row(key);
@@ -89,11 +93,11 @@ enum RunPosition<'t> {
 
 /// The blocks of a run that a scan has not read yet.
 struct RemainingBlocks<'t> {
-    /// The current table, its index and the rows of that index.
-    open_table: Option<(&'t Table, BlockReference<'t>, Range<usize>)>,
-    tables: std::slice::Iter<'t, Table>,
+    run: &'t [Table],
+    /// The position of the current table in `run`, its index and the rows of that index.
+    open_table: Option<(usize, BlockReference<'t>, Range<usize>)>,
+    table_indexes: Range<usize>,
     budget: DecodeBudget,
-    readahead: Readahead,
 }
 
 /// Returns the first key that the scan reaches in a table or block, if no key of that precedes `range`.
@@ -115,7 +119,7 @@ impl<'t> RemainingBlocks<'t> {
         can_defer: bool,
     ) -> Result<Option<RunPosition<'t>>> {
         loop {
-            if let Some((table, index, block_indexes)) = &mut self.open_table {
+            if let Some((table_index, index, block_indexes)) = &mut self.open_table {
                 while let Some(block_index) = range.take_next(&mut block_indexes.clone()) {
                     let entry = IndexEntry::decode(index, block_index)?;
                     if range.ends_before(if range.is_reverse { entry.last_key } else { entry.first_key }) {
@@ -128,25 +132,25 @@ impl<'t> RemainingBlocks<'t> {
                     if range.is_reverse && entry.first_key >= range.end {
                         continue;
                     }
-                    self.readahead.record_block(table, &entry.stored_range, range.is_reverse);
-                    let block = reader.get_block(table, entry, &mut self.budget)?;
+                    record_block(self.run, *table_index, block_index, &entry.stored_range);
+                    let block = reader.get_block(&self.run[*table_index], entry, &mut self.budget)?;
                     return Ok(BlockPosition::find_first_row(Cow::Owned(block), range).map(RunPosition::Loaded));
                 }
             }
-            let Some(table) = range.take_next(&mut self.tables.clone()) else { return Ok(None) };
+            let Some(table_index) = range.take_next(&mut self.table_indexes.clone()) else { return Ok(None) };
+            let table = &self.run[table_index];
             let TableSummary { first_key, last_key, .. } = &table.summary;
             if can_defer && find_entry_key(first_key, last_key, range).is_some() {
                 return Ok(Some(RunPosition::Deferred(if range.is_reverse { last_key } else { first_key }.clone())));
             }
-            range.take_next(&mut self.tables);
+            range.take_next(&mut self.table_indexes);
             let root_block = reader.cache.get_root_block(table, reader.mode)?;
             if table.summary.is_single_block {
                 return Ok(BlockPosition::find_first_row(root_block, range).map(RunPosition::Loaded));
             }
             // The first block that ends beyond the range may start within it.
             let block_indexes = find_scanned_rows(&root_block, range, 1);
-            self.open_table = Some((table, root_block, block_indexes));
-            self.readahead.start_table();
+            self.open_table = Some((table_index, root_block, block_indexes));
         }
     }
 }
@@ -171,8 +175,8 @@ impl<'t> RunCursor<'t> {
     pub fn open(reader: Reader<'_>, run: &'t [Table], range: &ScanRange<'_>) -> Result<Option<Self>> {
         let run = &run[find_table(run, range.start)..];
         let run = &run[..run.partition_point(|table| &table.summary.first_key[..] < range.end)];
-        let (budget, readahead) = Default::default();
-        let mut blocks = RemainingBlocks { open_table: None, tables: run.iter(), budget, readahead };
+        let mut blocks =
+            RemainingBlocks { run, open_table: None, table_indexes: 0..run.len(), budget: DecodeBudget::default() };
         Ok(blocks.open_next(reader, range, true)?.map(|position| Self { position, blocks }))
     }
 
