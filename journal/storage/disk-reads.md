@@ -33,8 +33,8 @@ The read threads filled the spare cores, and the workers waited for a CPU over a
 other design, for a machine with more idle cores. It avoids `cachestat` under a seccomp filter, which may kill a process for an unknown call.
 `cold` needs fewer reads instead: a quarter of its transactions load a working set, and there are five block reads per transaction.
 
-`POSIX_FADV_RANDOM` on segments changed nothing (201 us on the workers with and without it), although the device's read-ahead was 8 MiB.
-Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong.
+On `cold`, `POSIX_FADV_RANDOM` on segments changed nothing (201 us on the workers with and without it), although the device's read-ahead was 8 MiB.
+Our guess that read-ahead caused the 40 to 50 KB read per transaction was wrong. [Later work](miss-cost.md) found the cause in the prefetch, and removed both.
 
 ## Which reads miss
 
