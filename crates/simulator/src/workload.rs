@@ -23,6 +23,8 @@ const EXPECTED_CODES: &[i32] = &[6, 43, 91, 112, 133, 251, 462, 11601, 14031];
 /// The response to the commit of a transaction without writes that no front remembers. The checker takes it for an
 /// abort.
 const UNRECORDED_COMMIT: i32 = 50940;
+/// The reply to a successful abort, after which PyMongo discards a session whose claims have no majority.
+const DISCARDED_SESSION: i32 = 189;
 
 /// The shape of one seed's load.
 #[derive(Clone, Copy)]
@@ -147,6 +149,7 @@ impl Client {
                             && self.is_commit_read_only
                             && failure.has_label("TransientTransactionError")
                     }
+                    DISCARDED_SESSION => command.contains_key("abortTransaction"),
                     _ => self.is_error_expected(code),
                 };
                 assert!(failure.get_code().is_none_or(is_expected), "unexpected {failure:?}");
