@@ -6,6 +6,7 @@ from promises.history import NO_REPLY, NOT_SENT, OK, FinalState, Operation, Requ
 from promises.verdicts import Promise, Verdicts
 
 NOT_WRITTEN_CODES = (91, 112, 133, 251, 462)
+COMMAND_SPECIFIC_CODES = {(43, "getMore"), (189, "abortTransaction")}
 DOCUMENTED_CODES = (OK, NO_REPLY, NOT_SENT, 6, 50, 50940, *NOT_WRITTEN_CODES)
 
 
@@ -31,7 +32,7 @@ def has_documented_code(request: Request) -> bool:
     if request.code == 263:
         # PyMongo adds `startTransaction` when it retries an abort after a failed handshake. That request is invalid.
         return request.command == "abortTransaction" and request.starts_transaction
-    return request.code in DOCUMENTED_CODES or (request.code, request.command) == (43, "getMore")
+    return request.code in DOCUMENTED_CODES or (request.code, request.command) in COMMAND_SPECIFIC_CODES
 
 
 def check_replies(operation: Operation, is_committed: bool, verdicts: Verdicts) -> None:
