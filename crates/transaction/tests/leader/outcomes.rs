@@ -1,6 +1,6 @@
 //! Commits and writes take effect exactly once.
 
-use crate::harness::{READ_KEYS, TestShard};
+use crate::harness::{PENDING_SCAN_COUNT, READ_KEYS, TestShard};
 use crate::session::*;
 use bson::doc;
 use hearthdb_base::cluster_version::{ClusterVersion, set_thread_version};
@@ -422,23 +422,39 @@ fn answer_retries_from_the_buckets_of_cluster_version_4_and_then_delete_them() {
 }
 
 #[test]
-fn delete_expired_records_that_only_a_job_can_scan() {
+fn answer_retries_and_delete_expired_records_if_only_a_job_can_scan() {
     let shard = &mut create_habits(Limits { outcome_retention_ms: 60_000, ..Limits::default() }, 1);
-    let mut last_session = Session::new(u64::MAX);
-    last_session.id.number = 1;
-    // The tombstones of the first round exceed what a scan on the worker's thread may skip.
-    for seeds in [0..5000, 5000..5100] {
-        let writes =
-            Vec::from_iter(seeds.map(|seed| Session::new(seed).build_write(&build_increment(0), Default::default())));
-        shard.replace_leader();
-        for write in writes.iter().chain(&writes) {
-            assert_eq!(get_error_code(&shard.run_operation(write.clone())), None);
-        }
-        for _ in 0..12 {
-            last_session.run_write(shard, &build_increment(0));
-            shard.advance_time(Duration::from_secs(10));
-        }
-        assert_eq!(count_outcome_rows(shard), 2);
+    let build_write = |seed| Session::new(seed).build_write(&build_increment(0), Default::default());
+    for seed in 0..1200 {
+        shard.run_operation(build_write(seed));
     }
-    assert_eq!(read_count(shard, 0), 5100 + 24);
+    shard.set_memory_budget(Limits { outcome_retention_ms: 60_000, ..Limits::default() }, 1 << 30);
+    shard.advance_time(Duration::from_secs(1));
+    // This stands for more tombstones than a scan on the worker's thread may skip.
+    PENDING_SCAN_COUNT.set(usize::MAX);
+    let run_write = |shard: &mut TestShard, write| {
+        let caller = shard.send_operation(write);
+        shard.run_until_idle();
+        shard.advance_time(Duration::from_millis(5));
+        assert_eq!(shard.get_response(caller).as_ref().map(get_error_code), Some(None));
+    };
+    (0..1200).for_each(|seed| run_write(shard, build_write(seed)));
+    let mut last_session = Session::new(1200);
+    for _ in 0..12 {
+        run_write(shard, last_session.build_write(&build_increment(0), Default::default()));
+        shard.advance_time(Duration::from_secs(10));
+    }
+    PENDING_SCAN_COUNT.set(0);
+    assert_eq!((count_outcome_rows(shard), read_count(shard, 0)), (2, 1212));
+}
+
+#[test]
+fn reject_the_write_of_a_session_that_a_database_inherits_after_its_first_write() {
+    let shard = &mut create_habits(Limits::default(), 1);
+    let mut session = Session::new(1);
+    let write = session.build_write(&build_increment(0), Default::default());
+    let sessions = Arc::new(DroppedSessions { latest: vec![session.id], ..DroppedSessions::default() });
+    shard.send_lifecycle(LifecycleOperation::InheritSessions { sessions });
+    shard.run_until_idle();
+    assert!(matches!(shard.run_operation(write), DataResponse::OutcomeUnknown));
 }
