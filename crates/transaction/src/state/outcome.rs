@@ -147,7 +147,9 @@ impl SessionOutcome {
         session: SessionKey,
         read_row: impl Fn(&[u8]) -> Result<Option<Bytes>, ReadError>,
     ) -> Result<Self, ReadError> {
-        let record = Record::decode_session_row(session.0, read_row(&build_session_row_key(session.0))?.as_deref())?;
+        // A node receives no session row before cluster version 5 is active on it.
+        let value = if is_version_5_active() { read_row(&build_session_row_key(session.0))? } else { None };
+        let record = Record::decode_session_row(session.0, value.as_deref())?;
         // The root bucket's filter also applies to a session with an inherited record.
         let needs_buckets = record.as_ref().is_none_or(|record| matches!(record.reply, StoredReply::Inherited));
         let buckets = if needs_buckets { load_buckets(session.0, read_row)? } else { Vec::new() };
