@@ -51,11 +51,20 @@ Single writes of asynchronous PyMongo, whose records have attempts. Three steps 
 | 1 | 142, 164, 164 | 139, 159, 153 | 1,007 to 1,749 | 376 to 404 |
 | 200 | 201, 243, 239 | 209, 222, 222 | 426 to 629 | 379 to 427 |
 
+These later runs also have the cheaper block reads of the same release, so they do not isolate this change:
+
+| Case | Before | After |
+| --- | --- | --- |
+| `real` with 600 databases before the finalization, at 1,500/s: workers, us; blocks | 429, 431, 432; 13.6 to 15.6 | 456, 441, 436; 10.9 to 14.3 |
+| Single writes of 6,400 sessions to one database without an index: workers, us; misses of the working set | 161, 153; 5.7 | 147, 131; 1.6 |
+| `visits` with 2,000 databases of 200 KB: sets loaded; blocks | 0.18 to 0.24; 8.6 to 10.8 | 0.11 to 0.12; 6.0 to 7.0 |
+
 ## Costs
 
 - A worker has a table of up to 2 MiB, outside the budget. A summary is charged 80 bytes more, and about 500 more with 290 records that have attempts.
-- A database that is activated without a summary scans its records: about 35 bytes per commit of the last 45 minutes, and their tombstones.
-- Until the finalization, every request reads its absent row as well as its bucket, and nothing pins the buckets.
+- A database that is activated without a summary scans its records: about 35 bytes per commit of the last 45 minutes, and their tombstones. After a restart, `perf` showed
+  170 us per database with about 300 records, cold blocks included. `visits` compresses time, so its returning users still have a summary, and the scan had no sample there.
+- Until the finalization, every request reads its bucket, and nothing pins the buckets. The workers took 1 to 6% longer.
 - An erasure of replies and a drop scan one row per session instead of one per bucket.
 
 ## Wrong guesses
