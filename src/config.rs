@@ -5,6 +5,7 @@ mod container;
 mod cpu_list;
 #[cfg(test)]
 mod fuzz_tests;
+mod machine;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ mod topology;
 pub use archive::{ArchiveOptions, load_master_key};
 pub use container::ContainerLimits;
 pub use cpu_list::{CpuList, parse_range};
+pub use machine::{MachineResources, get_descriptor_limit, is_sole_store};
 pub use source::{ConfigError, ConfigSource, KeyError, Override};
 pub use topology::{CatalogNodeEntry, Membership, RegionEntry, StoreEntry, parse_name};
 

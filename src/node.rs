@@ -1,7 +1,8 @@
 //! The `front`, `store` and `catalog` commands, which run one node in this process.
 
 use crate::config::{
-    ConfigSource, ContainerLimits, KeyError, LogFormat, Membership, NodeConfig, Override, require_value,
+    ConfigSource, ContainerLimits, KeyError, LogFormat, MachineResources, Membership, NodeConfig, Override,
+    is_sole_store, require_value,
 };
 use crate::exit_code::UsageError;
 use crate::log_writer::LogWriter;
@@ -111,11 +112,9 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     let source = args.into_source();
     let mut config = source.load_config()?;
     install_logging(&config)?;
-    let container_limits = ContainerLimits::read_from_kernel();
-    container_limits.lower_defaults(&mut config, &source.load_table()?);
-    log_container_limits(role, &config, &container_limits);
-    hearthdb_runtime::install_metrics_recorder();
     let membership = config.build_membership(role).map_err(|error| source.locate_error(error))?;
+    derive_defaults(&mut config, &source.load_table()?, &membership);
+    hearthdb_runtime::install_metrics_recorder();
     let listen_address = config.listen.map_or_else(|| get_default_listen_address(&membership.node), Ok)?;
     if role == NodeRole::Front {
         complete_replica_set(&mut config.front, listen_address).map_err(|error| source.locate_error(error))?;
@@ -139,21 +138,23 @@ pub fn run_node(role: NodeRole, args: NodeArgs) -> anyhow::Result<()> {
     })
 }
 
-fn log_container_limits(role: NodeRole, config: &NodeConfig, limits: &ContainerLimits) {
+/// Fits the keys that `table` does not set to the machine and the control group, and logs the result.
+fn derive_defaults(config: &mut NodeConfig, table: &toml::Table, membership: &Membership) {
+    let limits = ContainerLimits::read_from_kernel();
+    let machine = MachineResources::read_from_kernel(&limits);
+    limits.lower_defaults(config, table);
+    machine.derive_defaults(&mut config.storage, table, is_sole_store(membership));
     let memory_budget_bytes = config.storage.memory_budget_bytes;
-    if *limits != ContainerLimits::default() {
-        tracing::info!(
-            memory_limit_bytes = limits.memory_bytes,
-            cpu_limit_millis = limits.cpu_millis,
-            memory_budget_bytes,
-            max_request_memory_bytes = config.front.max_request_memory_bytes,
-            query_threads = config.runtime.query_threads.get(),
-            "the defaults follow the limits of the control group"
-        );
-    }
-    if role != NodeRole::Front
-        && limits.memory_bytes.is_some_and(|limit_bytes| memory_budget_bytes > limit_bytes / 4 * 3)
-    {
+    tracing::info!(
+        memory_limit_bytes = machine.memory_bytes,
+        cpu_limit_millis = limits.cpu_millis,
+        memory_budget_bytes,
+        max_open_files = config.storage.max_open_files,
+        max_request_memory_bytes = config.front.max_request_memory_bytes,
+        query_threads = config.runtime.query_threads.get(),
+        "the defaults follow the limits of the machine and the control group"
+    );
+    if membership.node.role != NodeRole::Front && memory_budget_bytes > machine.memory_bytes / 4 * 3 {
         tracing::warn!("storage.memory_budget_bytes exceeds 3/4 of the memory limit, so the kernel may kill the node");
     }
 }

@@ -10,7 +10,6 @@ use hearthdb_protocol::topology::NodeRole;
 use hearthdb_runtime::secret::Secret;
 use hearthdb_runtime::{DataDirectory, WorkerFactory};
 use hearthdb_store::{LossDeclaration, StoreSettings, StoreWorker};
-use rustix::process::{Resource, getrlimit};
 use std::num::NonZeroU8;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -66,10 +65,9 @@ pub fn create_store_factory(
 ) -> Result<WorkerFactory, KeyError> {
     config.placement.validate().map_err(|problem| KeyError::new("placement", problem))?;
     let data_path = require_value("data_dir", &config.data_dir)?;
-    // The node raises its limit to the hard one. Connections and the logs need the other half.
-    let descriptor_limit = getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |limit| limit as usize);
     let mut storage = config.storage.clone();
-    storage.max_open_files = storage.max_open_files.min(descriptor_limit / 2);
+    // Connections and the logs need the other half.
+    storage.max_open_files = storage.max_open_files.min(crate::config::get_descriptor_limit() / 2);
     let settings = StoreSettings {
         catalog: (node.role == NodeRole::Catalog).then(|| build_catalog_settings(config)).transpose()?,
         node,

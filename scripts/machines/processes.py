@@ -14,6 +14,9 @@ from machines.deployment import BenchmarkError, Deployment, Node
 
 READY_TIMEOUT_S = 120
 
+# The default follows the machine, which would make runs on different machines incomparable.
+BUDGET_SETTING = f"storage.memory_budget_bytes={2 << 30}"
+
 
 def read_start_ticks(process_id: int) -> str:
     """Returns the start time, which tells a process from a later one with the same id."""
@@ -36,7 +39,7 @@ class Processes:
         else:
             command += ["--data-dir", str(self.data_directory / node.name)]
         command += node.machine.list_thread_options(node.role)
-        command += [f"--set={setting}" for setting in settings]
+        command += [f"--set={setting}" for setting in (BUDGET_SETTING, *settings)]
         with (self.data_directory / f"{node.name}.log").open("a") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         (self.data_directory / f"{node.name}.pid").write_text(f"{process.pid} {read_start_ticks(process.pid)}")

@@ -1,4 +1,4 @@
-//! Lowers the defaults of memory and job threads to fit the limits of the process's control group.
+//! Reads the limits of the process's control group, and lowers the defaults of a front's memory and of job threads.
 
 use super::NodeConfig;
 use std::num::NonZeroU16;
@@ -6,8 +6,6 @@ use std::path::Path;
 use toml::Table;
 
 const CGROUP_ROOT: &str = "/sys/fs/cgroup";
-/// A store can reach 1.2 times its budget, and its page cache counts toward the limit too.
-const STORE_BUDGET_DIVISOR: usize = 2;
 /// For each of a front's pools of requests, large replies and small replies.
 const FRONT_POOL_DIVISOR: usize = 8;
 /// Holds the largest message of a client.
@@ -53,14 +51,8 @@ impl ContainerLimits {
         if let Some(limit_bytes) = self.memory_bytes {
             let pool_bytes = (limit_bytes / FRONT_POOL_DIVISOR).max(MIN_FRONT_POOL_BYTES);
             let thread_count = config.threads.unwrap_or_else(crate::node::get_cpu_count);
-            let NodeConfig { storage, front, runtime, .. } = config;
+            let NodeConfig { front, runtime, .. } = config;
             for (section, key, value, max_value) in [
-                (
-                    "storage",
-                    "memory_budget_bytes",
-                    &mut storage.memory_budget_bytes,
-                    limit_bytes / STORE_BUDGET_DIVISOR,
-                ),
                 ("front", "max_request_memory_bytes", &mut front.max_request_memory_bytes, pool_bytes),
                 ("front", "max_reply_memory_bytes", &mut front.max_reply_memory_bytes, pool_bytes),
                 (

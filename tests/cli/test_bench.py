@@ -1,13 +1,27 @@
 """`hearthdb bench` and `hearthdb demo` run every scenario and detect wrong answers. No test asserts a speed."""
 
 import json
+import os
+import re
+import subprocess
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 from bson import ObjectId
 
-from harness import REGIONS, Cluster, Document, generate_name, reserve_ports, run_cluster, run_hearthdb
+from harness import (
+    BINARY_PATH,
+    REGIONS,
+    REPOSITORY_DIRECTORY,
+    Cluster,
+    Document,
+    generate_name,
+    reserve_ports,
+    run_cluster,
+    run_hearthdb,
+)
 
 SHORT_RUN = ("run", "--rate", 100, "--seconds", 2, "--warmup-seconds", 0, "--queue-timeout-ms", 60_000)
 
@@ -129,3 +143,15 @@ def test_expensive_tenants_cause_no_failure(cluster: Cluster, dataset: Dataset) 
     assert report["counters"]["expensive_completed"] > 0
     assert {node.state for node in cluster.list_nodes()} == {"running"}
     assert not [name for name in cluster.connect_client().list_database_names() if name.startswith("expensive_")]
+
+
+@pytest.mark.slow
+def test_measure_a_scaled_shape(tmp_path: Path) -> None:
+    cpus = ",".join(map(str, os.sched_getaffinity(0)))
+    with reserve_ports() as base_port:
+        options = f"""visits --scale 0.1 --database-kb 4 --preload-seconds 0 --runs 1 --rates 100:1:evicted --details
+            --binary {BINARY_PATH} --dir {tmp_path} --server-cpus {cpus} --generator-cpus {cpus}"""
+        command = [sys.executable, f"{REPOSITORY_DIRECTORY}/scripts/benchmark_main_job.py", *options.split()]
+        command += ["--cluster-arguments", f"--base-port {base_port} --store-threads 1 --front-threads 1"]
+        output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert re.match(r"visits 100:1:evicted: \d+/s .* blocks=.*\n  us cpu/kernel/queued: .*store\.worker=", output)

@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import re
+import resource
 import subprocess
 import textwrap
 from pathlib import Path
@@ -79,3 +81,24 @@ def test_lower_only_the_defaults_to_the_limits(tmp_path: Path, settings: list[st
         record: Document = json.loads(log_path.read_text().splitlines()[0])
         assert (record["memory_budget_bytes"], record["max_request_memory_bytes"], record["query_threads"]) == expected
         assert ("the kernel may kill the node" in log_path.read_text()) == bool(settings)
+
+
+@pytest.mark.parametrize(("host", "expected"), [("192.0.2.1", (3 << 30, 4500)), ("127.0.0.1", (2 << 30, 4096))])
+def test_raise_the_defaults_of_a_sole_store(tmp_path: Path, host: str, expected: tuple[int, int]) -> None:
+    """The node also has its own network namespace, without any interface that is up."""
+    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    if physical_bytes < 12 << 30 or resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 18_000:
+        pytest.skip("the machine has less than 12 GiB or 18,000 descriptors")
+    script = (
+        f"mount -t tmpfs tmpfs /sys/fs/cgroup && echo {12 << 30} >/sys/fs/cgroup/memory.max && "
+        'ulimit -n 18000 && exec "$@"'
+    )
+    arguments = prepare_pods(tmp_path, 7100)["store-0"]
+    configuration_path, log_path = tmp_path / "hearthdb.toml", tmp_path / "store.log"
+    address = f"127.0.0.1:{7100 + 2 * POD_NAMES.index('store-0')}"
+    configuration_path.write_text(configuration_path.read_text().replace(address, f"{host}:7300"))
+    with contextlib.ExitStack() as cleanup:
+        start_process(cleanup, ["unshare", "-rmn", "sh", "-c", script, "sh", BINARY_PATH, *arguments], log_path)
+        wait_until(lambda: "\n" in log_path.read_text(), "the store logs its defaults")
+    record: Document = json.loads(log_path.read_text().splitlines()[0])
+    assert (record["memory_budget_bytes"], record["max_open_files"]) == expected
