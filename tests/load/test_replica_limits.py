@@ -80,7 +80,6 @@ def describe_replicas(cluster: Cluster, store: str) -> tuple[int, set[str]]:
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A restarted store never catches up under sustained writes")
 @pytest.mark.parametrize("has_restart", [True, False], ids=["trigger", "control"])
 def test_restarted_store_catches_up_under_sustained_writes(slow_disk_cluster: Cluster, has_restart: bool) -> None:
     """30 s after an outage of 3 s, a move succeeds, and a second store may fail if `/ready` and `check-stop` pass."""

@@ -7,7 +7,6 @@ from harness import Cluster, assert_promise, require_condition
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue("A store without its bootstrap id declares the region created twice")
 @pytest.mark.parametrize("pattern", ["founding-id*", "founding-id"], ids=["trigger", "control"])
 def test_restart_without_bootstrap_id(small_cluster: Cluster, pattern: str) -> None:
     """A store whose disk has lost the files that match `pattern` rejoins its region, and its peers stay ready."""

@@ -44,7 +44,7 @@ pub enum WritePressure {
     None,
     /// Replication or checkpoints lag, or requests queue for the thread: background copies must wait.
     Elevated,
-    /// A voter behind a slow link is absent: new commits must wait briefly, but those in progress continue.
+    /// A follower gains too slowly, or is absent behind a slow link: new commits must wait briefly, but those in progress continue.
     Throttled,
     /// Their backlog is at its bound: new writes must wait or be rejected.
     Overloaded,

@@ -1,11 +1,11 @@
 //! Sends lagging followers the entries that are no longer in memory.
 //!
 //! The groups' entries are interleaved in the shared log, so one sequential read serves all groups that a peer lags
-//! in. Each peer has one read or one unacknowledged batch at a time, which bounds the memory and the bandwidth that a
-//! returning node takes from commits. The rate has no other limit, because until the peer has caught up, its groups
+//! in. Each peer has one read at a time, and a window of unacknowledged entries that grows with its rate. That bounds the
+//! memory, and the queue on a slow link. The rate has no other limit, because until the peer has caught up, its groups
 //! tolerate one failure fewer.
 
-use crate::group::{CatchUpState, Groups};
+use crate::group::Groups;
 use crate::log::{FrameNumber, Record};
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::file_system::is_transient_error;
@@ -21,6 +21,13 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(80);
 struct Read {
     node: NodeId,
     last_frame: FrameNumber,
+}
+
+/// The sum over the groups in which a peer lags.
+#[derive(Default)]
+struct PeerState {
+    in_flight_bytes: u64,
+    first_frame: Option<FrameNumber>,
 }
 
 #[derive(Default)]
@@ -45,22 +52,25 @@ impl CatchUpReader {
             return Some(self.next_read_time);
         }
         shared.is_catch_up_requested = false;
-        let read_bytes = 2 * shared.config.max_append_bytes as u64;
-        // `None`, which is less than any frame, marks a peer that is busy.
-        let mut first_frames: BTreeMap<_, _> = self.reads.values().map(|read| (read.node, None)).collect();
-        for (node, state) in groups.values().flat_map(|group| group.list_catch_ups()) {
-            let frame = match state {
-                CatchUpState::InFlight => None,
-                // The entry is being written again. The next heartbeat requests the read once more.
-                CatchUpState::Waiting(frame) if frame > shared.log.get_durable_frame() => continue,
-                CatchUpState::Waiting(frame) => Some(frame),
-            };
-            first_frames.entry(node).and_modify(|first_frame| *first_frame = frame.min(*first_frame)).or_insert(frame);
+        let mut peers = BTreeMap::<NodeId, PeerState>::new();
+        for catch_up in groups.values().flat_map(|group| group.list_catch_ups()) {
+            let peer = peers.entry(catch_up.node).or_default();
+            peer.in_flight_bytes += catch_up.in_flight_bytes;
+            // An entry in a later frame is being written. The next heartbeat requests the read once more.
+            let frame = catch_up.next_frame.filter(|frame| *frame <= shared.log.get_durable_frame());
+            peer.first_frame = peer.first_frame.into_iter().chain(frame).min();
         }
-        let idle_peers = first_frames.into_iter().filter_map(|(node, frame)| Some((node, frame?)));
-        for (node, first_frame) in idle_peers.take(MAX_CONCURRENT_READS - self.reads.len()) {
-            let (job, last_frame) = shared.log.create_read_job(first_frame, read_bytes);
-            self.reads.insert(context.spawn_job(job), Read { node, last_frame });
+        for (node, peer) in peers {
+            let window_bytes = shared.catch_up_pacer.get_window_bytes(&shared.config, node);
+            let read_bytes = (window_bytes / 4).max(2 * shared.config.max_append_bytes as u64);
+            if let Some(first_frame) = peer.first_frame
+                && (peer.in_flight_bytes == 0 || peer.in_flight_bytes + read_bytes <= window_bytes)
+                && self.reads.len() < MAX_CONCURRENT_READS
+                && self.reads.values().all(|read| read.node != node)
+            {
+                let (job, last_frame) = shared.log.create_read_job(first_frame, read_bytes);
+                self.reads.insert(context.spawn_job(job), Read { node, last_frame });
+            }
         }
         None
     }

@@ -27,7 +27,6 @@ mod suspension;
 pub use entry_log::EntryLog;
 pub use move_capacity::MoveCapacities;
 pub use quorum_override::is_separated_by_override;
-pub use sender::CatchUpState;
 
 use crate::log::{FrameNumber, Record, StateRecord};
 use crate::shared_state::SharedGroupState;
@@ -88,6 +87,8 @@ pub struct Group {
     vote_count: u32,
     override_permission: Option<OverridePermission>,
     next_checkpoint_request_time: Instant,
+    /// The term of a catch-up batch, and its last index.
+    delayed_acknowledgement: Option<(u64, u64)>,
     is_commit_announced: bool,
     is_send_scheduled: bool,
 }
@@ -121,6 +122,7 @@ impl Group {
             vote_count: 0,
             override_permission: None,
             next_checkpoint_request_time: shared.now,
+            delayed_acknowledgement: None,
             is_commit_announced: false,
             is_send_scheduled: false,
         }

@@ -34,9 +34,9 @@ const REDUCED_PROBE_DURATION: Duration = Duration::from_millis(250);
 const BASE_RECOVERY_DURATION: Duration = Duration::from_millis(500);
 const OUTAGE_TO_RECOVERY_RATIO: u32 = 20;
 const MAX_PACED_OUTAGE_DURATION: Duration = Duration::from_secs(60);
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
 /// Longer than the poll interval of waiting commits, so that all of them proceed.
-const ADMISSION_DURATION: Duration = Duration::from_millis(20);
+pub(crate) const ADMISSION_DURATION: Duration = Duration::from_millis(20);
 /// An outage has ended if no group has reported it for this long. Groups report it at each heartbeat.
 const OUTAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 

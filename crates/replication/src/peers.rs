@@ -1,29 +1,45 @@
-//! Tells a peer whose process has exited from one that is only unresponsive. The result affects timeouts, never safety.
+//! Tracks since when each peer is silent, and whether its process has exited. The results affect timeouts, never safety.
 
 use hearthdb_base::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 #[derive(Default)]
+struct Peer {
+    message_time: Instant,
+    has_exited: bool,
+    /// Without link reports, two followers exchange no messages, so their silence shows nothing.
+    sends_link_reports: bool,
+}
+
+#[derive(Default)]
 pub struct PeerMonitor {
-    /// When each peer's last message arrived, or `None` if the peer has exited since.
-    message_times: FxHashMap<NodeId, Option<Instant>>,
+    peers: FxHashMap<NodeId, Peer>,
 }
 
 impl PeerMonitor {
     pub fn record_message(&mut self, node: NodeId, now: Instant) {
-        self.message_times.insert(node, Some(now));
+        let peer = self.peers.entry(node).or_default();
+        (peer.message_time, peer.has_exited) = (now, false);
+    }
+
+    pub fn record_link_report(&mut self, node: NodeId, now: Instant) {
+        self.peers.insert(node, Peer { message_time: now, has_exited: false, sends_link_reports: true });
     }
 
     /// The transport also closes a connection that has stalled, but only after much longer than
     /// `max_unresponsive_duration`.
     pub fn record_disconnection(&mut self, node: NodeId, now: Instant, max_unresponsive_duration: Duration) {
-        if let Some(message_time) = self.message_times.get_mut(&node) {
-            message_time.take_if(|time| now - *time < max_unresponsive_duration);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.has_exited |= now - peer.message_time < max_unresponsive_duration;
         }
     }
 
     pub fn has_exited(&self, node: NodeId) -> bool {
-        self.message_times.get(&node) == Some(&None)
+        self.peers.get(&node).is_some_and(|peer| peer.has_exited)
+    }
+
+    pub fn get_silence_start_time(&self, node: NodeId) -> Option<Instant> {
+        self.peers.get(&node).filter(|peer| peer.sends_link_reports).map(|peer| peer.message_time)
     }
 }

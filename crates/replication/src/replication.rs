@@ -110,9 +110,15 @@ impl Replication {
         }
     }
 
+    /// Records one of the reports that all members of a group exchange once per second, even without Raft messages.
+    pub fn record_link_report(&mut self, context: &dyn Context, from: NodeId) {
+        self.shared.update_time(context.get_time());
+        self.shared.peers.record_link_report(from, self.shared.now);
+    }
+
     pub fn handle_peer_disconnected(&mut self, context: &mut dyn Context, node: NodeId) {
         self.shared.update_time(context.get_time());
-        self.shared.peers.record_disconnection(node, self.shared.now, self.shared.config.election_timeout);
+        self.shared.peers.record_disconnection(node, self.shared.now, self.shared.config.election_timeout * 2);
         self.groups.values_mut().for_each(|group| group.handle_peer_disconnected(&mut self.shared, node));
     }
 
@@ -147,6 +153,12 @@ impl Replication {
             // A leader that has sent no append gets no reply, and would admit or reject data by an outdated one.
             self.groups.values().for_each(|group| group.report_disk_health(shared));
         }
+        if shared.has_apply_backlog || shared.now < shared.catching_up_until {
+            let backlog_bytes: u64 = self.groups.values().map(Group::get_apply_backlog_bytes).sum();
+            if std::mem::replace(&mut shared.has_apply_backlog, backlog_bytes >= shared.config.max_backlog_bytes) {
+                self.groups.values_mut().for_each(|group| group.send_delayed_acknowledgement(shared));
+            }
+        }
         while let Some(shard) = shared.sending_shards.pop() {
             self.groups.get_mut(&shard).expect("a stored group is never dropped").send_appends(shared);
         }
@@ -173,6 +185,7 @@ impl Replication {
             shared.group_cache_bytes = (shared.config.max_cached_bytes / self.groups.len().max(1) as u64)
                 .max(shared.config.max_in_flight_bytes / 4);
             self.groups.values_mut().for_each(|group| group.handle_heartbeat_timer(shared));
+            shared.catch_up_pacer.handle_heartbeat_timer(shared.now);
             truncate_log(shared, &mut self.groups);
             shared.is_catch_up_requested = true;
         }

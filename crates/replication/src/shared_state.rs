@@ -1,5 +1,6 @@
 //! The state that all groups of a worker share.
 
+use crate::catch_up_pacer::CatchUpPacer;
 use crate::group::MoveCapacities;
 use crate::log::{FrameNumber, SharedLog};
 use crate::outage_pacer::OutagePacer;
@@ -61,6 +62,9 @@ pub struct SharedGroupState {
     /// Each group's share of `max_cached_bytes`.
     pub group_cache_bytes: u64,
     pub outage_pacer: OutagePacer,
+    pub catch_up_pacer: CatchUpPacer,
+    /// The groups together have `max_backlog_bytes` of committed entries to apply, or had them at the last flush.
+    pub has_apply_backlog: bool,
     /// The consecutive slow log writes, up to that of `counted_frame`.
     slow_write_count: u32,
     counted_frame: FrameNumber,
@@ -99,6 +103,8 @@ impl SharedGroupState {
             move_capacities: MoveCapacities::default(),
             last_stall_time: None,
             outage_pacer: OutagePacer::default(),
+            catch_up_pacer: CatchUpPacer::default(),
+            has_apply_backlog: false,
             slow_write_count: 0,
             counted_frame: 0,
         }

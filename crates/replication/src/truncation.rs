@@ -4,7 +4,8 @@
 //! - An entry stays in the log until a durable checkpoint covers it.
 //! - Every group, tombstones included, has a state record in a retained segment.
 //! - No segment stays in the directory beyond `max_log_age` once its applied entries are checkpointed, so that erased data
-//!   leaves the log. Its other entries are written again, and a segment that a snapshot's transfer needs is detached.
+//!   leaves the log. Its other entries are written again, and a segment that a snapshot's transfer or a running catch-up needs is
+//!   detached.
 
 use crate::Replication;
 use crate::group::Groups;
@@ -43,10 +44,10 @@ pub fn truncate_log(shared: &mut SharedGroupState, groups: &mut Groups) {
     let retained_bytes = if shared.log.is_disk_full() { 0 } else { shared.config.max_retained_log_bytes };
     let lagging_frame = shared.log.find_expired_frame(retained_bytes);
     let rebuilding_frame = shared.log.find_expired_frame(retained_bytes.saturating_mul(REBUILD_RETENTION_FACTOR));
-    let unheld_frame = shared
-        .log
-        .find_first_held_frame(&shared.config, shared.now)
-        .map_or(aged_frame, |held| aged_frame.min(held - 1));
+    let held_frame = shared.log.find_first_held_frame(&shared.config, shared.now);
+    // A snapshot in place of the rest of a catch-up would be followed by a longer one, because no commit waits for it.
+    let catch_up_frames = groups.values().filter_map(|group| group.find_catch_up_frame(shared));
+    let unheld_frame = catch_up_frames.chain(held_frame).fold(aged_frame, |unheld, held| unheld.min(held - 1));
     while let Some(frame) = shared.log.get_truncation_frame() {
         let is_obsolete = groups.values().all(|group| {
             let expired_frame = if group.is_rebuilding_follower(shared) { rebuilding_frame } else { lagging_frame };

@@ -119,6 +119,11 @@ impl WorkerDirectory {
         Ok(DiskId(identity.disk))
     }
 
+    /// Returns whether the last start was that of a release without bootstrap ids. `verify_identity` changes the result.
+    pub fn has_identity_of_version_1(&self) -> bool {
+        IDENTITY_FILE_NAMES.iter().any(|name| self.read_versioned_value::<Identity>(name, 1).is_ok())
+    }
+
     /// Returns `None` if the directory has no identity.
     pub fn read_node_name(&self) -> io::Result<Option<String>> {
         let [first, second] =

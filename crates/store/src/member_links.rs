@@ -1,6 +1,6 @@
 //! Finds the broken links between followers, which exchange no Raft messages until their leader stops.
 //!
-//! The result affects only the reports to operators.
+//! The result affects only the reports to operators. Replication also counts a peer's silence from its last report.
 
 use crate::host::ReplicaHost;
 use hearthdb_base::cluster_version::is_version_5_active;

@@ -83,6 +83,7 @@ impl StoreWorker {
     ) -> io::Result<Self> {
         let worker = context.get_address().worker;
         let directory = WorkerDirectory::open(Arc::clone(&file_system), worker)?;
+        let is_upgrade = directory.has_identity_of_version_1();
         let disk = directory.verify_identity(Identity::new(&settings, DiskId(context.generate_random())))?;
         let mut host = ReplicaHost::open(context, settings, file_system, &directory)?;
         let view_cache = ViewCache::load(context, &mut host, directory.clone())?;
@@ -99,7 +100,7 @@ impl StoreWorker {
             route_server: RouteServer::new(host.settings.route_view.clone()),
             applier: Applier::new(),
             bootstrap_member: BootstrapMember::new(context, &host),
-            bootstrap_guard: BootstrapGuard::load(&mut host, directory)?,
+            bootstrap_guard: BootstrapGuard::load(&mut host, directory, is_upgrade)?,
             sole_voter_guard: SoleVoterGuard::new(&mut host),
             placement_client: PlacementClient::new(disk, now),
             handover: Handover::default(),
@@ -257,6 +258,7 @@ impl StoreWorker {
             }
             StoreMessage::FrontHeartbeatNotice => self.front_reachability.record_notice(now),
             StoreMessage::LinkReport { silent_members } => {
+                host.replication.record_link_report(context, from.node);
                 host.member_links.record_report(from.node, silent_members, now)
             }
             StoreMessage::CatalogSuccessorQuery => {

@@ -33,8 +33,7 @@ impl Group {
     }
 
     pub(super) fn handle_append(&mut self, shared: &mut SharedGroupState, leader: NodeId, append: Append) {
-        let backlog_bytes = self.entries.count_bytes(self.applied_index, self.commit_index);
-        if backlog_bytes.max(shared.log.get_pending_bytes()) > 2 * shared.config.max_backlog_bytes {
+        if self.get_apply_backlog_bytes().max(shared.log.get_pending_bytes()) > 2 * shared.config.max_backlog_bytes {
             // The backlog is too large, so the append is dropped. The leader resends it like a lost message.
             return;
         }
@@ -62,7 +61,32 @@ impl Group {
             shared.catching_up_until = shared.now + shared.config.election_timeout;
         }
         self.advance_follower_commit(shared, append.commit_index.min(index));
-        self.send_after_sync(shared, leader, self.create_reply(shared, AppendResult::Accepted { index }));
+        if index < append.commit_index && self.should_delay_acknowledgement(shared) {
+            self.delayed_acknowledgement = Some((self.term, index));
+        } else {
+            self.send_after_sync(shared, leader, self.create_reply(shared, AppendResult::Accepted { index }));
+        }
+    }
+
+    pub fn get_apply_backlog_bytes(&self) -> u64 {
+        self.entries.count_bytes(self.applied_index, self.commit_index)
+    }
+
+    /// Unapplied entries stay in memory, so a catch-up must not outrun their application.
+    fn should_delay_acknowledgement(&self, shared: &SharedGroupState) -> bool {
+        shared.has_apply_backlog && self.get_apply_backlog_bytes() > shared.config.max_append_bytes as u64
+    }
+
+    pub fn send_delayed_acknowledgement(&mut self, shared: &mut SharedGroupState) {
+        if self.delayed_acknowledgement.is_some()
+            && !self.should_delay_acknowledgement(shared)
+            && let Some((term, index)) = self.delayed_acknowledgement.take()
+            && let Role::Follower { leader: Some(leader), contact_time: Some(_) } = self.role
+            // The replica may have discarded its data since.
+            && (term == self.term && index <= self.commit_index)
+        {
+            self.send_after_sync(shared, leader, self.create_reply(shared, AppendResult::Accepted { index }));
+        }
     }
 
     /// Removes the entries from `position.index` on if the leader's entry there differs from this replica's. Returns

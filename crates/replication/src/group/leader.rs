@@ -37,9 +37,11 @@ impl Group {
         metrics::counter!("hearthdb_elections_won_total").increment(1);
         let last_index = self.entries.get_last_index();
         let others = self.entries.get_membership().iterate_nodes().filter(|&node| node != shared.node);
+        // Otherwise each transfer of the leadership would restart the delay before a suspension.
+        let get_silence_start_time = |node| shared.peers.get_silence_start_time(node).unwrap_or(shared.now);
         self.role = Role::Leader(Leadership {
             first_index: last_index + 1,
-            followers: others.map(|node| Progress::new(node, last_index, shared.now)).collect(),
+            followers: others.map(|node| Progress::new(node, last_index, get_silence_start_time(node))).collect(),
             removed_nodes: Vec::new(),
             start_time: shared.now,
             quorum_deadline: shared.now + shared.config.election_timeout * 2,
@@ -92,7 +94,7 @@ impl Group {
 
     pub fn append_proposal(&mut self, shared: &mut SharedGroupState, data: Bytes) -> u64 {
         if !data.is_empty() {
-            self.report_outages(shared, data.len());
+            self.report_missed_bytes(shared, data.len());
         }
         self.schedule_send(shared);
         self.append_entry(shared, Entry { term: self.term, data, membership: None }, self.commit_index)
@@ -115,6 +117,11 @@ impl Group {
         }
         match reply.result {
             AppendResult::Accepted { index } if index <= last_index => {
+                if progress.mode == Mode::CatchUp {
+                    let size_bytes = self.entries.count_bytes(progress.window_index, index);
+                    shared.catch_up_pacer.record_acknowledgement(&shared.config, from, size_bytes, shared.now);
+                    shared.is_catch_up_requested = true;
+                }
                 progress.record_acknowledgement(index);
                 if !progress.is_lagging(shared, &self.entries, self.commit_index) {
                     progress.lag_start_time = None;

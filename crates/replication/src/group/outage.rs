@@ -1,10 +1,11 @@
-//! Connects a data shard to its worker's `OutagePacer`. Other shards write little, and are never delayed.
+//! Connects a data shard to its worker's `OutagePacer` and `CatchUpPacer`. Other shards write little, and are never delayed.
 
 use super::Group;
+use super::progress::{Mode, Progress};
 use crate::shared_state::SharedGroupState;
 use hearthdb_base::NodeId;
-use hearthdb_protocol::replication::DiskSpace;
 use hearthdb_protocol::replication::{DiskHealth, GroupMessage, MessageBody, ReplicaState};
+use hearthdb_protocol::replication::{DiskLatency, DiskSpace};
 use hearthdb_protocol::service::WritePressure;
 use smallvec::SmallVec;
 
@@ -57,6 +58,32 @@ impl Group {
         let offset = self.shard.index as usize % nodes.len().max(1);
         nodes.rotate_left(offset);
         nodes.into_iter().any(|node| self.transfer_leadership(shared, node).is_ok())
+    }
+
+    /// A follower that has failed in any way delays no commit.
+    fn is_catch_up_paced(&self, shared: &SharedGroupState, progress: &Progress) -> bool {
+        progress.mode == Mode::CatchUp
+            && self.shard.is_data()
+            && progress.is_reachable(shared)
+            && progress.disk.latency != DiskLatency::Stalled
+            && progress.disk.space < DiskSpace::Reserve
+    }
+
+    /// Counts new data toward what the absent and the lagging followers must receive later.
+    pub(super) fn report_missed_bytes(&self, shared: &mut SharedGroupState, size_bytes: usize) {
+        self.report_outages(shared, size_bytes);
+        for progress in self.get_followers() {
+            if self.is_catch_up_paced(shared, progress) {
+                shared.catch_up_pacer.record_proposal(&shared.config, progress.node, size_bytes as u64, shared.now);
+            }
+        }
+    }
+
+    pub(super) fn should_wait_for_catch_up(&self, shared: &SharedGroupState) -> bool {
+        self.get_followers().iter().any(|progress| {
+            self.is_catch_up_paced(shared, progress)
+                && shared.catch_up_pacer.should_delay_commits(progress.node, shared.now)
+        })
     }
 
     pub(super) fn report_outages(&self, shared: &mut SharedGroupState, entry_bytes: usize) {

@@ -12,7 +12,7 @@ pub(super) enum Mode {
     Search { is_sent: bool },
     /// Entries are sent from memory without waiting for acknowledgements.
     Pipeline,
-    /// Entries are read from the disk and sent one batch at a time.
+    /// Entries are read from the disk and sent on the bulk channel.
     CatchUp,
     /// The store is sending a snapshot.
     Snapshot,
@@ -30,9 +30,11 @@ pub(super) struct Progress {
     /// The entries after this index and before `next_index` count as in flight.
     pub window_index: u64,
     pub next_index: u64,
+    /// In `Mode::CatchUp`, the rest is in memory. It must not overtake the entries in flight, so it waits for them.
+    pub is_draining: bool,
     pub is_recovery_announced: bool,
     pub contact_time: Option<Instant>,
-    /// When any incarnation last replied as recovered and without a stalled log, or else when this leader began to track the follower.
+    /// When any incarnation last replied as recovered and without a stalled log, or else since when it may have been silent.
     pub recovered_time: Instant,
     /// In a data shard, whether the follower's worker receives committed entries of any group from any leader.
     pub is_catching_up: bool,
@@ -58,6 +60,7 @@ impl Progress {
             match_index: 0,
             window_index: last_index,
             next_index: last_index + 1,
+            is_draining: false,
             is_recovery_announced: false,
             contact_time: None,
             recovered_time: now,

@@ -21,11 +21,11 @@ impl Replication {
         group.is_some_and(|group| group.get_followers().iter().all(|progress| progress.match_index >= index))
     }
 
-    /// Counts a segment that this replica stores like as much entry data: it uses disk space, and an absent voter of a
+    /// Counts a segment that this replica stores like as much entry data: it uses disk space, and a lagging follower of a
     /// led `shard` must receive it later.
     pub fn record_segment(&mut self, shard: ShardId, size_bytes: u64) {
         self.shared.log.add_appended_bytes(size_bytes);
-        self.groups.get(&shard).inspect(|group| group.report_outages(&mut self.shared, size_bytes as usize));
+        self.groups.get(&shard).inspect(|group| group.report_missed_bytes(&mut self.shared, size_bytes as usize));
     }
 
     /// Returns whether a reachable follower of the led `shard` needs a snapshot because an entry is unavailable.

@@ -13,13 +13,15 @@ use smallvec::SmallVec;
 
 /// The heartbeats without an acknowledgement after which the leader checks for a lost message.
 const LOSS_CHECK_HEARTBEAT_COUNT: u32 = 2;
-/// The heartbeats after which an unacknowledged catch-up batch stops delaying the peer's other groups.
+/// The heartbeats after which a group's unacknowledged catch-up batches stop delaying the peer's other groups.
 const CATCH_UP_TIMEOUT_HEARTBEAT_COUNT: u32 = 10;
 
-pub enum CatchUpState {
-    InFlight,
-    /// The next entry to send is in this frame.
-    Waiting(FrameNumber),
+/// A follower that receives one group's entries from the disk.
+pub struct CatchUpState {
+    pub node: NodeId,
+    pub in_flight_bytes: u64,
+    /// The frame of the next entry to send, if the follower can take one.
+    pub next_frame: Option<FrameNumber>,
 }
 
 /// The part of a leader's state that its messages are built from.
@@ -72,7 +74,8 @@ impl Sender<'_> {
                 self.send_append(shared, progress, SmallVec::new());
             }
             Mode::Pipeline if progress.next_index < self.entries.get_first_cached_index() => {
-                progress.mode = Mode::CatchUp;
+                (progress.mode, progress.is_draining) = (Mode::CatchUp, false);
+                shared.catch_up_pacer.report_catch_up(progress.node, shared.now);
                 shared.is_catch_up_requested = true;
             }
             Mode::Pipeline => self.fill_window(shared, progress),
@@ -122,11 +125,7 @@ impl Sender<'_> {
             Mode::Search { .. } => progress.mode = Mode::Search { is_sent: false },
             Mode::Pipeline | Mode::CatchUp if progress.has_entries_in_flight() => {
                 progress.stalled_heartbeat_count += 1;
-                if progress.mode == Mode::CatchUp
-                    && progress.stalled_heartbeat_count >= CATCH_UP_TIMEOUT_HEARTBEAT_COUNT
-                {
-                    progress.start_search(self.entries.get_last_index(), false);
-                } else if progress.stalled_heartbeat_count >= LOSS_CHECK_HEARTBEAT_COUNT {
+                if progress.stalled_heartbeat_count >= LOSS_CHECK_HEARTBEAT_COUNT {
                     self.send_append(shared, progress, SmallVec::new());
                 }
             }
@@ -171,19 +170,34 @@ impl Group {
             sender.check_for_loss(shared, progress);
             sender.send_pending(shared, progress);
             sender.check_for_congestion(shared, progress);
+            if progress.mode == Mode::CatchUp {
+                shared.catch_up_pacer.report_catch_up(progress.node, shared.now);
+            }
             sender.send_heartbeat(shared, progress);
         }
     }
 
     /// Returns the followers that receive entries from the disk.
-    pub fn list_catch_ups(&self) -> impl Iterator<Item = (NodeId, CatchUpState)> + '_ {
-        let followers = self.get_followers().iter().filter(|progress| progress.mode == Mode::CatchUp);
-        followers.filter(|progress| progress.next_index > self.get_min_previous_index()).filter_map(|progress| {
-            if progress.has_entries_in_flight() {
-                return Some((progress.node, CatchUpState::InFlight));
-            }
-            Some((progress.node, CatchUpState::Waiting(self.entries.get_frame(progress.next_index)?)))
+    pub fn list_catch_ups(&self) -> impl Iterator<Item = CatchUpState> + '_ {
+        let is_advancing = |progress: &&Progress| {
+            progress.mode == Mode::CatchUp
+                && progress.next_index > self.get_min_previous_index()
+                && progress.stalled_heartbeat_count < CATCH_UP_TIMEOUT_HEARTBEAT_COUNT
+        };
+        self.get_followers().iter().filter(is_advancing).map(|progress| CatchUpState {
+            node: progress.node,
+            in_flight_bytes: self.entries.count_bytes(progress.window_index, progress.next_index - 1),
+            next_frame: self.entries.get_frame(progress.next_index).filter(|_| !progress.is_draining),
         })
+    }
+
+    /// Returns the first frame that a follower needs which has recently acknowledged entries from the disk.
+    pub fn find_catch_up_frame(&self, shared: &SharedGroupState) -> Option<FrameNumber> {
+        let is_advancing = |progress: &&Progress| {
+            progress.mode == Mode::CatchUp && shared.catch_up_pacer.is_advancing(progress.node, shared.now)
+        };
+        let followers = self.get_followers().iter().filter(is_advancing);
+        followers.filter_map(|progress| self.entries.get_frame(progress.match_index + 1)).min()
     }
 
     /// Sends `node` those of `stored_entries` that continue its log. They are in disk order, each with its index, and
@@ -192,7 +206,8 @@ impl Group {
         let (sender, followers) = self.split_sender();
         let Some(progress) = followers.iter_mut().find(|progress| progress.node == node) else { return };
         if progress.mode != Mode::CatchUp
-            || progress.has_entries_in_flight()
+            || progress.is_draining
+            || progress.stalled_heartbeat_count >= CATCH_UP_TIMEOUT_HEARTBEAT_COUNT
             || progress.next_index <= sender.min_previous_index
         {
             return;
@@ -205,6 +220,9 @@ impl Group {
         }
         if !batch.is_empty() {
             sender.send_append(shared, progress, batch);
+            progress.is_draining = progress.next_index >= sender.entries.get_first_cached_index()
+                && sender.entries.count_bytes(progress.next_index - 1, sender.commit_index)
+                    <= shared.group_cache_bytes / 4;
         }
     }
 

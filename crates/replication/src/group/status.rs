@@ -4,13 +4,16 @@ use super::progress::{Mode, Progress};
 use super::{Group, Role};
 use crate::shared_state::SharedGroupState;
 use crate::{FollowerStatus, GroupStatus, WaitReason};
-use hearthdb_base::NodeId;
+use hearthdb_base::{Instant, NodeId};
 use hearthdb_protocol::probe::{ProbeResult, TermClaim};
 use hearthdb_protocol::replication::{DiskLatency, DiskSpace, ReplicaState, VoterStatus};
 use hearthdb_protocol::service::WritePressure;
 use std::time::Duration;
 
 const MAX_LAG_WAIT: Duration = Duration::from_secs(4);
+/// Beside a longer lag, background copies run for `COPY_DURATION` of each `COPY_PERIOD`, so that none of them times out.
+const COPY_PERIOD: Duration = Duration::from_secs(5);
+const COPY_DURATION: Duration = Duration::from_millis(500);
 
 impl Group {
     pub fn get_leader(&self, shared: &SharedGroupState) -> Option<NodeId> {
@@ -50,6 +53,7 @@ impl Group {
                 WritePressure::DiskFull
             }
             bytes if bytes >= shared.config.max_backlog_bytes => WritePressure::Overloaded,
+            _ if self.should_wait_for_catch_up(shared) => WritePressure::Throttled,
             bytes if bytes >= shared.config.max_in_flight_bytes / 2 => WritePressure::Elevated,
             _ if self.has_lagging_voter(shared) => WritePressure::Elevated,
             _ => WritePressure::None,
@@ -72,7 +76,14 @@ impl Group {
     /// After the failure of a faster voter, commits wait until the slowest one has caught up. So background copies must
     /// wait for it.
     fn has_lagging_voter(&self, shared: &SharedGroupState) -> bool {
-        self.iterate_pacing_voters(shared).any(|progress| progress.is_lagging(shared, &self.entries, self.commit_index))
+        let is_copy_due = |lag_start_time| {
+            let phase_us = (shared.now - Instant::default()).as_micros() % COPY_PERIOD.as_micros();
+            shared.now - lag_start_time >= MAX_LAG_WAIT && phase_us < COPY_DURATION.as_micros()
+        };
+        self.iterate_pacing_voters(shared).any(|progress| {
+            progress.is_lagging(shared, &self.entries, self.commit_index)
+                && !progress.lag_start_time.is_some_and(is_copy_due)
+        })
     }
 
     /// Returns the other voters for which background copies wait. In a data shard only a voter with long syncs is given

@@ -83,7 +83,9 @@ impl Group {
         } else {
             UNRESPONSIVE_TIMEOUT_COUNT
         };
-        shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count
+        // The voter may only have been cut off from this replica, which has not asked it for a reply before.
+        let is_reply_pending = progress.incarnation.is_none() && self.may_be_reachable(shared, progress);
+        shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count && !is_reply_pending
     }
 
     /// Returns whether the voters that are active in `membership` and can acknowledge are a majority. A step that

@@ -285,7 +285,7 @@ fn get_data_pressure(cluster: &Cluster, leader: NodeId, shard_index: u32) -> Wri
 fn keep_moves_paused_while_a_voter_without_long_syncs_lags() {
     let mut cluster = create_data_shards_with_slow_voter();
     maintain_lag(&mut cluster, 6000);
-    assert_eq!(get_data_pressure(&cluster, A, 2), WritePressure::Elevated);
+    assert!(get_data_pressure(&cluster, A, 2) >= WritePressure::Elevated);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Runs groups in virtual time over a lossy network and faulty disks. `history` checks safety throughout every test.
 
+mod catch_up_tests;
 mod cluster;
 mod context;
 mod disk_health_tests;

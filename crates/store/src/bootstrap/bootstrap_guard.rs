@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind::NotFound};
 use std::time::Duration;
 
 const FILE_NAME: &str = "founding-id";
-/// Shows that `FILE_NAME` has existed, so that its loss is not taken for an upgrade.
+/// Shows that `FILE_NAME` has existed, so that no release takes its loss for an upgrade.
 const MARKER_FILE_NAME: &str = "founding-id.marker";
 /// The worker is not ready for this long after a message of another bootstrap.
 const CONFLICT_LIFETIME: Duration = Duration::from_secs(10);
@@ -28,11 +28,11 @@ pub(crate) struct BootstrapGuard {
 }
 
 impl BootstrapGuard {
-    /// Blocks.
-    pub fn load(host: &mut ReplicaHost, directory: WorkerDirectory) -> io::Result<Self> {
+    /// Blocks. `is_upgrade` says that a release without bootstrap ids has written the directory. Its regions have the id 0.
+    pub fn load(host: &mut ReplicaHost, directory: WorkerDirectory, is_upgrade: bool) -> io::Result<Self> {
         let mut file = BackgroundFile::new(directory.clone(), FILE_NAME);
         let lacks_marker = directory.read_value::<()>(MARKER_FILE_NAME).is_err_and(|error| error.kind() == NotFound);
-        let is_upgrade = lacks_marker && !host.is_empty();
+        let is_upgrade = is_upgrade && lacks_marker && !host.is_empty();
         host.bootstrap_id = file.read_or_create_value(host, is_upgrade.then_some(0))?.flatten();
         if lacks_marker && !file.needs_write {
             // After a failure, the next start tries again.

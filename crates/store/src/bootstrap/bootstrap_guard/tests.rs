@@ -47,10 +47,8 @@ fn accept_a_newer_map_only_with_the_own_bootstrap_id() {
 }
 
 #[test]
-fn take_a_missing_bootstrap_id_for_an_upgrade_only_without_the_marker() {
-    for (file_names, expected_map) in
-        [(&["founding-id"][..], build_map(Some(7), 9)), (&["founding-id", "founding-id.marker"], build_map(Some(0), 1))]
-    {
+fn take_no_lost_bootstrap_id_for_an_upgrade() {
+    for file_names in [&["founding-id"][..], &["founding-id", "founding-id.marker"]] {
         let disk = Arc::new(MemoryFileSystem::new(1));
         TestStore::open_store(&disk).deliver_map(build_map(Some(7), 1));
         for file_name in file_names {
@@ -58,6 +56,6 @@ fn take_a_missing_bootstrap_id_for_an_upgrade_only_without_the_marker() {
         }
         let mut store = TestStore::open_store(&disk);
         store.deliver_map(build_map(Some(7), 9));
-        assert_eq!(store.query_map(), expected_map, "file_names={file_names:?}");
+        assert_eq!(store.query_map(), build_map(Some(7), 9), "file_names={file_names:?}");
     }
 }

@@ -1,0 +1,91 @@
+//! Followers that receive entries from the disk while the leader keeps committing.
+
+use crate::cluster::{A, B, C, Cluster, get_shard};
+use hearthdb_base::ShardId;
+use hearthdb_protocol::service::WritePressure;
+use hearthdb_replication::ReplicationConfig;
+use std::time::Duration;
+
+const DATA_SHARD: ShardId = get_shard(2);
+const STEP_MS: u64 = 10;
+/// 6.4 MB/s, which is 100 MiB/s at the default sizes.
+const ENTRY_BYTES: usize = 64_000;
+
+/// Returns a group whose voter C is running again, and lacks the writes of 3 s. The windows are a sixteenth of their defaults.
+fn create_lagging_voter(sync_delay_ms: u64) -> Cluster {
+    let config = ReplicationConfig {
+        max_append_bytes: 32 << 10,
+        max_in_flight_bytes: 512 << 10,
+        max_backlog_bytes: 4 << 20,
+        max_segment_bytes: 1 << 20,
+        max_log_age: Duration::from_secs(7),
+        ..ReplicationConfig::for_region("log".to_owned())
+    };
+    let mut cluster = Cluster::new(1, 3, config);
+    cluster.create_group(DATA_SHARD, &[A, B, C]);
+    cluster.wait_for_convergence(DATA_SHARD);
+    cluster.kill_node(C);
+    write_for(&mut cluster, 3000);
+    cluster.get_node(C).sync_delay_us = sync_delay_ms * 1000;
+    cluster.start_node(C);
+    cluster
+}
+
+/// Returns the write pressure of each step, and proposes an entry if that allows it.
+fn write_for(cluster: &mut Cluster, duration_ms: u64) -> Vec<WritePressure> {
+    let run_step = |_| {
+        cluster.advance_time(STEP_MS);
+        cluster.update_replication(A, |_| ());
+        let pressure = cluster.get_process(A).unwrap().replication.get_write_pressure(DATA_SHARD);
+        if pressure < WritePressure::Throttled {
+            cluster.propose_entry(A, DATA_SHARD, ENTRY_BYTES).expect("A leads");
+        }
+        pressure
+    };
+    (0..duration_ms / STEP_MS).map(run_step).collect()
+}
+
+fn get_lag(cluster: &Cluster) -> u64 {
+    let status = cluster.get_status(A, DATA_SHARD).unwrap();
+    status.commit_index.saturating_sub(status.followers[1].match_index)
+}
+
+fn count_longest_run(pressures: &[WritePressure], min_pressure: WritePressure) -> u64 {
+    pressures.split(|pressure| *pressure < min_pressure).map(<[_]>::len).max().unwrap_or(0) as u64
+}
+
+#[test]
+fn catch_up_a_voter_with_ordinary_syncs_without_delaying_commits() {
+    let mut cluster = create_lagging_voter(5);
+    assert!(!write_for(&mut cluster, 3000).contains(&WritePressure::Throttled));
+    assert!(cluster.get_status(A, DATA_SHARD).unwrap().followers[1].is_caught_up, "lag={}", get_lag(&cluster));
+    assert_eq!(cluster.counts.snapshot_count, 0);
+}
+
+#[test]
+fn slow_down_commits_until_a_slower_voter_has_caught_up() {
+    let mut cluster = create_lagging_voter(50);
+    write_for(&mut cluster, 2000);
+    let (initial_lag, pressures) = (get_lag(&cluster), write_for(&mut cluster, 12_000));
+    assert!(get_lag(&cluster) < initial_lag * 3 / 4, "initial_lag={initial_lag} lag={}", get_lag(&cluster));
+    assert_eq!(cluster.counts.snapshot_count, 0, "the rest of the catch-up has expired");
+    assert!((1..=50).contains(&count_longest_run(&pressures, WritePressure::Throttled)));
+    assert!(count_longest_run(&pressures, WritePressure::Elevated) < 1000, "background copies wait for 10 s");
+}
+
+#[test]
+fn delay_no_commit_for_a_voter_that_fails_during_its_catch_up() {
+    let failures: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.kill_node(C),
+        |cluster| cluster.get_node(C).is_paused = true,
+        |cluster| cluster.get_node(C).sync_delay_us = Duration::from_secs(60).as_micros() as u64,
+    ];
+    for (failure_index, inject_failure) in failures.into_iter().enumerate() {
+        let mut cluster = create_lagging_voter(50);
+        assert!(write_for(&mut cluster, 3000).contains(&WritePressure::Throttled));
+        inject_failure(&mut cluster);
+        let pressures = write_for(&mut cluster, 3000);
+        assert!(count_longest_run(&pressures, WritePressure::Throttled) <= 50, "failure_index={failure_index}");
+        assert!(!pressures[150..].contains(&WritePressure::Throttled), "failure_index={failure_index}");
+    }
+}
