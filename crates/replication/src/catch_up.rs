@@ -27,6 +27,7 @@ struct Read {
 #[derive(Default)]
 struct PeerState {
     in_flight_bytes: u64,
+    has_long_syncs: bool,
     first_frame: Option<FrameNumber>,
 }
 
@@ -56,15 +57,20 @@ impl CatchUpReader {
         for catch_up in groups.values().flat_map(|group| group.list_catch_ups()) {
             let peer = peers.entry(catch_up.node).or_default();
             peer.in_flight_bytes += catch_up.in_flight_bytes;
+            peer.has_long_syncs |= catch_up.has_long_syncs;
             // An entry in a later frame is being written. The next heartbeat requests the read once more.
             let frame = catch_up.next_frame.filter(|frame| *frame <= shared.log.get_durable_frame());
             peer.first_frame = peer.first_frame.into_iter().chain(frame).min();
         }
         for (node, peer) in peers {
-            let window_bytes = shared.catch_up_pacer.get_window_bytes(&shared.config, node);
+            // Long syncs make the round trip exceed the period over which the pacer measures.
+            let window_bytes = match peer.has_long_syncs {
+                true => shared.config.max_in_flight_bytes,
+                false => shared.catch_up_pacer.get_window_bytes(&shared.config, node),
+            };
             let read_bytes = (window_bytes / 4).max(2 * shared.config.max_append_bytes as u64);
             if let Some(first_frame) = peer.first_frame
-                && (peer.in_flight_bytes == 0 || peer.in_flight_bytes + read_bytes <= window_bytes)
+                && (peer.in_flight_bytes == 0 || peer.in_flight_bytes < window_bytes)
                 && self.reads.len() < MAX_CONCURRENT_READS
                 && self.reads.values().all(|read| read.node != node)
             {

@@ -6,7 +6,8 @@
 //! # Invariants
 //! - Nothing is delayed in the first `MIN_PACED_DURATION` of a catch-up, or for a follower that has acknowledged nothing
 //!   for `STALL_TIMEOUT`.
-//! - Commits are admitted at least every `MAX_COMMIT_DELAY`, even without credit.
+//! - Commits are admitted at least every `MAX_COMMIT_DELAY`, even without credit. If those alone outrun the follower
+//!   for `MAX_FUTILE_DURATION`, it counts as failed, and nothing is delayed for `RETRY_DELAY`.
 
 use crate::ReplicationConfig;
 use crate::outage_pacer::{ADMISSION_DURATION, MAX_COMMIT_DELAY};
@@ -18,11 +19,13 @@ const COMMIT_SHARE_PERCENT: u64 = 75;
 /// Outlasts the catch-up after a short pause or a burst of writes.
 const MIN_PACED_DURATION: Duration = Duration::from_millis(1500);
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FUTILE_DURATION: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A catch-up has ended if no group has reported it for this long. Groups report it at each heartbeat.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct CatchUp {
-    start_time: Instant,
+    pacing_start_time: Instant,
     report_time: Instant,
     acknowledgement_time: Option<Instant>,
     /// The acknowledged bytes of the previous heartbeat interval and of the current one.
@@ -30,6 +33,10 @@ struct CatchUp {
     credit_bytes: i64,
     /// Without credit, commits wait until then.
     admission_time: Instant,
+    /// The time of the last proposal that had credit, or that left less lag than the previous such proposal.
+    gain_time: Instant,
+    /// The proposed minus the acknowledged bytes since `gain_time`.
+    lag_growth_bytes: i64,
 }
 
 #[derive(Default)]
@@ -46,12 +53,14 @@ impl CatchUpPacer {
     /// Records that `node` receives the entries of some group from the disk.
     pub fn report_catch_up(&mut self, node: NodeId, now: Instant) {
         let catch_up = self.catch_ups.entry(node).or_insert(CatchUp {
-            start_time: now,
+            pacing_start_time: now + MIN_PACED_DURATION,
             report_time: now,
             acknowledgement_time: None,
             recent_bytes: [0; 2],
             credit_bytes: 0,
             admission_time: now,
+            gain_time: now,
+            lag_growth_bytes: 0,
         });
         catch_up.report_time = now;
     }
@@ -65,6 +74,7 @@ impl CatchUpPacer {
         let Some(catch_up) = self.catch_ups.get_mut(&node).filter(|_| size_bytes > 0) else { return };
         catch_up.acknowledgement_time = Some(now);
         catch_up.recent_bytes[1] += size_bytes;
+        catch_up.lag_growth_bytes -= size_bytes as i64;
         let earned_bytes = (size_bytes * COMMIT_SHARE_PERCENT / 100) as i64;
         catch_up.credit_bytes = (catch_up.credit_bytes + earned_bytes).min(get_max_credit_bytes(config));
     }
@@ -77,6 +87,13 @@ impl CatchUpPacer {
         catch_up.credit_bytes = (catch_up.credit_bytes - size_bytes as i64).max(min_credit_bytes);
         if had_credit || now >= catch_up.admission_time + ADMISSION_DURATION {
             catch_up.admission_time = now + MAX_COMMIT_DELAY;
+        }
+        catch_up.lag_growth_bytes += size_bytes as i64;
+        if had_credit || catch_up.lag_growth_bytes < 0 {
+            (catch_up.gain_time, catch_up.lag_growth_bytes) = (now, 0);
+        } else if now - catch_up.gain_time >= MAX_FUTILE_DURATION {
+            tracing::warn!(?node, "a store is too slow to catch up, even with commits delayed");
+            (catch_up.pacing_start_time, catch_up.credit_bytes) = (now + RETRY_DELAY, 0);
         }
     }
 
@@ -104,6 +121,6 @@ impl CatchUp {
     }
 
     fn is_paced(&self, now: Instant) -> bool {
-        now - self.start_time >= MIN_PACED_DURATION && self.is_advancing(now)
+        now >= self.pacing_start_time && self.is_advancing(now)
     }
 }

@@ -220,6 +220,7 @@ impl Group {
         }
         self.count_own_vote(shared);
         self.advance_leader_commit(shared);
+        self.continue_suspensions(shared);
         self.announce_commit(shared);
         self.assert_invariants();
     }

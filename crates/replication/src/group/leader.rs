@@ -134,10 +134,7 @@ impl Group {
         }
         self.register_follower(shared, from);
         self.advance_leader_commit(shared);
-        // The heartbeat timer starts a suspension. Its second step, and a resumption, follow without that delay.
-        if !self.entries.get_membership().inactive_voters.is_empty() {
-            self.advance_suspensions(shared);
-        }
+        self.continue_suspensions(shared);
         self.schedule_send(shared);
     }
 

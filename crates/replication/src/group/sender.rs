@@ -20,6 +20,7 @@ const CATCH_UP_TIMEOUT_HEARTBEAT_COUNT: u32 = 10;
 pub struct CatchUpState {
     pub node: NodeId,
     pub in_flight_bytes: u64,
+    pub has_long_syncs: bool,
     /// The frame of the next entry to send, if the follower can take one.
     pub next_frame: Option<FrameNumber>,
 }
@@ -187,6 +188,7 @@ impl Group {
         self.get_followers().iter().filter(is_advancing).map(|progress| CatchUpState {
             node: progress.node,
             in_flight_bytes: self.entries.count_bytes(progress.window_index, progress.next_index - 1),
+            has_long_syncs: progress.disk.has_long_syncs,
             next_frame: self.entries.get_frame(progress.next_index).filter(|_| !progress.is_draining),
         })
     }

@@ -56,6 +56,14 @@ impl Group {
         }
     }
 
+    /// The heartbeat timer starts a suspension. Its second step, and a resumption, follow the reply or the sync that
+    /// allows them.
+    pub(super) fn continue_suspensions(&mut self, shared: &mut SharedGroupState) {
+        if !self.entries.get_membership().inactive_voters.is_empty() {
+            self.advance_suspensions(shared);
+        }
+    }
+
     fn find_next_status(&self, shared: &SharedGroupState, voter: NodeId) -> Option<VoterStatus> {
         let current = self.entries.get_membership().get_voter_status(voter);
         let target = if self.can_acknowledge(shared, voter) {

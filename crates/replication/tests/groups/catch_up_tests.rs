@@ -89,3 +89,24 @@ fn delay_no_commit_for_a_voter_that_fails_during_its_catch_up() {
         assert!(!pressures[150..].contains(&WritePressure::Throttled), "failure_index={failure_index}");
     }
 }
+
+#[test]
+fn stop_delaying_commits_for_a_voter_that_cannot_gain() {
+    let mut cluster = create_lagging_voter(5);
+    // The commits that are admitted every 500 ms exceed this rate of 100 kB/s.
+    cluster.transmission_time_per_mib = Duration::from_secs(10);
+    cluster.slow_node = Some(C);
+    let pressures = write_for(&mut cluster, 16_000);
+    assert!(pressures[..1000].contains(&WritePressure::Throttled));
+    assert!(!pressures[1400..].contains(&WritePressure::Throttled));
+}
+
+#[test]
+fn send_no_entry_twice_over_a_slow_link() {
+    let mut cluster = create_lagging_voter(0);
+    (cluster.transmission_time_per_mib, cluster.slow_node) = (Duration::from_secs(40), Some(C));
+    let initial_lag = get_lag(&cluster);
+    cluster.advance_time(30_000);
+    // An entry takes 2.4 s.
+    assert!(initial_lag - get_lag(&cluster) >= 10, "initial_lag={initial_lag} lag={}", get_lag(&cluster));
+}

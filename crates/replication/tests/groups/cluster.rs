@@ -328,9 +328,9 @@ impl Cluster {
         }
         let delay = Duration::from_micros(self.random.random_range(self.message_delay_us.clone()));
         let is_slow = self.slow_node.is_none_or(|node| node == from || node == to);
-        let size_mib = if is_slow { input.count_entry_bytes() >> 20 } else { 0 };
+        let size_mib = if is_slow { input.count_entry_bytes() as f64 / f64::from(1 << 20) } else { 0.0 };
         let arrival_time = self.arrival_times.entry((from, to, is_bulk)).or_default();
-        *arrival_time = (self.now + delay).max(*arrival_time) + self.transmission_time_per_mib * size_mib as u32;
+        *arrival_time = (self.now + delay).max(*arrival_time) + self.transmission_time_per_mib.mul_f64(size_mib);
         let delay_us = (*arrival_time - self.now).as_micros() as u64;
         self.schedule_input(to, delay_us..delay_us + 1, input);
     }
