@@ -110,3 +110,16 @@ fn send_no_entry_twice_over_a_slow_link() {
     // An entry takes 2.4 s.
     assert!(initial_lag - get_lag(&cluster) >= 10, "initial_lag={initial_lag} lag={}", get_lag(&cluster));
 }
+
+#[test]
+fn send_no_more_than_the_follower_can_apply() {
+    let mut cluster = create_lagging_voter(0);
+    cluster.get_node(C).process.as_mut().unwrap().is_apply_paused = true;
+    let pressures = write_for(&mut cluster, 5000);
+    assert!(!pressures[350..].contains(&WritePressure::Throttled), "commits wait for a stalled follower");
+    let unapplied_bytes = cluster.get_process(C).unwrap().replication.get_unapplied_bytes(DATA_SHARD);
+    assert!((4 << 20..5 << 20).contains(&unapplied_bytes), "unapplied_bytes={unapplied_bytes}");
+    cluster.get_node(C).process.as_mut().unwrap().is_apply_paused = false;
+    cluster.wait_for_convergence(DATA_SHARD);
+    assert_eq!(cluster.counts.snapshot_count, 0);
+}

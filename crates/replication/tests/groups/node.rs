@@ -38,6 +38,8 @@ pub struct Process {
     checksums: BTreeMap<ShardId, u32>,
     pub leader_terms: BTreeMap<ShardId, u64>,
     pub outgoing_snapshots: Vec<(NodeId, ShardId, Snapshot)>,
+    /// While true, it handles no event, and so applies no entry.
+    pub is_apply_paused: bool,
 }
 
 impl Process {
@@ -47,7 +49,14 @@ impl Process {
         let mut replication = Replication::open(&mut context, config, Arc::new(disk.files.clone()), &applied)?;
         disk.checkpoints.retain(|&shard, snapshot| replication.install_snapshot(shard, snapshot.metadata.clone()));
         let checksums = disk.checkpoints.iter().map(|(&shard, snapshot)| (shard, snapshot.checksum)).collect();
-        Ok(Self { context, replication, checksums, leader_terms: BTreeMap::new(), outgoing_snapshots: Vec::new() })
+        Ok(Self {
+            context,
+            replication,
+            checksums,
+            leader_terms: BTreeMap::new(),
+            outgoing_snapshots: Vec::new(),
+            is_apply_paused: false,
+        })
     }
 
     pub fn install_snapshot(&mut self, disk: &mut Disk, shard: ShardId, snapshot: Snapshot) {
@@ -69,7 +78,9 @@ impl Process {
     }
 
     pub fn drain_events(&mut self, disk: &mut Disk, history: &mut History) {
-        while let Some(event) = self.replication.poll_event() {
+        while !self.is_apply_paused
+            && let Some(event) = self.replication.poll_event()
+        {
             match event {
                 ReplicationEvent::EntriesCommitted { shard } => {
                     while let Some(entry) = self.replication.take_committed_entry(shard) {
