@@ -8,7 +8,7 @@ use crate::crypto::Nonces;
 use crate::error::Result;
 use crate::layout::{Descriptor, EndReason, Origin, StreamObject, StreamPath, build_log_path};
 use crate::object_store::{Bucket, PutMode};
-use crate::ownership::store_owner;
+use crate::ownership::store_writer;
 use crate::record::put_field;
 use crate::segment::{SegmentWriter, list_paths_at, merge_indexes};
 use crate::state::{
@@ -17,6 +17,7 @@ use crate::state::{
     visit_rows,
 };
 use crate::undated::{ObservedLead, store_undated_period};
+use bytes::Bytes;
 use hearthdb_base::CommitTime;
 use hearthdb_base::cluster_version::is_version_5_active;
 use hearthdb_protocol::archive::{SecretKey, StreamId};
@@ -90,7 +91,7 @@ pub(crate) struct Upload {
     pub descriptors: Vec<(StreamId, Descriptor)>,
     pub has_all_databases: bool,
     pub should_prepare_manifest: bool,
-    /// The new value of the log's object `owner`.
+    /// The new nonces in the objects `owner` of the log and of those that it closes.
     pub owner_nonces: Option<Vec<u64>>,
     pub nonces: Nonces,
     pub tracker: ChangeTracker,
@@ -105,7 +106,7 @@ impl Upload {
         }
         let id = self.log.id;
         if let Some(history_nonces) = &self.owner_nonces {
-            store_owner(bucket, &mut self.nonces, id, history_nonces)?;
+            store_writer(bucket, &mut self.nonces, &[&[id], &self.log.closed_logs[..]].concat(), history_nonces)?;
         }
         let closed_logs = self.log.closed_logs.iter();
         let markers = closed_logs.map(|log| bucket.seal_value(&mut self.nonces, build_log_path(*log, "closed"), &()));
@@ -198,12 +199,16 @@ impl Upload {
             }
         }
         writer.upload_batch()?;
+        let mut receipts = Vec::new();
         let objects = self.descriptors.iter().map(|(stream, descriptor)| {
             self.writes.push((build_stream_key(UNPUBLISHED_TAG, *stream), None));
             let path = StreamPath::new(&bucket.master_key, &descriptor.name, self.log.id, *stream);
+            receipts.extend(is_version_5_active().then(|| (path.build_path(StreamObject::KeyReceipt), Bytes::new())));
             bucket.seal_value(&mut self.nonces, path.build_path(StreamObject::Key), &Some(descriptor))
         });
-        bucket.store.put_objects(objects.collect(), PutMode::Create)
+        bucket.store.put_objects(objects.collect(), PutMode::Create)?;
+        // Without them, a stream that has lost its key would appear to be that of a staged database.
+        bucket.store.put_objects(receipts, PutMode::Create)
     }
 
     fn upload_segment(&mut self, bucket: &Bucket, spool_index: usize, sequence: u64) -> Result {
