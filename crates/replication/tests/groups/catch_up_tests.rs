@@ -13,12 +13,16 @@ const ENTRY_BYTES: usize = 64_000;
 
 /// Returns a group whose voter C is running again, and lacks the writes of 3 s. The windows are a sixteenth of their defaults.
 fn create_lagging_voter(sync_delay_ms: u64) -> Cluster {
+    create_lagging_voter_with_log_age(sync_delay_ms, Duration::from_secs(210))
+}
+
+fn create_lagging_voter_with_log_age(sync_delay_ms: u64, max_log_age: Duration) -> Cluster {
     let config = ReplicationConfig {
         max_append_bytes: 32 << 10,
         max_in_flight_bytes: 512 << 10,
         max_backlog_bytes: 4 << 20,
         max_segment_bytes: 1 << 20,
-        max_log_age: Duration::from_secs(7),
+        max_log_age,
         ..ReplicationConfig::for_region("log".to_owned())
     };
     let mut cluster = Cluster::new(1, 3, config);
@@ -64,7 +68,7 @@ fn catch_up_a_voter_with_ordinary_syncs_without_delaying_commits() {
 
 #[test]
 fn slow_down_commits_until_a_slower_voter_has_caught_up() {
-    let mut cluster = create_lagging_voter(50);
+    let mut cluster = create_lagging_voter_with_log_age(50, Duration::from_secs(7));
     write_for(&mut cluster, 2000);
     let (initial_lag, pressures) = (get_lag(&cluster), write_for(&mut cluster, 12_000));
     assert!(get_lag(&cluster) < initial_lag * 3 / 4, "initial_lag={initial_lag} lag={}", get_lag(&cluster));
