@@ -56,6 +56,14 @@ impl Group {
         }
     }
 
+    /// The heartbeat timer starts a suspension. Its second step, and a resumption, follow the reply or the sync that
+    /// allows them.
+    pub(super) fn continue_suspensions(&mut self, shared: &mut SharedGroupState) {
+        if !self.entries.get_membership().inactive_voters.is_empty() {
+            self.advance_suspensions(shared);
+        }
+    }
+
     fn find_next_status(&self, shared: &SharedGroupState, voter: NodeId) -> Option<VoterStatus> {
         let current = self.entries.get_membership().get_voter_status(voter);
         let target = if self.can_acknowledge(shared, voter) {
@@ -83,7 +91,9 @@ impl Group {
         } else {
             UNRESPONSIVE_TIMEOUT_COUNT
         };
-        shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count
+        // The voter may only have been cut off from this replica, which has not asked it for a reply before.
+        let is_reply_pending = progress.incarnation.is_none() && self.may_be_reachable(shared, progress);
+        shared.now - progress.recovered_time >= shared.config.election_timeout * timeout_count && !is_reply_pending
     }
 
     /// Returns whether the voters that are active in `membership` and can acknowledge are a majority. A step that
