@@ -94,6 +94,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Working sets](storage/working-sets.md): one versioned cache of rows per database, which outlives checkpoints.
 - [The cost and the timing of checkpoints](storage/checkpoint-cost.md): an arena, deltas, and shards that take turns.
 - [Who submits a disk read](storage/disk-reads.md): the worker, because read threads gained nothing at full size; and which reads miss.
+- [What a miss and a purge read and write](storage/miss-cost.md): no speculative reads, and tables that end with their collection.
 - [Evicting rows by their predicted hits](storage/row-eviction.md): what a working set keeps when memory is short.
 - [Excerpts of large documents](storage/excerpts.md): a working set keeps only the small fields that a list returns.
 - [Page faults of a store's worker](storage/page-faults.md): the longest stalls, which another thread now takes.
