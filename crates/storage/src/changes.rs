@@ -37,6 +37,9 @@ use std::sync::{Arc, OnceLock};
 const KEYSPACE_OVERHEAD_BYTES: usize = 2 * size_of::<KeyspaceChanges>();
 /// A checkpoint sorts one keyspace at a time, so only the buffers for large ones count as memory.
 const MAX_UNCHARGED_ROW_COUNT: usize = 4096;
+/// One read copies all of a keyspace's rows into an index. Beyond this size each row reserves that memory when it is
+/// written, because a sudden charge would stop the writes of all keyspaces until the end of a checkpoint.
+const MAX_UNRESERVED_INDEX_BYTES: u64 = 8 << 20;
 
 #[derive(Clone)]
 enum OlderLayer {
@@ -145,6 +148,8 @@ pub(crate) struct ChangeSet {
     expected_keyspace_count: usize,
     /// An upper estimate: it does not decrease when rows are replaced.
     pub memory_bytes: usize,
+    /// The part of `memory_bytes` for indexes that do not exist yet.
+    reserved_index_bytes: usize,
     /// The most layers below the newest rows of any keyspace.
     pub max_layer_count: usize,
 }
@@ -163,13 +168,15 @@ impl ChangeSet {
 
     /// Returns `memory_bytes`, plus the indexes that it does not include yet.
     pub fn get_total_bytes(&self) -> usize {
-        self.memory_bytes + self.accounts.index_bytes.load(Ordering::Relaxed)
+        self.memory_bytes + self.accounts.index_bytes.load(Ordering::Relaxed).saturating_sub(self.reserved_index_bytes)
     }
 
     /// Adds the new indexes to `memory_bytes`.
     pub fn collect_index_bytes(&mut self) {
         if self.accounts.index_bytes.load(Ordering::Relaxed) > 0 {
-            self.memory_bytes += self.accounts.index_bytes.swap(0, Ordering::Relaxed);
+            let index_bytes = self.accounts.index_bytes.swap(0, Ordering::Relaxed);
+            self.memory_bytes += index_bytes.saturating_sub(self.reserved_index_bytes);
+            self.reserved_index_bytes = self.reserved_index_bytes.saturating_sub(index_bytes);
         }
     }
 
@@ -277,6 +284,11 @@ impl ChangeSet {
                     changes.newest_rows.append_row(&mut self.arena, key, value);
                     if changes.newest_rows.get_row_count() > MAX_UNCHARGED_ROW_COUNT {
                         self.memory_bytes += 2 * size_of::<RowSlice<'_>>();
+                    }
+                    if changes.newest_rows.get_size_bytes() > MAX_UNRESERVED_INDEX_BYTES {
+                        let index_bytes = key.len() + value.map_or(0, <[u8]>::len) + ROW_OVERHEAD_BYTES;
+                        self.reserved_index_bytes += index_bytes;
+                        self.memory_bytes += index_bytes;
                     }
                 }
                 Mutation::Ingest { chunk } => {

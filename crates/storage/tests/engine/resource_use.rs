@@ -71,6 +71,26 @@ fn pressure_rises_while_jobs_do_not_run() {
 }
 
 #[test]
+fn reading_many_unwritten_rows_of_one_keyspace_raises_no_pressure() {
+    let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 256 << 20));
+    let mut row_count = 0u64;
+    while driver.engine.get_pressure() == Pressure::None {
+        row_count += 1;
+        let mut batch = WriteBatch::default();
+        batch.put(KeyspaceId(1), &row_count.to_be_bytes(), &[0; 2000]);
+        driver.engine.apply(SHARD, row_count, &batch.into_bytes()).unwrap();
+    }
+    let snapshot = driver.engine.get_snapshot(SHARD, KeyspaceId(1));
+    assert!(snapshot.get(&1u64.to_be_bytes(), ReadMode::Blocking).unwrap().is_some());
+    // The next batch collects the size of the index.
+    let initial_bytes = driver.engine.get_unwritten_bytes();
+    driver.engine.apply(SHARD, row_count + 1, &WriteBatch::default().into_bytes()).unwrap();
+    let added_bytes = driver.engine.get_unwritten_bytes() - initial_bytes;
+    assert!((8 << 20..10 << 20).contains(&added_bytes), "added_bytes={added_bytes}");
+    assert_eq!(driver.engine.get_pressure(), Pressure::Elevated);
+}
+
+#[test]
 fn non_blocking_scan_fails_instead_of_skipping_many_tombstones() {
     let mut driver = Driver::open(get_options(&MemoryFileSystem::new(0), 1 << 30));
     driver.apply_batch(|batch| batch.put(KeyspaceId(1), b"last key", &[0; 200_000]));
