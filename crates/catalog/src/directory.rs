@@ -326,7 +326,7 @@ impl Directory {
     /// Proposes the batches that have arrived in order, and pulls the missing ones.
     fn advance_feed(&mut self, context: &mut dyn LeaderContext, feed: Feed) {
         let pressure = if feed == Feed::Names { context.get_write_pressure() } else { WritePressure::None };
-        while matches!(pressure, WritePressure::None | WritePressure::Elevated)
+        while pressure < WritePressure::Throttled
             && self.proposed_state.feeds[feed].snapshot_load.is_none()
             && let Some(batch) = self.replicators[feed].take_next_batch(self.proposed_state.get_sequences()[feed])
         {

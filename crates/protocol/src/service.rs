@@ -44,6 +44,8 @@ pub enum WritePressure {
     None,
     /// Replication or checkpoints lag, or requests queue for the thread: background copies must wait.
     Elevated,
+    /// Unwritten changes approach their bound: databases that write much must leave the rest to the others.
+    LowMemory,
     /// A voter behind a slow link is absent: new commits must wait briefly, but those in progress continue.
     Throttled,
     /// Their backlog is at its bound: new writes must wait or be rejected.

@@ -1,7 +1,7 @@
 //! Applies committed entries to the engine.
 //!
 //! Led shards come first, because clients wait for them. Followers get a budget per flush, so that catching up after a
-//! restart does not stall the thread, and pause while the engine has no capacity; their log then rejects appends.
+//! restart does not stall the thread, and pause while the engine has little capacity; their log then rejects appends.
 
 use crate::host::ReplicaHost;
 use crate::leaders::Leaders;
@@ -90,7 +90,7 @@ impl Applier {
         let pressure = host.engine.get_pressure();
         let max_bytes = match (role, pressure) {
             (Role::Leader, _) => LEADER_BUDGET_BYTES,
-            (Role::Follower, Pressure::Overloaded) => return false,
+            (Role::Follower, _) if host.is_write_memory_low() => return false,
             (Role::Follower, Pressure::DiskFull) if !can_apply_on_full_disk(host) => return false,
             (Role::Follower, _) => FOLLOWER_BUDGET_BYTES,
         };

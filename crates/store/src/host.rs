@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-/// Checkpoints count as stalled once they have blocked writes for this long without freeing any memory.
+/// Checkpoints count as stalled once `is_write_memory_low` has held for this long and they have freed no memory.
 const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the rate of measurements on a full disk if `min_free_disk_bytes` is very small.
 const MIN_UNMEASURED_LOG_BYTES: u64 = 256 << 10;
@@ -245,10 +245,19 @@ impl ReplicaHost {
         self.replication.get_write_pressure(shard).max(match self.engine.get_pressure() {
             Pressure::None | Pressure::Elevated if self.is_measurement_overdue() => WritePressure::Overloaded,
             Pressure::None => WritePressure::None,
+            Pressure::Elevated if self.is_write_memory_low() => WritePressure::LowMemory,
             Pressure::Elevated => WritePressure::Elevated,
             Pressure::Overloaded => WritePressure::Overloaded,
             Pressure::DiskFull => WritePressure::DiskFull,
         })
+    }
+
+    /// The last eighth of the memory for unwritten changes is left to the small commits of the led shards.
+    pub fn is_write_memory_low(&self) -> bool {
+        match self.engine.get_pressure() {
+            Pressure::Elevated => self.engine.get_unwritten_bytes() > self.engine.get_max_unwritten_bytes() / 8 * 7,
+            pressure => pressure == Pressure::Overloaded,
+        }
     }
 
     /// Returns how much entry data may follow a measurement of free space. An entry occupies the log and a table, so all
@@ -309,7 +318,7 @@ impl ReplicaHost {
             exchange_part(&sums.total_bytes, previous_bytes, own_bytes),
             exchange_part(&sums.progress_bytes, previous_progress_bytes, progress_bytes),
         );
-        if own_bytes < previous_bytes || self.engine.get_pressure() != Pressure::Overloaded {
+        if own_bytes < previous_bytes || !self.is_write_memory_low() {
             self.checkpoint_progress_time = now;
         }
         self.are_checkpoints_stalled = now - self.checkpoint_progress_time >= CHECKPOINT_STALL_TIMEOUT;

@@ -27,6 +27,8 @@ use std::time::Duration;
 /// The unapplied parts of all databases of a shard, each up to 128 KiB. Every later commit is replicated behind them.
 const MAX_UNAPPLIED_PART_COUNT: usize = 8;
 const PACED_PART_INTERVAL: Duration = Duration::from_millis(5);
+/// At `WritePressure::LowMemory`, each byte of a commit beyond this delays the database's next one by a microsecond.
+const MAX_UNPACED_COMMIT_BYTES: usize = 16 << 10;
 
 struct Holder {
     task: TaskId,
@@ -140,7 +142,9 @@ impl WritePriority {
                 return Err(Blocked::UncommittedParts);
             }
             // At `Overloaded` the commits of all databases would wait, so a large commit slows down before that.
-            if shard.context.get_write_pressure() == WritePressure::Elevated && shard.now < holder.next_paced_part_at {
+            if matches!(shard.context.get_write_pressure(), WritePressure::Elevated | WritePressure::LowMemory)
+                && shard.now < holder.next_paced_part_at
+            {
                 return Err(Blocked::Poll);
             }
             if shard.resources.last_small_commit.requires_pacing(shard.database, shard.now) {
@@ -202,10 +206,20 @@ impl ServingCopy {
         // The database's other commits wait for the holder, so it must not wait at each of its steps.
         let is_holder = self.write_priority.get_holder().is_some();
         let blocking_pressure = if is_holder { WritePressure::Overloaded } else { WritePressure::Throttled };
-        if (blocking_pressure..=WritePressure::Overloaded).contains(&shard.context.get_write_pressure()) {
+        let pressure = shard.context.get_write_pressure();
+        if (blocking_pressure..=WritePressure::Overloaded).contains(&pressure)
+            || (pressure == WritePressure::LowMemory && !is_holder && self.is_heavy_writer(shard, progress))
+        {
             return Err(Blocked::Poll);
         }
         Ok(())
+    }
+
+    /// One such database can outpace the checkpoints of its shard, and would stop the writes of all others.
+    fn is_heavy_writer(&self, shard: &Shard<'_>, progress: &Progress) -> bool {
+        let excess_bytes = self.versions.get_last_commit_bytes().saturating_sub(MAX_UNPACED_COMMIT_BYTES);
+        self.versions.has_pending_commits()
+            || shard.now - progress.timer.received_at < Duration::from_micros(excess_bytes as u64)
     }
 
     /// For a copy that has stopped serving. Its own parts end with its keyspace, but those of the feed have another.

@@ -90,6 +90,8 @@ pub(crate) struct Versions {
     applied_sequence: u64,
     pending: VecDeque<PendingCommit>,
     pending_bytes: usize,
+    /// Zero after a large commit.
+    last_commit_bytes: usize,
     /// The length of the prefix of `pending` that is in `history` and `pending_writes`.
     indexed_count: usize,
     /// Allocated on demand.
@@ -123,6 +125,7 @@ impl Versions {
             applied_sequence: 0,
             pending: VecDeque::new(),
             pending_bytes: 0,
+            last_commit_bytes: 0,
             indexed_count: 0,
             pending_writes: None,
             history: BTreeMap::new(),
@@ -145,6 +148,10 @@ impl Versions {
 
     pub fn get_pending_commit_count(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn get_last_commit_bytes(&self) -> usize {
+        self.last_commit_bytes
     }
 
     /// Returns whether the next commit must wait until earlier ones are applied.
@@ -291,7 +298,8 @@ impl Versions {
             self.pending.back().is_none_or(|last| last.proposal <= proposal),
             "a commit has an earlier proposal than its predecessor: proposal={proposal:?}"
         );
-        self.pending_bytes += writes.get_memory_bytes();
+        self.last_commit_bytes = writes.get_memory_bytes();
+        self.pending_bytes += self.last_commit_bytes;
         self.pending.push_back(PendingCommit { proposal, writes, replaced_versions: Vec::new() });
     }
 

@@ -4,7 +4,7 @@ use crate::harness::TestShard;
 use crate::session::*;
 use bson::{Document, doc};
 use hearthdb_protocol::limits::Limits;
-use hearthdb_protocol::service::Caller;
+use hearthdb_protocol::service::{Caller, WritePressure};
 use std::time::Duration;
 
 fn send_write(shard: &mut TestShard, seed: u64, command: &Document) -> Caller {
@@ -194,4 +194,45 @@ fn delay_no_write_between_the_scattered_reads_of_a_retry() {
     let callers = [50, 80].map(|id| send_write(shard, id as u64, &build_increment(id)));
     shard.run_until_idle();
     assert_eq!(callers.map(|caller| shard.get_response(caller).is_some()), [true, false]);
+}
+
+#[test]
+fn propose_one_commit_per_database_while_memory_is_low() {
+    for (pressure, expected_count) in [(WritePressure::Elevated, 11), (WritePressure::LowMemory, 2)] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        let journal = shard.database;
+        shard.select_database(43);
+        let bystander = std::mem::replace(&mut shard.database, journal);
+        shard.context.pressure = pressure;
+        let mut callers = Vec::from_iter((1..=10).map(|seed| send_write(shard, seed, &build_increment(0))));
+        shard.database = bystander;
+        callers.push(send_write(shard, 11, &build_insert([doc! {}])));
+        shard.run_until_idle();
+        let count_responses =
+            |shard: &TestShard| callers.iter().filter_map(|caller| shard.get_response(*caller)).count();
+        assert_eq!(count_responses(shard), expected_count, "pressure={pressure:?}");
+        assert!(shard.get_response(callers[10]).is_some());
+        // The waiting commits progress although the pressure lasts.
+        shard.advance_time(Duration::from_millis(100));
+        assert_eq!(count_responses(shard), 11);
+        shard.database = journal;
+        assert_eq!(read_count(shard, 0), 10);
+    }
+}
+
+#[test]
+fn delay_a_commit_by_the_size_of_its_predecessor_while_memory_is_low() {
+    for (size_bytes, is_delayed) in [(2_000, false), (60_000, true)] {
+        let shard = &mut create_habits(Limits::default(), 1);
+        // The open transaction keeps the database from being replaced by its summary.
+        Session::new(3).begin_transaction(shard, &build_find(doc! {"_id": 0}));
+        Session::new(1).run_write(shard, &build_insert([doc! {"text": "a".repeat(size_bytes)}]));
+        shard.context.pressure = WritePressure::LowMemory;
+        let caller = send_write(shard, 2, &build_increment(0));
+        shard.run_until_idle();
+        shard.advance_time(Duration::from_millis(30));
+        assert_eq!(shard.get_response(caller).is_none(), is_delayed, "size_bytes={size_bytes}");
+        shard.advance_time(Duration::from_millis(200));
+        assert_eq!(get_error_code(&shard.get_response(caller).unwrap()), None);
+    }
 }
