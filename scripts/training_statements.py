@@ -60,6 +60,9 @@ def run_bulk_writes(database: Database, generator: random.Random) -> None:
         ]
     )
     database.drafts.delete_many({})
+    database.attachments.insert_many([{"data": generator.randbytes(200_000)} for _ in range(8)])
+    database.attachments.find().to_list()
+    database.attachments.delete_many({})
 
 
 def run_queries(database: Database, generator: random.Random) -> None:
@@ -74,6 +77,8 @@ def run_queries(database: Database, generator: random.Random) -> None:
         {"text": {"$regex": f"^{word} re"}},
         {"$expr": {"$gt": ["$hours", "$views"]}},
         {"$text": {"$search": word}},
+        {"$text": {"$search": f"{word} -{generator.choice(WORDS)}"}},
+        {"$text": {"$search": f'"{" ".join(generator.sample(WORDS, 3))}"'}},
     ]
     for query in filters:
         tickets.find(query, {"number": 1, "address.city": 1}).sort("hours", -1).limit(15).to_list()
