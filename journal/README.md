@@ -155,6 +155,7 @@ it today. Each area also has a `bugs.md`, with the symptom, cause and fix of eac
 - [Polling, the thread layout, and one hot store](performance/polling.md): the median at light load, and what set the p99.
 - [Which statements run in the idle scheduling class](performance/idle-class.md): point reads starved for seconds.
 - [The speed of the main job](performance/main-job-speed.md): where the CPU time goes, and each optimization.
+- [Profile-guided optimization](performance/profile-guided-optimization.md): the training, and what else was left of the CPU time.
 - [Measurements of release 0.1.0](performance/measurements-0.1.0.md): every run, with the worse ones.
 - [Other shapes](performance/other-shapes.md): 85 other commands, timed beside MongoDB.
 - [Small and large inputs through stock drivers](performance/driver-paths.md): small updates of large documents are the worst gap.
