@@ -268,6 +268,12 @@ impl ResidentRows {
         self.entries[..index].last_mut().filter(|entry| entry.is_gap_empty)
     }
 
+    /// Returns whether the set knows the next key below `key` if `is_reverse`, or else the next one above it.
+    pub fn knows_neighbour(&self, key: &[u8], is_reverse: bool) -> bool {
+        let gap_end = self.find_entry(key).map_or_else(|index| index, |index| index + usize::from(!is_reverse));
+        self.entries[..gap_end].last().is_some_and(|entry| entry.is_gap_empty)
+    }
+
     fn is_gap_empty_at(&self, entry: &Entry, version: Version) -> bool {
         entry.is_gap_empty && entry.version.min(self.deletion_version) <= version
     }

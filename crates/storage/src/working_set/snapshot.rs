@@ -51,6 +51,11 @@ impl ResidentSnapshot {
         let min_count = if value_bytes.is_none() { MIN_NEIGHBOUR_COUNT } else { 0 };
         let (upper_bound, mut rows) = (find_prefix_end(first_byte).unwrap_or_default(), Vec::new());
         for (start, end, is_reverse) in [(first_byte, start, true), (end, &upper_bound, false)] {
+            // Then the neighbours were loaded before, and sweeps have kept what was worth it.
+            let key = if is_reverse { end } else { start };
+            if self.working_set.fill_rows(0, |rows| rows.knows_neighbour(key, is_reverse)) != Some(false) {
+                continue;
+            }
             let limit = self.working_set.totals.neighbour_limits.select_limit(first_byte[0], is_reverse).max(min_count);
             if limit == 0 || start >= end || !self.working_set.spend_spare_credit(NEIGHBOUR_SCAN_COST) {
                 continue;
